@@ -1,0 +1,38 @@
+package org.baton.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/**
+ * The callbacks of a member. They run one at a time on its delivery thread, in the group's order.
+ * A callback that throws terminates the member, because its state may have diverged.
+ */
+@FunctionalInterface
+public interface Application {
+  /** Delivers one message. {@code message} and its payload are valid only during the call. */
+  void onMessage(Message message);
+
+  default void onView(View view) {}
+
+  /** Reports a swap when it is ordered, and again with its outcome. */
+  default void onSwap(SwapRecord swap) {}
+
+  default void onRoles(Roles roles) {}
+
+  /**
+   * Captures the state after all messages delivered so far, for a joining member. Return quickly:
+   * the snapshot is written on another thread while delivery continues.
+   */
+  default Snapshot takeSnapshot() {
+    return output -> {};
+  }
+
+  /**
+   * Replaces the state with a complete snapshot. Called once on a joining member, before any other
+   * callback. The first delivery has the index {@code index + 1}.
+   */
+  default void restore(long index, InputStream snapshot) throws IOException {}
+
+  /** The last callback. To return after an eviction, join again as a new member. */
+  default void onTerminated(Termination termination) {}
+}

@@ -1,0 +1,42 @@
+package org.baton.api;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Map;
+
+/** The bytes of a module jar, identified by their hash. */
+public final class Artifact {
+  /** The largest jar that a group distributes. */
+  public static final int MAX_BYTES = 64 << 20;
+
+  private final byte[] bytes;
+  private final String hash;
+
+  public Artifact(byte[] bytes) {
+    if (bytes.length > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "the jar has " + bytes.length + " bytes; the limit is " + MAX_BYTES);
+    }
+    this.bytes = bytes.clone();
+    try {
+      hash = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(this.bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK provides SHA-256", e);
+    }
+  }
+
+  public byte[] copyBytes() {
+    return bytes.clone();
+  }
+
+  /** Returns the hexadecimal SHA-256 of the bytes. */
+  public String getHash() {
+    return hash;
+  }
+
+  /** Names a module in this jar. */
+  public ModuleSpec selectModule(ModuleKind kind, String name) {
+    return new ModuleSpec(kind, name, Map.of(), hash);
+  }
+}

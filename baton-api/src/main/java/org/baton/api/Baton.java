@@ -1,0 +1,62 @@
+package org.baton.api;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.ServiceLoader;
+
+/** Starts members. Several members can share a JVM. */
+public final class Baton {
+  private Baton() {}
+
+  /**
+   * Starts the first member of a new group. Call this once in the life of a group; every other
+   * member, and this one after a restart, calls {@link #join}.
+   *
+   * @throws java.io.UncheckedIOException if the bind address is unavailable
+   */
+  public static Member found(MemberConfig config, Application application) {
+    return loadImplementation().found(config, application);
+  }
+
+  /**
+   * Starts a member that joins an existing group through {@link MemberConfig#seeds()}. Returns at
+   * once; {@link Member#whenJoined()} completes when the member can send.
+   *
+   * @throws java.io.UncheckedIOException if the bind address is unavailable
+   */
+  public static Member join(MemberConfig config, Application application) {
+    return loadImplementation().join(config, application);
+  }
+
+  /** Returns the modules on the class path, which a swap can name without a jar. */
+  public static List<ModuleDescription> listModules() {
+    return loadImplementation().listModules();
+  }
+
+  /**
+   * Creates an authority for {@code group} in {@code directory}, and credentials named {@code
+   * member} and {@code operator}. See {@link Credentials#inDirectory}.
+   */
+  public static void createCredentials(Path directory, String group) {
+    loadImplementation().createCredentials(directory, group);
+  }
+
+  static Implementation loadImplementation() {
+    return ServiceLoader.load(Implementation.class, Baton.class.getClassLoader())
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("baton-runtime is not on the class path"));
+  }
+
+  /** Implemented by baton-runtime. Applications do not use this interface. */
+  public interface Implementation {
+    Member found(MemberConfig config, Application application);
+
+    Member join(MemberConfig config, Application application);
+
+    List<ModuleDescription> listModules();
+
+    SwapRequest sign(Credentials operator, String group, SwapRequest request);
+
+    void createCredentials(Path directory, String group);
+  }
+}

@@ -1,0 +1,68 @@
+package org.baton.api;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One incarnation of a group member. All methods are thread-safe and may be called from {@link
+ * Application} callbacks. Futures complete on a thread that runs no such callback.
+ */
+public interface Member extends AutoCloseable {
+  /** The largest payload that a member sends. */
+  int MAX_MESSAGE_BYTES = 1 << 20;
+
+  Peer getSelf();
+
+  /**
+   * Completes with the first view that contains this member, after the application has restored
+   * its snapshot. Fails if the group refuses the member or the member terminates first.
+   */
+  CompletableFuture<View> whenJoined();
+
+  /**
+   * Sends a copy of the remaining bytes of {@code payload} to the group, without blocking and
+   * without changing the buffer's position. The future never fails.
+   */
+  CompletableFuture<SendResult> multicast(ByteBuffer payload);
+
+  default CompletableFuture<SendResult> multicast(byte[] payload) {
+    return multicast(ByteBuffer.wrap(payload));
+  }
+
+  /**
+   * The allocation-free form of {@link #multicast(ByteBuffer)}.
+   *
+   * @return the message's sequence number, counted from 1, or a negative {@link Refusal#code()}.
+   *     The message is accepted once {@link #getAcceptedSequence()} reaches its number, and its
+   *     result is unknown if the member terminates before that.
+   */
+  long offer(ByteBuffer payload);
+
+  /** Returns the sequence number up to which all of this member's messages are accepted. */
+  long getAcceptedSequence();
+
+  /**
+   * Blocks until a send of {@code payloadBytes} would not be refused with {@link
+   * Refusal#BACKPRESSURE}. Returns false if {@code timeout} elapses first.
+   */
+  boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException;
+
+  /** Resolves a {@link SendResult.Unknown} of an earlier incarnation. */
+  Resolution resolve(MessageId id);
+
+  /**
+   * Replaces modules on every member. The future completes with the final record of the swap, and
+   * fails only if this member terminates before it learns the outcome.
+   */
+  CompletableFuture<SwapRecord> swap(SwapRequest request);
+
+  MemberStatus getStatus();
+
+  /** Refuses new sends, waits for the results of earlier ones, and leaves the group. */
+  CompletableFuture<Void> leave();
+
+  /** Stops at once and releases all resources. The group treats this as a crash. */
+  @Override
+  void close();
+}

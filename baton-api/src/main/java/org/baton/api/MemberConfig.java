@@ -1,0 +1,162 @@
+package org.baton.api;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one member. Create it with {@link #builder}.
+ *
+ * @param group the group's name; traffic from any other group is refused
+ * @param name the member's label
+ * @param host the member's failure domain
+ * @param bindAddress where the member listens, as {@code host:port}; port 0 selects a free port
+ * @param advertisedAddress where other members connect; port 0 stands for the bound port
+ * @param seeds addresses of members to join through
+ * @param modules the initial modules of a new group; a joining member adopts the group's
+ * @param credentials empty if TLS and operator authorization are disabled
+ * @param sendBufferBytes the limit on bytes sent but not yet accepted
+ * @param retentionBytes the limit on bytes retained for a lagging member before it is evicted
+ */
+public record MemberConfig(
+    String group,
+    String name,
+    String host,
+    String bindAddress,
+    String advertisedAddress,
+    List<String> seeds,
+    List<ModuleSpec> modules,
+    Optional<Credentials> credentials,
+    int sendBufferBytes,
+    long retentionBytes) {
+
+  public MemberConfig {
+    seeds = List.copyOf(seeds);
+    modules = List.copyOf(modules);
+    require(!group.isBlank(), "group is blank");
+    require(!name.isBlank(), "name is blank");
+    requireAddress("bindAddress", bindAddress);
+    requireAddress("advertisedAddress", advertisedAddress);
+    seeds.forEach(seed -> requireAddress("seed", seed));
+    require(
+        sendBufferBytes >= 2 * Member.MAX_MESSAGE_BYTES,
+        "sendBufferBytes " + sendBufferBytes + " is below " + 2 * Member.MAX_MESSAGE_BYTES);
+    require(
+        retentionBytes >= sendBufferBytes,
+        "retentionBytes " + retentionBytes + " is below sendBufferBytes " + sendBufferBytes);
+  }
+
+  public static Builder builder(String group, String bindAddress) {
+    return new Builder(group, bindAddress);
+  }
+
+  private static void requireAddress(String setting, String address) {
+    String port = address.substring(address.lastIndexOf(':') + 1);
+    require(
+        address.matches("\\S+:\\d{1,5}") && Integer.parseInt(port) <= 65_535,
+        setting + " '" + address + "' is not host:port");
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  /** Collects settings. Either {@link #credentials} or {@link #disableSecurity} is required. */
+  public static final class Builder {
+    private final String group;
+    private final String bindAddress;
+    private final Map<ModuleKind, ModuleSpec> modules = new EnumMap<>(ModuleKind.class);
+    private String advertisedAddress;
+    private @Nullable String name;
+    private @Nullable String host;
+    private List<String> seeds = List.of();
+    private @Nullable Credentials credentials;
+    private boolean securityDisabled;
+    private int sendBufferBytes = 32 << 20;
+    private long retentionBytes = 2L << 30;
+
+    private Builder(String group, String bindAddress) {
+      requireAddress("bindAddress", bindAddress);
+      this.group = group;
+      this.bindAddress = bindAddress;
+      advertisedAddress = bindAddress;
+      module(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "heartbeat"));
+      module(ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "striped-tree"));
+      module(ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer"));
+    }
+
+    /** Default: the advertised address. */
+    public Builder name(String value) {
+      name = value;
+      return this;
+    }
+
+    /** Default: the host part of the advertised address. */
+    public Builder host(String value) {
+      host = value;
+      return this;
+    }
+
+    /** Default: the bind address. */
+    public Builder advertisedAddress(String value) {
+      requireAddress("advertisedAddress", value);
+      advertisedAddress = value;
+      return this;
+    }
+
+    public Builder seeds(List<String> value) {
+      seeds = value;
+      return this;
+    }
+
+    /** Replaces the default module of the same kind. */
+    public Builder module(ModuleSpec value) {
+      modules.put(value.kind(), value);
+      return this;
+    }
+
+    public Builder credentials(Credentials value) {
+      credentials = value;
+      return this;
+    }
+
+    /** Disables TLS and authorization: any process that can connect can run code on the group. */
+    public Builder disableSecurity() {
+      securityDisabled = true;
+      return this;
+    }
+
+    /** Default: 32 MiB. */
+    public Builder sendBufferBytes(int value) {
+      sendBufferBytes = value;
+      return this;
+    }
+
+    /** Default: 2 GiB. */
+    public Builder retentionBytes(long value) {
+      retentionBytes = value;
+      return this;
+    }
+
+    public MemberConfig build() {
+      require(
+          securityDisabled == (credentials == null),
+          "call exactly one of credentials(...) and disableSecurity()");
+      return new MemberConfig(
+          group,
+          name != null ? name : advertisedAddress,
+          host != null ? host : advertisedAddress.substring(0, advertisedAddress.lastIndexOf(':')),
+          bindAddress,
+          advertisedAddress,
+          seeds,
+          List.copyOf(modules.values()),
+          Optional.ofNullable(credentials),
+          sendBufferBytes,
+          retentionBytes);
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package org.baton.api;
+
+import java.nio.ByteBuffer;
+
+/** A delivered message. The object is reused after {@link Application#onMessage} returns. */
+public interface Message {
+  /** The index in the group's sequence, counted from 1 and equal on every member. */
+  long index();
+
+  Peer sender();
+
+  /** The sender's own sequence number, counted from 1. */
+  long sequence();
+
+  /** A read-only buffer whose remaining bytes are the payload. */
+  ByteBuffer payload();
+}

@@ -1,0 +1,8 @@
+package org.baton.api;
+
+/** The swappable services. */
+public enum ModuleKind {
+  FAILURE_DETECTOR,
+  RELIABLE_MULTICAST,
+  TOTAL_ORDER
+}

@@ -1,0 +1,26 @@
+package org.baton.api;
+
+/**
+ * One incarnation of a member.
+ *
+ * @param id random, nonzero, and different after every restart or rejoin
+ * @param name the label that operators see
+ * @param host the failure domain
+ * @param address where other members connect, as {@code host:port}
+ */
+public record Peer(long id, String name, String host, String address) {
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Peer peer && peer.id == id;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(id);
+  }
+
+  @Override
+  public String toString() {
+    return name + "#" + Long.toHexString(id >>> 40);
+  }
+}

@@ -1,0 +1,35 @@
+package org.baton.api;
+
+/** Why a send was refused. */
+public enum Refusal {
+  /** The send buffer is full. See {@link Member#awaitCapacity}. */
+  BACKPRESSURE(-1),
+  /** The payload exceeds {@link Member#MAX_MESSAGE_BYTES}. */
+  TOO_LARGE(-2),
+  /** The member cannot reach a majority of its view. */
+  NO_MAJORITY(-3),
+  /** The member has not finished joining. */
+  NOT_JOINED(-4),
+  /** The member is leaving, or has terminated. */
+  TERMINATED(-5);
+
+  private final long code;
+
+  Refusal(long code) {
+    this.code = code;
+  }
+
+  /** The value that {@link Member#offer} returns for this refusal. */
+  public long code() {
+    return code;
+  }
+
+  public static Refusal fromCode(long code) {
+    for (Refusal refusal : values()) {
+      if (refusal.code == code) {
+        return refusal;
+      }
+    }
+    throw new IllegalArgumentException("code " + code + " is not a refusal");
+  }
+}

@@ -1,0 +1,32 @@
+package org.baton.api;
+
+import java.util.List;
+
+/**
+ * One entry of the group's swap history, equal on every member.
+ *
+ * @param requester the operator who signed the request, or else the member that submitted it
+ * @param index the index of the last message delivered before this state was reached
+ * @param reason for an abort, rejection or automatic rollback: which member objected, and why
+ */
+public record SwapRecord(
+    String id, String requester, List<ModuleSpec> modules, State state, long index, String reason) {
+  public enum State {
+    /** The request is ordered. Members are loading the modules and running their trial. */
+    PREPARING,
+    /** The modules are active. */
+    COMPLETED,
+    /** Every member passed a dry run. Nothing changed. */
+    VALIDATED,
+    /** A member refused, or the swap timed out. Nothing changed. */
+    ABORTED,
+    /** The request was not started, for example because another swap was in progress. */
+    REJECTED,
+    /** A module failed, and the group installed {@code modules} by itself. */
+    ROLLED_BACK
+  }
+
+  public SwapRecord {
+    modules = List.copyOf(modules);
+  }
+}

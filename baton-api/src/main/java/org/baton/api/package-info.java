@@ -1,0 +1,5 @@
+/** The application API. Start at {@link org.baton.api.Baton}. */
+@NullMarked
+package org.baton.api;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,48 @@
+package org.baton.core.platform;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import org.baton.api.Peer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries frames between members, on the protocol thread. A frame arrives intact or not at all;
+ * frames may be lost, duplicated or reordered.
+ */
+public interface Network {
+  /** The limit on a frame's header and body together. */
+  int MAX_FRAME_BYTES = 4 << 20;
+
+  /** The {@link Peer#id()} that addresses whichever member listens at an address. */
+  long ANY_ID = 0;
+
+  /** Control frames never wait behind bulk frames. */
+  enum Priority {
+    CONTROL,
+    BULK
+  }
+
+  /**
+   * Sends {@code header} followed by the readable bytes of {@code body}, connecting if necessary.
+   * Never blocks: the frame is dropped if the queue to {@code destination} is full. The caller
+   * keeps its reference to {@code body}, and modifies neither argument afterwards.
+   */
+  void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body);
+
+  /** Closes the connections to a peer and drops its queued frames. A later send reconnects. */
+  void disconnect(Peer peer);
+
+  ByteBufAllocator getAllocator();
+
+  /** Receives the network's events. */
+  interface Receiver {
+    /** {@code frame} is contiguous, and valid during the call unless the receiver retains it. */
+    void onFrame(Peer source, ByteBuf frame);
+
+    /** The peer's address refused a connection, or another incarnation answered there. */
+    void onPeerDown(Peer peer);
+
+    /** The peer refused the handshake, for example for its group name, version or certificate. */
+    void onHandshakeRefused(Peer peer, String reason);
+  }
+}

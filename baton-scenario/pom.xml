@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.baton</groupId>
+    <artifactId>baton-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>baton-scenario</artifactId>
+  <name>Baton scenario runner</name>
+  <description>Runs scenario files on real member processes.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-checker</artifactId>
+    </dependency>
+  </dependencies>
+</project>

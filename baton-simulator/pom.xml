@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.baton</groupId>
+    <artifactId>baton-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>baton-simulator</artifactId>
+  <name>Baton simulator</name>
+  <description>Runs the production stack on virtual time, and verifies modules.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-protocols</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-checker</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.baton</groupId>
+    <artifactId>baton-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>baton-spi</artifactId>
+  <name>Baton SPI</name>
+  <description>What module authors import.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
