@@ -1,0 +1,87 @@
+package org.baton.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+
+/**
+ * The entry point. A subcommand reports bad input by throwing {@link IllegalArgumentException} or
+ * an I/O exception, which becomes one line on standard error and exit code 2.
+ */
+@Command(
+    name = "baton",
+    description = "Group communication whose protocols are replaced under traffic.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:Success.", "1:The operation or a check failed.", "2:Bad input."})
+public final class BatonCommand {
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    CommandLine commandLine = new CommandLine(new BatonCommand());
+    addHelpOptions(commandLine.getCommandSpec());
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(BatonCommand::reportUsageError)
+        .setExecutionExceptionHandler(BatonCommand::reportExecutionError);
+  }
+
+  private static void addHelpOptions(CommandSpec command) {
+    if (command.findOption("--help") == null) {
+      command.addOption(
+          OptionSpec.builder("--help").usageHelp(true).description("Show this help.").build());
+    }
+    command.subcommands().values().forEach(child -> addHelpOptions(child.getCommandSpec()));
+  }
+
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    return reportBadInput(command, error.getMessage() + " (see '" + name + " --help')");
+  }
+
+  private static int reportExecutionError(Exception error, CommandLine command, ParseResult result)
+      throws Exception {
+    if (error instanceof IllegalArgumentException
+        || error instanceof IOException
+        || error instanceof UncheckedIOException) {
+      return reportBadInput(command, describeError(error));
+    }
+    throw error;
+  }
+
+  /** The JDK's file system exceptions have only a path as their message. */
+  private static String describeError(Throwable error) {
+    return switch (error) {
+      case NoSuchFileException e when e.getReason() == null -> e.getFile() + " does not exist";
+      case AccessDeniedException e when e.getReason() == null -> e.getFile() + ": access denied";
+      case FileAlreadyExistsException e when e.getReason() == null ->
+          e.getFile() + " already exists";
+      case UncheckedIOException e when String.valueOf(e.getCause()).equals(e.getMessage()) ->
+          describeError(Objects.requireNonNull(e.getCause()));
+      default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
+    };
+  }
+
+  private static int reportBadInput(CommandLine command, String message) {
+    String line = message.strip().replaceAll("\\s*\\R\\s*", " ");
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + line);
+    return ExitCode.USAGE;
+  }
+}
