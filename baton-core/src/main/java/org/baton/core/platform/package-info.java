@@ -1,4 +1,4 @@
-/** What the core needs from its environment: threads, time and a network. */
+/** What the deterministic core needs from its host: a real machine or the simulator. */
 @NullMarked
 package org.baton.core.platform;
 

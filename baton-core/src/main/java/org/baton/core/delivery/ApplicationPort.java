@@ -1,0 +1,43 @@
+package org.baton.core.delivery;
+
+import org.baton.api.SwapRecord;
+import org.baton.api.Termination;
+import org.baton.core.block.SealedRun;
+import org.jspecify.annotations.Nullable;
+
+/** The application's side of a member. The protocol thread calls it, so no method may block. */
+public interface ApplicationPort {
+  /**
+   * Takes the oldest queued messages that have not been taken yet: at least one, and more while the
+   * run stays within {@code maxBytes}. Returns null if there is none; the port must then call
+   * {@code ProtocolStack.onSendQueued} after the next send.
+   */
+  @Nullable SealedRun pollRun(int maxBytes);
+
+  /** This member's messages up to {@code sequence} are accepted. */
+  void onAccepted(long sequence);
+
+  /** Queues a slot for the delivery thread. Slots arrive in order, without gaps. */
+  void deliver(ExecutedSlot slot);
+
+  /**
+   * Returns the last slot that the application has consumed or skipped, or 0. The blocks that a
+   * slot refers to stay valid until then.
+   */
+  long getConsumedSlot();
+
+  /** Tells whether the application has its state: it founded the group or restored a snapshot. */
+  boolean isRestored();
+
+  /** This member lost or regained contact with a majority. */
+  void onMajorityChanged(boolean hasMajority);
+
+  /** A swap that this member requested has reached its final state. */
+  void onSwapFinished(SwapRecord swap);
+
+  /**
+   * The member is out of the group. The port delivers the queued slots, and then calls {@code
+   * ProtocolStack.close}.
+   */
+  void onTerminated(Termination termination);
+}

@@ -1,0 +1,111 @@
+package org.baton.core.delivery;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.api.Application;
+import org.baton.api.Message;
+import org.baton.api.Peer;
+import org.baton.core.block.Block;
+import org.baton.core.block.SealedRun;
+
+/** What one slot means to the application: a view if one starts here, messages, and then events. */
+public final class ExecutedSlot {
+  /** A run that passed the delivery filter. */
+  record DeliveredRun(Peer sender, Block block, int runIndex) {}
+
+  private final long slotIndex;
+  private final long firstIndex;
+  private final long lastIndex;
+  private final List<Consumer<Application>> eventsBefore;
+  private final List<DeliveredRun> runs;
+  private final List<Consumer<Application>> eventsAfter;
+
+  ExecutedSlot(
+      long slotIndex,
+      long firstIndex,
+      long lastIndex,
+      List<Consumer<Application>> eventsBefore,
+      List<DeliveredRun> runs,
+      List<Consumer<Application>> eventsAfter) {
+    this.slotIndex = slotIndex;
+    this.firstIndex = firstIndex;
+    this.lastIndex = lastIndex;
+    this.eventsBefore = eventsBefore;
+    this.runs = runs;
+    this.eventsAfter = eventsAfter;
+  }
+
+  public long getSlotIndex() {
+    return slotIndex;
+  }
+
+  /** Returns the index of the last message in or before this slot. */
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  /** Runs the callbacks. Called at most once, on the delivery thread. */
+  public void deliverTo(Application application) {
+    eventsBefore.forEach(event -> event.accept(application));
+    if (!runs.isEmpty()) {
+      Cursor cursor = new Cursor(firstIndex, runs.getFirst());
+      for (DeliveredRun run : runs) {
+        cursor.deliverRun(run, application);
+      }
+    }
+    eventsAfter.forEach(event -> event.accept(application));
+  }
+
+  /** Presents each message in turn, without copying or allocating. */
+  private static final class Cursor implements Message {
+    private long index;
+    private long sequence;
+    private Peer sender;
+    private ByteBuffer payload;
+
+    Cursor(long firstIndex, DeliveredRun firstRun) {
+      index = firstIndex;
+      sender = firstRun.sender();
+      payload = firstRun.block().getDeliveryBuffer();
+    }
+
+    void deliverRun(DeliveredRun run, Application application) {
+      Block block = run.block();
+      sender = run.sender();
+      payload = block.getDeliveryBuffer();
+      sequence = block.getFirstSequence(run.runIndex());
+      int offset = block.getRunOffset(run.runIndex());
+      for (int remaining = block.getMessageCount(run.runIndex()); remaining > 0; remaining--) {
+        int length = payload.clear().order(ByteOrder.BIG_ENDIAN).getInt(offset);
+        offset += SealedRun.LENGTH_BYTES;
+        payload.limit(offset + length).position(offset);
+        application.onMessage(this);
+        offset += length;
+        index++;
+        sequence++;
+      }
+    }
+
+    @Override
+    public long index() {
+      return index;
+    }
+
+    @Override
+    public Peer sender() {
+      return sender;
+    }
+
+    @Override
+    public long sequence() {
+      return sequence;
+    }
+
+    @Override
+    public ByteBuffer payload() {
+      return payload;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package org.baton.core.delivery;
+
+import java.util.Optional;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.spi.Roster;
+import org.baton.spi.Service;
+
+/** The replicated state, as far as this member has executed the log. */
+public interface Group {
+  Service<Group, Service.None, Events> SERVICE =
+      Service.of(Group.class, Service.None.class, Events.class);
+
+  /** Starts executing after the boundary of an epoch that contains this member. Called once. */
+  void enter(EpochStart start);
+
+  /** Returns the start of the current epoch, if this member has entered the group. */
+  Optional<EpochStart> getEpochStart();
+
+  long getExecutedSlot();
+
+  /** Returns the index of the last message that was ordered. */
+  long getOrderedIndex();
+
+  /** The notifications. */
+  interface Events {
+    /**
+     * This member entered an epoch: its first, or the successor of one that just ended. {@link
+     * #onState} follows. There is no such notification for the epoch that removes this member.
+     */
+    default void onEpoch(EpochStart start) {}
+
+    /** The state changed. {@code roster} is the same object until the membership changes. */
+    default void onState(GroupState state, Roster roster) {}
+
+    /** A slot was executed. Follows the notifications of its effects. */
+    default void onExecuted(long slotIndex) {}
+
+    default void onCheckpoint(Command.Checkpoint checkpoint) {}
+
+    /** The first slot of the epoch was executed, so its voters hold the whole preceding epoch. */
+    default void onEpochEstablished(long epoch) {}
+
+    /** This member's messages up to {@code sequence} were ordered. */
+    default void onAccepted(long sequence) {}
+
+    /** This member executed its own removal, and executes nothing further. */
+    default void onRemoved(GroupState state) {}
+  }
+}

@@ -1,0 +1,40 @@
+package org.baton.core.platform;
+
+import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** The threads, time, network and storage of one member. */
+public interface Platform {
+  /** Returns a monotonic time with an arbitrary origin. */
+  long nanoTime();
+
+  /** Returns the generator for the protocol thread. */
+  RandomGenerator getRandom();
+
+  Network getNetwork();
+
+  ModuleLoader getModuleLoader();
+
+  /** Runs tasks in order on the protocol thread, between handlers. The stack runs after them. */
+  Executor getProtocolExecutor();
+
+  /** Runs the application's callbacks in order. */
+  Executor getDeliveryExecutor();
+
+  /** Completes the application's futures in order. */
+  Executor getResultExecutor();
+
+  /** Runs blocking work, such as disk access and class loading, in any order. */
+  Executor getBackgroundExecutor();
+
+  /** Creates an empty temporary file that is deleted when it is closed. Blocks. */
+  SeekableByteChannel createSpoolFile() throws IOException;
+
+  /**
+   * Stops the network and the executors. Called once, on the protocol thread, as the member's last
+   * action. Tasks already given to the result executor still run.
+   */
+  void shutDown();
+}

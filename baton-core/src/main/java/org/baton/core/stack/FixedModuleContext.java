@@ -1,0 +1,16 @@
+package org.baton.core.stack;
+
+import java.util.function.UnaryOperator;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Service;
+
+/**
+ * The context of a fixed module, which may also intercept services. An interceptor receives the
+ * handle that passes a call on, and returns the handler that receives the calls instead. The
+ * interceptor that was registered last runs first. Queries are not intercepted.
+ */
+public interface FixedModuleContext extends ModuleContext {
+  <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor);
+
+  <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor);
+}

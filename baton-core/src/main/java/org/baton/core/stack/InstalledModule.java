@@ -1,0 +1,237 @@
+package org.baton.core.stack;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.baton.spi.ContractViolation;
+import org.baton.spi.Listener;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Service;
+import org.jspecify.annotations.Nullable;
+
+/** One module instance: its declarations, its life cycle, and the execution of its handlers. */
+final class InstalledModule implements FixedModuleContext {
+  private enum Phase {
+    DECLARING,
+    DECLARED,
+    ACTIVE,
+    REVOKED
+  }
+
+  private record Declaration(Route route, Handler handler) {}
+
+  private final ServiceStack stack;
+  private final ModuleIdentity identity;
+  private final @Nullable Supervisor supervisor;
+  private final ServiceHandles handles;
+  private final Set<Route> requiredRoutes = new LinkedHashSet<>();
+  private final Set<Route> publishedRoutes = new LinkedHashSet<>();
+  private final List<Declaration> providers = new ArrayList<>();
+  private final List<Declaration> subscriptions = new ArrayList<>();
+  private final List<Declaration> listeners = new ArrayList<>();
+  private @Nullable ProtocolModule instance;
+  private HandlerGuard.@Nullable Execution execution;
+  private Phase phase = Phase.DECLARING;
+
+  InstalledModule(ServiceStack stack, ModuleIdentity identity, @Nullable Supervisor supervisor) {
+    this.stack = stack;
+    this.identity = identity;
+    this.supervisor = supervisor;
+    this.handles = new ServiceHandles(stack, this);
+  }
+
+  @Override
+  public <Q> Q require(Service<Q, ?, ?> service) {
+    Route route = declare(service);
+    requiredRoutes.add(route);
+    return handles.create(service.requests(), route, route::getRequestEntry);
+  }
+
+  @Override
+  public <Q> void provide(Service<Q, ?, ?> service, Q provider) {
+    providers.add(new Declaration(declare(service), new Handler(this, provider)));
+  }
+
+  @Override
+  public <R> Listener<R> listen(Service<?, R, ?> service, R handler) {
+    listeners.add(new Declaration(declare(service), new Handler(this, handler)));
+    return new Listener<>(identity.id(), listeners.size() - 1);
+  }
+
+  @Override
+  public <N> void subscribe(Service<?, ?, N> service, N handler) {
+    Route route = declare(service);
+    requiredRoutes.add(route);
+    subscriptions.add(new Declaration(route, new Handler(this, handler)));
+  }
+
+  /** A provider that has been replaced can no longer notify. */
+  @Override
+  public <N> N getNotifier(Service<?, ?, N> service) {
+    Route route = declare(service);
+    publishedRoutes.add(route);
+    return handles.create(
+        service.notifications(),
+        route,
+        () -> route.isProvidedBy(this) ? route.getNotificationEntry() : _ -> null);
+  }
+
+  @Override
+  public <R> R getReplier(Service<?, R, ?> service, Listener<R> listener) {
+    Service<?, R, ?> resolved = identity.scope().resolve(service);
+    for (Declaration provider : providers) {
+      if (provider.route().getService().equals(resolved)) {
+        Endpoint endpoint = stack.getListeners().getEndpoint(listener, service.replies());
+        return handles.create(service.replies(), provider.route(), () -> endpoint);
+      }
+    }
+    throw new ContractViolation(this + " replies for " + service + ", which it does not provide");
+  }
+
+  @Override
+  public <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor) {
+    Route route = declareInterception(service);
+    Endpoint next = route.getRequestEntry();
+    Q handler = interceptor.apply(handles.create(service.requests(), route, () -> next));
+    route.setRequestEntry(new Handler(this, handler));
+  }
+
+  @Override
+  public <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor) {
+    Route route = declareInterception(service);
+    Endpoint next = route.getNotificationEntry();
+    N handler = interceptor.apply(handles.create(service.notifications(), route, () -> next));
+    route.setNotificationEntry(new Handler(this, handler));
+  }
+
+  <M extends ProtocolModule> M construct(Function<? super InstalledModule, M> constructor) {
+    M constructed = requireNonNull(constructor.apply(this), "the factory returned null");
+    instance = constructed;
+    return constructed;
+  }
+
+  void validateProvidesOnly(Route expected) {
+    List<Service<?, ?, ?>> provided = new ArrayList<>();
+    providers.forEach(provider -> provided.add(provider.route().getService()));
+    if (!provided.equals(List.of(expected.getService()))) {
+      throw new ContractViolation(
+          "%s must provide %s alone, but provides %s"
+              .formatted(this, expected.getService().requests().getSimpleName(), provided));
+    }
+  }
+
+  void validateRequirements() {
+    for (Route route : requiredRoutes) {
+      if (!route.isSatisfiable()) {
+        throw new ContractViolation(
+            this + " requires " + route.getService() + ", which no module provides");
+      }
+    }
+    for (Route route : publishedRoutes) {
+      if (providers.stream().noneMatch(provider -> provider.route() == route)) {
+        throw new ContractViolation(
+            this + " notifies for " + route.getService() + ", which it does not provide");
+      }
+    }
+  }
+
+  void bindProviders() {
+    phase = Phase.DECLARED;
+    providers.forEach(provider -> provider.route().bind(provider.handler()));
+  }
+
+  /** The start handler runs before any request or reply that has waited for this module. */
+  void activate() {
+    phase = Phase.ACTIVE;
+    subscriptions.forEach(subscription -> subscription.route().subscribe(subscription.handler()));
+    stack.resume(stack.getListeners().takeRoutableReplies());
+    stack.enqueueFirst(Call.toTask(this, requireNonNull(instance)::start));
+  }
+
+  void revoke() {
+    phase = Phase.REVOKED;
+  }
+
+  /** Runs one handler, and returns what it threw, or null. */
+  @Nullable Throwable invoke(Object target, Call call) {
+    if (supervisor == null) {
+      return call.invoke(target);
+    }
+    HandlerGuard.Execution started = stack.getGuard().begin(this);
+    execution = started;
+    Throwable failure = call.invoke(target);
+    stack.getGuard().end(started);
+    execution = null;
+    return failure != null ? failure : handles.getViolation();
+  }
+
+  /** Runs stack code on behalf of this module, during which its thread cannot be abandoned. */
+  <T extends @Nullable Object> T callStack(Supplier<T> action) {
+    if (supervisor == null) {
+      return action.get();
+    }
+    HandlerGuard.Execution running = execution;
+    if (running == null) {
+      throw new ContractViolation(this + " used a service outside its handlers");
+    }
+    running.enterStack();
+    try {
+      return action.get();
+    } finally {
+      running.returnToModule();
+    }
+  }
+
+  @Nullable Handler findListener(int index, Class<?> replyType) {
+    if (index < 0 || index >= listeners.size()) {
+      return null;
+    }
+    Declaration listener = listeners.get(index);
+    return listener.route().getService().replies() == replyType ? listener.handler() : null;
+  }
+
+  void reportFault(Throwable cause) {
+    requireNonNull(supervisor).onFault(cause);
+  }
+
+  long getId() {
+    return identity.id();
+  }
+
+  boolean isSupervised() {
+    return supervisor != null;
+  }
+
+  boolean isActive() {
+    return phase == Phase.ACTIVE;
+  }
+
+  boolean isRevoked() {
+    return phase == Phase.REVOKED;
+  }
+
+  private Route declare(Service<?, ?, ?> service) {
+    if (phase != Phase.DECLARING) {
+      throw new ContractViolation(this + " declared " + service + " outside its constructor");
+    }
+    return callStack(() -> stack.getRoute(identity.scope().resolve(service)));
+  }
+
+  private Route declareInterception(Service<?, ?, ?> service) {
+    if (isSupervised()) {
+      throw new ContractViolation(this + " is swappable, and cannot intercept " + service);
+    }
+    return declare(service);
+  }
+
+  @Override
+  public String toString() {
+    return identity.name();
+  }
+}

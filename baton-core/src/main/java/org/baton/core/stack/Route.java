@@ -1,0 +1,129 @@
+package org.baton.core.stack;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.spi.ContractViolation;
+import org.baton.spi.Service;
+import org.jspecify.annotations.Nullable;
+
+/** The provider, subscribers, interceptors and waiting requests of one service. */
+final class Route {
+  static final int MAX_WAITING_REQUESTS = 1 << 16;
+
+  private final ServiceStack stack;
+  private final Service<?, ?, ?> service;
+  private final ArrayDeque<Call> waitingRequests = new ArrayDeque<>();
+  private final List<Handler> subscribers = new ArrayList<>();
+  private Endpoint requestEntry = this::routeRequest;
+  private Endpoint notificationEntry = this::routeNotification;
+  private @Nullable Handler provider;
+  private boolean discardsRequests;
+  private boolean swappable;
+
+  Route(ServiceStack stack, Service<?, ?, ?> service) {
+    this.stack = stack;
+    this.service = service;
+  }
+
+  Service<?, ?, ?> getService() {
+    return service;
+  }
+
+  void declareSwappable() {
+    swappable = true;
+  }
+
+  boolean isSatisfiable() {
+    return swappable || provider != null;
+  }
+
+  void bind(Handler newProvider) {
+    if (provider != null) {
+      throw new ContractViolation(
+          "%s and %s both provide %s".formatted(provider.module(), newProvider.module(), service));
+    }
+    provider = newProvider;
+    discardsRequests = false;
+    stack.resume(waitingRequests);
+  }
+
+  void unbind() {
+    provider = null;
+    discardsRequests = false;
+  }
+
+  void bindNullProvider() {
+    provider = null;
+    discardsRequests = true;
+    stack.resume(waitingRequests);
+  }
+
+  void subscribe(Handler subscriber) {
+    subscribers.add(subscriber);
+  }
+
+  void detach(InstalledModule module) {
+    subscribers.removeIf(subscriber -> subscriber.module() == module);
+    if (isProvidedBy(module)) {
+      unbind();
+    }
+  }
+
+  boolean isProvidedBy(InstalledModule module) {
+    return provider != null && provider.module() == module;
+  }
+
+  Endpoint getRequestEntry() {
+    return requestEntry;
+  }
+
+  Endpoint getNotificationEntry() {
+    return notificationEntry;
+  }
+
+  void setRequestEntry(Endpoint interceptor) {
+    requestEntry = interceptor;
+  }
+
+  void setNotificationEntry(Endpoint interceptor) {
+    notificationEntry = interceptor;
+  }
+
+  /** Returns the object that answers queries. */
+  Object getQueryTarget() {
+    if (provider == null || provider.module().isSupervised()) {
+      throw new ContractViolation(service + " has no fixed provider that could answer a query");
+    }
+    return provider.target();
+  }
+
+  String describeProvider() {
+    return provider == null ? "unbound" : provider.module().toString();
+  }
+
+  private @Nullable Handler routeRequest(Call call) {
+    if (provider != null) {
+      return provider;
+    }
+    if (discardsRequests) {
+      call.discard();
+    } else if (waitingRequests.size() < MAX_WAITING_REQUESTS) {
+      waitingRequests.add(call);
+    } else {
+      call.discard();
+      stack.reportViolation(
+          call.getCaller(),
+          new ContractViolation(MAX_WAITING_REQUESTS + " requests already wait for " + service));
+    }
+    return null;
+  }
+
+  /** Each subscriber gets its own call, so that one subscriber's fault cannot affect another. */
+  private @Nullable Handler routeNotification(Call call) {
+    for (int i = subscribers.size() - 1; i >= 0; i--) {
+      stack.enqueueFirst(call.redirect(subscribers.get(i)));
+    }
+    return null;
+  }
+}

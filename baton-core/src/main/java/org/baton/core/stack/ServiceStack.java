@@ -1,0 +1,229 @@
+package org.baton.core.stack;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.baton.spi.ContractViolation;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Service;
+import org.baton.spi.codec.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The modules of one member, their service bindings, and the FIFO queue of calls between them.
+ *
+ * <p>One thread drives the stack by calling {@link #runPending}. Each call runs to completion
+ * before the next starts, so bindings change only between handlers.
+ *
+ * <p>A <b>fixed</b> module is trusted: its exception ends {@code runPending}. A <b>supervised</b>
+ * module is contained: if it throws, floods the queue, breaks a contract or never returns, it is
+ * removed, its handles are revoked, and its {@link Supervisor} is told.
+ */
+public final class ServiceStack {
+  private static final Logger LOG = LoggerFactory.getLogger(ServiceStack.class);
+
+  private final ArrayDeque<Call> queue = new ArrayDeque<>();
+  private final ArrayDeque<Call> launches = new ArrayDeque<>();
+  private final Map<String, Route> routes = new LinkedHashMap<>();
+  private final ListenerDirectory listeners = new ListenerDirectory();
+  private final List<InstalledModule> unstartedModules = new ArrayList<>();
+  private final HandlerGuard guard = new HandlerGuard();
+  private final LongSupplier clock;
+  private long malformedMessageCount;
+
+  /** {@code clock} returns nanoseconds, and measures the call rate of supervised modules. */
+  public ServiceStack(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  /** Constructs a fixed module. It starts at the next {@link #start}. */
+  public <M extends ProtocolModule> M install(
+      ModuleIdentity identity, Function<FixedModuleContext, M> constructor) {
+    InstalledModule module = new InstalledModule(this, identity, null);
+    listeners.register(module);
+    M instance = module.construct(constructor);
+    unstartedModules.add(module);
+    return instance;
+  }
+
+  /** Declares a service whose providers come and go. Modules may require it while it is unbound. */
+  public void declareSwappable(Service<?, ?, ?> service) {
+    getRoute(service).declareSwappable();
+  }
+
+  /**
+   * Validates the fixed modules installed since the last start as a whole, and starts them.
+   *
+   * @throws ContractViolation if a service has two providers, or a required service has none
+   */
+  public void start() {
+    List<InstalledModule> modules = List.copyOf(unstartedModules);
+    unstartedModules.clear();
+    modules.forEach(InstalledModule::bindProviders);
+    modules.forEach(InstalledModule::validateRequirements);
+    modules.reversed().forEach(InstalledModule::activate);
+  }
+
+  /**
+   * Queues the construction of a supervised module that provides exactly {@code service}. The
+   * service is unbound at once, so its requests wait for the new provider; the previous provider
+   * keeps receiving replies and notifications until it is removed.
+   */
+  public void launch(
+      ModuleIdentity identity,
+      Service<?, ?, ?> service,
+      Function<ModuleContext, ProtocolModule> constructor,
+      Supervisor supervisor) {
+    InstalledModule module = new InstalledModule(this, identity, supervisor);
+    listeners.register(module);
+    Route route = getRoute(identity.scope().resolve(service));
+    route.unbind();
+    // The constructor runs as a supervised handler. Both steps precede all queued calls, so that
+    // the module misses no notification.
+    launches.add(Call.toTask(module, () -> module.construct(constructor)));
+    launches.add(Call.toStep(module, () -> bindLaunched(module, route)));
+  }
+
+  private void bindLaunched(InstalledModule module, Route route) {
+    if (module.isRevoked()) {
+      return;
+    }
+    try {
+      module.validateProvidesOnly(route);
+      module.validateRequirements();
+      route.unbind();
+      module.bindProviders();
+      module.activate();
+    } catch (ContractViolation violation) {
+      contain(module, violation);
+    }
+  }
+
+  /** Binds {@code service} to a provider that discards all requests. */
+  public void bindNullProvider(Service<?, ?, ?> service) {
+    getRoute(service).bindNullProvider();
+  }
+
+  /** Removes a module: it is unbound, receives no more calls, and its handles are revoked. */
+  public void remove(long moduleId) {
+    InstalledModule module = listeners.unregister(moduleId);
+    if (module != null) {
+      module.revoke();
+      routes.values().forEach(route -> route.detach(module));
+    }
+  }
+
+  /** Runs queued calls, and the calls that they make, until the queue is empty. */
+  public void runPending() {
+    InstalledModule stuckModule = guard.takeAbandonedModule();
+    if (stuckModule != null) {
+      contain(stuckModule, new ContractViolation("a handler did not return"));
+    }
+    for (Call call = pollCall(); call != null; call = pollCall()) {
+      Handler handler = call.getEndpoint().route(call);
+      if (handler != null) {
+        dispatch(call, handler);
+      }
+    }
+  }
+
+  /** Drops all queued and waiting calls, and releases their buffers. */
+  public void close() {
+    queue.forEach(Call::discard);
+    queue.clear();
+    listeners.discardWaitingReplies();
+  }
+
+  public HandlerGuard getGuard() {
+    return guard;
+  }
+
+  public long getMalformedMessageCount() {
+    return malformedMessageCount;
+  }
+
+  /** Returns the name of the bound provider of each service. */
+  public Map<String, String> describeBindings() {
+    Map<String, String> bindings = new LinkedHashMap<>();
+    routes.forEach((name, route) -> bindings.put(name, route.describeProvider()));
+    return bindings;
+  }
+
+  private @Nullable Call pollCall() {
+    return launches.isEmpty() ? queue.poll() : launches.poll();
+  }
+
+  private void dispatch(Call call, Handler handler) {
+    InstalledModule module = handler.module();
+    if (module.isRevoked()) {
+      call.discard();
+      return;
+    }
+    Throwable failure = module.invoke(handler.target(), call);
+    if (failure == null) {
+      return;
+    }
+    if (module.isSupervised()) {
+      contain(module, failure);
+    } else if (failure instanceof ContractViolation violation) {
+      reportViolation(call.getCaller(), violation);
+    } else if (failure instanceof MalformedMessageException) {
+      malformedMessageCount++;
+      LOG.debug("{} dropped a malformed message", module, failure);
+    } else {
+      throw new IllegalStateException("the fixed module " + module + " failed", failure);
+    }
+  }
+
+  void reportViolation(InstalledModule caller, ContractViolation violation) {
+    if (!caller.isSupervised()) {
+      throw new IllegalStateException("the fixed module " + caller + " failed", violation);
+    }
+    contain(caller, violation);
+  }
+
+  private void contain(InstalledModule module, Throwable cause) {
+    if (!module.isRevoked()) {
+      remove(module.getId());
+      module.reportFault(cause);
+    }
+  }
+
+  void enqueue(Call call) {
+    queue.add(call);
+  }
+
+  void enqueueFirst(Call call) {
+    queue.addFirst(call);
+  }
+
+  /** Puts calls that were waiting ahead of all queued calls, which they precede. */
+  void resume(ArrayDeque<Call> waitingCalls) {
+    while (!waitingCalls.isEmpty()) {
+      queue.addFirst(waitingCalls.removeLast());
+    }
+  }
+
+  Route getRoute(Service<?, ?, ?> service) {
+    Route route = routes.computeIfAbsent(service.name(), _ -> new Route(this, service));
+    if (!route.getService().equals(service)) {
+      throw new IllegalStateException("two different services are named " + service);
+    }
+    return route;
+  }
+
+  ListenerDirectory getListeners() {
+    return listeners;
+  }
+
+  long getNanos() {
+    return clock.getAsLong();
+  }
+}

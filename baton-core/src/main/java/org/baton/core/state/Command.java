@@ -1,0 +1,44 @@
+package org.baton.core.state;
+
+import java.util.List;
+import org.baton.api.ModuleKind;
+import org.baton.api.Peer;
+
+/**
+ * An instruction to the group, ordered in a slot. Commands may be lost, repeated or late, so each
+ * is idempotent and names the state to which it applies, and its sender repeats it until it sees
+ * the effect.
+ */
+public sealed interface Command {
+  /**
+   * The leader's periodic slot, which also proves that a majority is still voting.
+   *
+   * @param stableSlot every member has executed the slots up to this one
+   * @param throttled senders must wait for lagging members
+   */
+  record Checkpoint(long stableSlot, boolean throttled) implements Command {}
+
+  /** Ends {@code epoch}: admits learners, promotes learners to voters, and removes members. */
+  record ChangeView(long epoch, List<Peer> admitted, List<Long> promoted, List<Removal> removals)
+      implements Command {}
+
+  /** Moves roles away from suspected members, and makes recovered ones eligible again. */
+  record ChangeRoles(long epoch, List<Long> demoted, List<Long> restored) implements Command {}
+
+  /**
+   * Opens a recovery round: installs its owner as the leader, with fresh module instances.
+   *
+   * @param orderStalled the order module made no progress although its members were responsive
+   */
+  record Recover(long leaderId, List<Long> demoted, boolean orderStalled) implements Command {}
+
+  record StartSwap(SwapProposal proposal) implements Command {}
+
+  /** One voter has loaded the modules, or has passed their trial. */
+  record ApproveSwap(String swapId, boolean trial, long voterId) implements Command {}
+
+  record AbortSwap(String swapId, String reason) implements Command {}
+
+  /** An instance of a running module failed, so the group installs its fallback. */
+  record ReportFault(ModuleKind kind, long moduleId, String reason) implements Command {}
+}

@@ -1,0 +1,75 @@
+package org.baton.core.state;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+
+/**
+ * Which modules the group runs.
+ *
+ * @param lastModuleId the last id given to a module instance
+ * @param installations one per {@link ModuleKind}, in its order
+ * @param foundingModules the last resort when a module and its predecessor have both failed
+ * @param rollbackModules what the last completed swap replaced
+ * @param history the most recent swaps, oldest first
+ * @param stallCount recent recoveries that the order module caused
+ * @param stallExpiry the checkpoints left until {@code stallCount} returns to 0
+ */
+public record Deployment(
+    long lastModuleId,
+    List<Installation> installations,
+    List<ModuleSpec> foundingModules,
+    List<ModuleSpec> rollbackModules,
+    Optional<PendingSwap> pendingSwap,
+    List<SwapRecord> history,
+    int stallCount,
+    int stallExpiry) {
+  /** Fixed modules have the ids up to this one. */
+  public static final long LAST_FIXED_MODULE_ID = 32;
+
+  static final int MAX_HISTORY = 128;
+
+  static Deployment found(List<ModuleSpec> modules) {
+    List<ModuleSpec> sorted =
+        modules.stream().sorted(Comparator.comparing(ModuleSpec::kind)).toList();
+    if (!sorted.stream().map(ModuleSpec::kind).toList().equals(List.of(ModuleKind.values()))) {
+      throw new IllegalArgumentException("modules " + modules + " must have one of each kind");
+    }
+    long moduleId = LAST_FIXED_MODULE_ID;
+    List<Installation> installations = new ArrayList<>();
+    for (ModuleSpec spec : sorted) {
+      moduleId++;
+      installations.add(new Installation(spec, spec, moduleId, moduleId));
+    }
+    return new Deployment(
+        moduleId, List.copyOf(installations), sorted, List.of(), Optional.empty(), List.of(), 0, 0);
+  }
+
+  public Installation getInstallation(ModuleKind kind) {
+    return installations.stream().filter(it -> it.spec().kind() == kind).findAny().orElseThrow();
+  }
+
+  public List<ModuleSpec> getModules() {
+    return installations.stream().map(Installation::spec).toList();
+  }
+
+  /** Returns the modules that run, or that the group may have to start without a new upload. */
+  public Set<ModuleSpec> getRetainedModules() {
+    Set<ModuleSpec> retained = new LinkedHashSet<>(getModules());
+    installations.forEach(installation -> retained.add(installation.fallback()));
+    retained.addAll(foundingModules);
+    retained.addAll(rollbackModules);
+    pendingSwap.ifPresent(swap -> retained.addAll(swap.modules()));
+    return retained;
+  }
+
+  public Optional<SwapRecord> findSwap(String swapId) {
+    return history.stream().filter(swap -> swap.id().equals(swapId)).findAny();
+  }
+}

@@ -1,0 +1,35 @@
+package org.baton.core.state;
+
+import java.util.List;
+import java.util.Optional;
+import org.baton.api.Departure;
+import org.baton.api.Peer;
+import org.baton.api.Roles;
+import org.baton.spi.Roster;
+
+/**
+ * Who is in the group.
+ *
+ * @param epoch increases whenever {@code voters} or {@code learners} change
+ * @param voters the view that applications see
+ * @param learners joiners that receive the log but do not vote until they have a snapshot
+ * @param departures the most recent removals, oldest first
+ */
+public record Membership(
+    long epoch, List<Peer> voters, List<Peer> learners, Roles roles, List<Departure> departures) {
+  public static final int MAX_MEMBERS = 4096;
+  static final int MAX_DEPARTURES = 2048;
+
+  static Membership found(Peer founder) {
+    List<Peer> members = List.of(founder);
+    return new Membership(1, members, List.of(), new Roles(members, List.of()), List.of());
+  }
+
+  public Roster createRoster(Peer self) {
+    return new Roster(self, voters, learners, roles);
+  }
+
+  public Optional<Departure> findDeparture(long memberId) {
+    return departures.stream().filter(departure -> departure.member().id() == memberId).findAny();
+  }
+}

@@ -1,0 +1,25 @@
+package org.baton.core.state;
+
+import java.util.List;
+import org.baton.api.ModuleSpec;
+
+/**
+ * The one swap in progress.
+ *
+ * @param modules the modules to install; for a rollback, they are not in the proposal
+ * @param approvals the ids of the voters that have passed the current phase
+ * @param trialId 0 while members load the modules; then the first module id of the trial
+ */
+public record PendingSwap(
+    SwapProposal proposal, List<ModuleSpec> modules, List<Long> approvals, long trialId) {
+  /** The ids that a trial reserves for its modules, and for the fixed modules that drive them. */
+  public static final int TRIAL_MODULE_IDS = 8;
+
+  public String getId() {
+    return proposal.id();
+  }
+
+  public boolean isInTrial() {
+    return trialId != 0;
+  }
+}

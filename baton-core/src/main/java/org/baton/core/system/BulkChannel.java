@@ -1,0 +1,55 @@
+package org.baton.core.system;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.spi.Listener;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.codec.Codec;
+
+/**
+ * Typed headers with bulk bodies, between the instances of one fixed module.
+ *
+ * @param <H> the header: a record, or a sealed interface of records
+ */
+public final class BulkChannel<H> {
+  /** Receives frames. */
+  @FunctionalInterface
+  public interface Handler<H> {
+    /** {@code body} is valid during the call unless the handler retains it. */
+    void onFrame(Peer source, H header, ByteBuf body);
+  }
+
+  private final BulkTransport transport;
+  private final Codec<H> codec;
+  private final Listener<BulkTransport.Receiver> listener;
+
+  public BulkChannel(ModuleContext context, Class<H> headerType, Handler<H> handler) {
+    Codec<H> headerCodec = Codec.of(headerType);
+    this.transport = context.require(BulkTransport.SERVICE);
+    this.codec = headerCodec;
+    this.listener =
+        context.listen(
+            BulkTransport.SERVICE,
+            (source, header, body) -> {
+              try {
+                handler.onFrame(source, headerCodec.decode(header), body);
+              } finally {
+                body.release();
+              }
+            });
+  }
+
+  /** The caller keeps its reference to {@code body}. */
+  public void send(List<Peer> destinations, H header, ByteBuf body) {
+    if (!destinations.isEmpty()) {
+      transport.send(destinations, listener, codec.encode(header), body.retain());
+    }
+  }
+
+  public void send(Peer destination, H header, byte[] body) {
+    transport.send(
+        List.of(destination), listener, codec.encode(header), Unpooled.wrappedBuffer(body));
+  }
+}

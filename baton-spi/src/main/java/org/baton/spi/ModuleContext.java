@@ -1,0 +1,27 @@
+package org.baton.spi;
+
+/**
+ * A module's only connection to its member. The module declares what it provides and requires by
+ * calling this interface from its constructor, and the stack validates those declarations before
+ * the module starts. The returned handles work from {@link ProtocolModule#start} until the module
+ * retires.
+ */
+public interface ModuleContext {
+  /** Declares a dependency, and returns the handle that makes requests to it. */
+  <Q> Q require(Service<Q, ?, ?> service);
+
+  /** Declares that {@code provider} handles the requests of {@code service}. */
+  <Q> void provide(Service<Q, ?, ?> service, Q provider);
+
+  /** Registers a reply handler. Every member must register its listeners in the same order. */
+  <R> Listener<R> listen(Service<?, R, ?> service, R handler);
+
+  /** Registers a notification handler. */
+  <N> void subscribe(Service<?, ?, N> service, N handler);
+
+  /** Returns the handle that notifies the subscribers of a service that this module provides. */
+  <N> N getNotifier(Service<?, ?, N> service);
+
+  /** Returns the handle that replies to a listener of a service that this module provides. */
+  <R> R getReplier(Service<?, R, ?> service, Listener<R> listener);
+}

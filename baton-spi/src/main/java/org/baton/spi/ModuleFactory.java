@@ -1,0 +1,22 @@
+package org.baton.spi;
+
+import org.baton.api.ModuleDescription;
+
+/**
+ * Creates the instances of one swappable algorithm. A jar lists its factories in {@code
+ * META-INF/services/org.baton.spi.ModuleFactory}.
+ */
+public interface ModuleFactory {
+  /** The version of this SPI. A jar states it in the manifest attribute Baton-SPI-Version. */
+  int SPI_VERSION = 1;
+
+  ModuleDescription describe();
+
+  /**
+   * Creates an instance that provides the service of its kind. The stack replaces the instance
+   * whenever the roster changes, so an algorithm never handles a membership change.
+   *
+   * @throws IllegalArgumentException if a parameter is invalid; the swap is then refused
+   */
+  ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters);
+}

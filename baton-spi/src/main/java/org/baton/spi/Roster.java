@@ -1,0 +1,92 @@
+package org.baton.spi;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.api.Roles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The static membership of one module instance. Apart from {@link #getSelf}, it is equal on all
+ * members, so they can derive one overlay from it without communicating.
+ *
+ * <p>A multicast or order instance is replaced when the members or their roles change. A failure
+ * detector is replaced only when the members change, and must not depend on the roles.
+ */
+public final class Roster {
+  private final Peer self;
+  private final List<Peer> members;
+  private final int voterCount;
+  private final Roles roles;
+  private final Map<Long, Integer> ranks = new HashMap<>();
+  private final BitSet eligibleRanks = new BitSet();
+
+  public Roster(Peer self, List<Peer> voters, List<Peer> learners, Roles roles) {
+    this.self = self;
+    this.members = Stream.concat(voters.stream(), learners.stream()).toList();
+    this.voterCount = voters.size();
+    this.roles = roles;
+    for (int rank = 0; rank < members.size(); rank++) {
+      ranks.put(members.get(rank).id(), rank);
+    }
+    eligibleRanks.set(0, voterCount);
+    roles.demoted().forEach(demoted -> eligibleRanks.clear(getRank(demoted.id())));
+  }
+
+  public Peer getSelf() {
+    return self;
+  }
+
+  /**
+   * Returns the voters, then the learners. A member's index in this list is its rank. When a voter
+   * leaves, the last voter takes its rank, and the other voters keep theirs.
+   */
+  public List<Peer> getMembers() {
+    return members;
+  }
+
+  /** Returns the members that send and vote. The others are joining, and only receive. */
+  public List<Peer> getVoters() {
+    return members.subList(0, voterCount);
+  }
+
+  /** Returns the rank of the member with this id, or -1 if there is none. */
+  public int getRank(long memberId) {
+    return ranks.getOrDefault(memberId, -1);
+  }
+
+  /** Returns the member with this id, or null if there is none. */
+  public @Nullable Peer findMember(long memberId) {
+    int rank = getRank(memberId);
+    return rank < 0 ? null : members.get(rank);
+  }
+
+  public boolean isVoter(long memberId) {
+    int rank = getRank(memberId);
+    return rank >= 0 && rank < voterCount;
+  }
+
+  /** Tells whether a member should write, relay or propose: it is a voter, and not demoted. */
+  public boolean isEligible(Peer member) {
+    int rank = getRank(member.id());
+    return rank >= 0 && eligibleRanks.get(rank);
+  }
+
+  /** Returns the number of voters that form a strict majority. */
+  public int getMajority() {
+    return voterCount / 2 + 1;
+  }
+
+  /** Returns the first coordinator, which is always eligible. */
+  public Peer getLeader() {
+    return roles.leader();
+  }
+
+  /** Returns up to three eligible members, leader first, that have warm links to every member. */
+  public List<Peer> getCoordinators() {
+    return roles.coordinators();
+  }
+}

@@ -1,0 +1,34 @@
+package org.baton.spi.service;
+
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.spi.Listener;
+import org.baton.spi.Service;
+
+/** Packs runs into blocks, and holds each block until every member has executed it. */
+public interface BlockStore {
+  Service<BlockStore, Relay, Service.None> SERVICE =
+      Service.of(BlockStore.class, Relay.class, Service.None.class);
+
+  /**
+   * Sends {@code run} to a voter, which may be self. That writer packs it into the next block of
+   * its lane, and calls {@link ReliableMulticast#disseminate}.
+   */
+  void append(Run run, Peer writer);
+
+  /**
+   * Sends a block that this member holds. Each destination stores it, and replies to {@code
+   * listener} the first time that the block is forwarded to it.
+   *
+   * @param route any value that the destinations need, such as the index of a tree
+   */
+  void forward(BlockId block, List<Peer> destinations, int route, Listener<Relay> listener);
+
+  /** Tells whether this member has received the block. */
+  boolean contains(BlockId block);
+
+  /** The replies. */
+  interface Relay {
+    void onBlock(BlockId block, int route, Peer source);
+  }
+}

@@ -1,0 +1,79 @@
+package org.baton.spi.service;
+
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.spi.Listener;
+import org.baton.spi.Service;
+
+/**
+ * The replicated log of slots, which outlives every order module.
+ *
+ * <p>A member votes for a slot, automatically, once it holds all slots up to it and their blocks. A
+ * vote covers all earlier slots. A member that has collected the votes of a majority knows that the
+ * slot is decided. Modules move slots, votes and decisions between members, but cannot construct
+ * them. Whatever a route loses is repaired, slowly, by pull.
+ */
+public interface VoteLog {
+  Service<VoteLog, Relay, Events> SERVICE = Service.of(VoteLog.class, Relay.class, Events.class);
+
+  /**
+   * Appends a slot with {@code cut} and the stack's pending commands, and replies to {@code
+   * listener} on this member. Does nothing if a later round or instance has taken the turn.
+   *
+   * <p>It is a contract violation to use a turn twice, to use one that was never offered, to cut a
+   * block that this member lacks, or to pass the turn to a member that is not a voter.
+   */
+  void propose(Turn turn, Cut cut, Peer nextProposer, Listener<Relay> listener);
+
+  /**
+   * Sends a slot, and this member's latest decision. Each destination replies to {@code listener}
+   * the first time that the slot is sent to it, once it has the preceding slots.
+   */
+  void sendSlot(long slotIndex, List<Peer> destinations, Listener<Relay> listener);
+
+  /** Sends the votes that this member has collected, to each destination that lacks some. */
+  void sendVotes(List<Peer> destinations);
+
+  /** Sends the latest decision to each destination to which it has not been sent. */
+  void sendDecision(List<Peer> destinations);
+
+  /**
+   * Runs an election for this member. With the promises of a majority, the new round continues from
+   * the highest log among them, and this member gets its first turn. A lost election has no reply.
+   */
+  void openRound();
+
+  /** Returns the largest cut that this member can propose. */
+  Cut getAvailableCut();
+
+  /** Tells whether this member can still use {@code turn}. */
+  boolean isOpen(Turn turn);
+
+  /** Returns the member that has the turn after the last slot of this member's log. */
+  Peer getNextProposer();
+
+  long getLastIndex();
+
+  long getDecidedIndex();
+
+  /** Returns the last slot for which {@code voter} is known to have voted in this round, or 0. */
+  long getVote(Peer voter);
+
+  /** The replies. */
+  interface Relay {
+    /** {@code source} is the member that sent the slot, or self for this member's proposal. */
+    void onSlot(long slotIndex, Peer proposer, Peer source);
+  }
+
+  /** The notifications. A retiring instance receives them too, until all members have switched. */
+  interface Events {
+    /** This member voted, or received votes that were new to it. */
+    default void onVotes() {}
+
+    /** The decided index advanced, by a majority of votes or by another member's decision. */
+    default void onDecided(long slotIndex) {}
+
+    /** A new round has started. Earlier turns and votes are void. */
+    default void onRoundOpened(Peer owner) {}
+  }
+}
