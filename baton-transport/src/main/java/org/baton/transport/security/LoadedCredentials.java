@@ -1,0 +1,142 @@
+package org.baton.transport.security;
+
+import java.security.GeneralSecurityException;
+import java.security.Key;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.CertPathBuilder;
+import java.security.cert.CertStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CollectionCertStoreParameters;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509CertSelector;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.baton.api.Credentials;
+
+/**
+ * The parsed content of {@link Credentials}.
+ *
+ * @param certificateChain the holder's certificate, then any intermediates
+ */
+public record LoadedCredentials(
+    List<X509Certificate> authorities,
+    List<X509Certificate> certificateChain,
+    PrivateKey privateKey) {
+
+  /**
+   * Reads the files, and checks that the key belongs to the certificate.
+   *
+   * @throws IllegalArgumentException naming the file that is missing or invalid
+   */
+  public static LoadedCredentials load(Credentials files) {
+    return parse(readFiles(files));
+  }
+
+  record PemFiles(PemFile authorities, PemFile certificateChain, PemFile privateKey) {}
+
+  static PemFiles readFiles(Credentials files) {
+    return new PemFiles(
+        PemFile.read(files.authorities()),
+        PemFile.read(files.certificateChain()),
+        PemFile.read(files.privateKey()));
+  }
+
+  static LoadedCredentials parse(PemFiles files) {
+    List<X509Certificate> authorities = files.authorities().parseCertificates();
+    List<X509Certificate> chain = files.certificateChain().parseCertificates();
+    PublicKey publicKey = chain.getFirst().getPublicKey();
+    PrivateKey privateKey = files.privateKey().parsePrivateKey(publicKey.getAlgorithm());
+    if (!isKeyPair(privateKey, publicKey)) {
+      throw new IllegalArgumentException(
+          files.privateKey() + " is not the key of the certificate in " + files.certificateChain());
+    }
+    return new LoadedCredentials(authorities, chain, privateKey);
+  }
+
+  /** Returns the name of the {@link Signature} algorithm to use with {@code key}. */
+  public static String getSignatureAlgorithm(Key key) {
+    return switch (key.getAlgorithm()) {
+      case "EC" -> "SHA256withECDSA";
+      case "RSA" -> "SHA256withRSA";
+      default ->
+          throw new IllegalArgumentException(
+              "key algorithm " + key.getAlgorithm() + " is not supported; use EC or RSA");
+    };
+  }
+
+  public String signatureAlgorithm() {
+    return getSignatureAlgorithm(privateKey);
+  }
+
+  /**
+   * Checks that {@code chain} is valid now, leads to one of {@link #authorities}, and starts with a
+   * certificate that grants {@code role} in {@code group}.
+   */
+  public void verifyChain(List<X509Certificate> chain, Role role, String group)
+      throws CertificateException {
+    if (chain.isEmpty()) {
+      throw new CertificateException("the certificate chain is empty");
+    }
+    X509Certificate holder = chain.getFirst();
+    checkValidityPeriod(holder);
+    try {
+      buildTrustedPath(holder, chain);
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException(
+          "certificate '%s', issued by '%s', has no valid path to a trusted authority"
+              .formatted(holder.getSubjectX500Principal(), holder.getIssuerX500Principal()),
+          e);
+    }
+    role.checkGranted(holder, group);
+  }
+
+  private void buildTrustedPath(X509Certificate holder, List<X509Certificate> chain)
+      throws GeneralSecurityException {
+    var target = new X509CertSelector();
+    target.setCertificate(holder);
+    var parameters =
+        new PKIXBuilderParameters(
+            authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()),
+            target);
+    parameters.setRevocationEnabled(false);
+    parameters.addCertStore(
+        CertStore.getInstance("Collection", new CollectionCertStoreParameters(chain)));
+    CertPathBuilder.getInstance("PKIX").build(parameters);
+  }
+
+  private static void checkValidityPeriod(X509Certificate certificate) throws CertificateException {
+    Instant start = certificate.getNotBefore().toInstant();
+    Instant end = certificate.getNotAfter().toInstant();
+    Instant now = Instant.now();
+    if (now.isBefore(start) || now.isAfter(end)) {
+      throw new CertificateException(
+          "certificate '%s' is valid only from %s to %s"
+              .formatted(certificate.getSubjectX500Principal(), start, end));
+    }
+  }
+
+  private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey) {
+    try {
+      Signature signature = Signature.getInstance(getSignatureAlgorithm(privateKey));
+      signature.initSign(privateKey);
+      byte[] signed = signature.sign();
+      signature.initVerify(publicKey);
+      return signature.verify(signed);
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  /** Omits the private key. */
+  @Override
+  public String toString() {
+    return certificateChain.getFirst().getSubjectX500Principal().toString();
+  }
+}
