@@ -16,5 +16,9 @@
       <groupId>org.baton</groupId>
       <artifactId>baton-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
   </dependencies>
 </project>

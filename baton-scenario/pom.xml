@@ -20,5 +20,9 @@
       <groupId>org.baton</groupId>
       <artifactId>baton-checker</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,180 @@
+package org.baton.checker.history;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.baton.api.Message;
+import org.baton.api.MessageId;
+import org.baton.api.Peer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records deliveries in a form whose size per member is nearly independent of their number:
+ *
+ * <ul>
+ *   <li>the running hash at the end of each chunk of {@link #CHUNK_SIZE} indexes;
+ *   <li>the running hash at each of the last {@link #CHUNK_SIZE} indexes, in a ring;
+ *   <li>the running hash at every index of a share of the chunks, so that some member has the
+ *       reference value for the index at which another one crashed;
+ *   <li>for each sender, the last sequence number and a digest of all its messages.
+ * </ul>
+ */
+final class DeliveryRecorder {
+  static final int CHUNK_SIZE = 4096;
+  static final int CHECKPOINT_BYTES = 16;
+  static final int RING_BYTES = CHUNK_SIZE * Integer.BYTES;
+  private static final int MIN_COPIES_PER_CHUNK = 8;
+  private static final int MAX_RECORDED_ANOMALIES = 100;
+
+  /** The state of one sender. The cell in the history is updated with a single aligned store. */
+  private static final class Sender {
+    final long id;
+    final ByteBuffer segment;
+    final int offset;
+    final LatencyRecorder.SenderPeak peak;
+    long sequence;
+    int digest;
+
+    Sender(long id, RecordStream stream, LatencyRecorder latency) {
+      this.id = id;
+      offset = stream.reserve(20);
+      segment = stream.getSegment().putLong(offset, id);
+      stream.commit(20);
+      peak = latency.addSender(id);
+    }
+
+    void update(long newSequence, int newDigest) {
+      sequence = newSequence;
+      digest = newDigest;
+      segment.putLong(offset + 8, newSequence << 32 | Integer.toUnsignedLong(newDigest));
+    }
+  }
+
+  private final Consumer<HistoryEvent> events;
+  private final LatencyRecorder latency;
+  private final RecordStream checkpoints;
+  private final RecordStream senderCells;
+  private final ByteBuffer tail;
+  private final CRC32C checksum = new CRC32C();
+  private final Map<Peer, Sender> senders = new LinkedHashMap<>();
+  private @Nullable Sender lastSender;
+  private long lastIndex;
+  private long runningHash;
+  private int chunkStride = 1;
+  private int rank;
+  private int anomalyCount;
+
+  DeliveryRecorder(HistorySink sink, LatencyRecorder latency, Consumer<HistoryEvent> events) {
+    this.events = events;
+    this.latency = latency;
+    checkpoints = new RecordStream(sink, RecordStream.Type.CHECKPOINTS);
+    senderCells = new RecordStream(sink, RecordStream.Type.SENDERS);
+    RecordStream tailStream = new RecordStream(sink, RecordStream.Type.TAIL);
+    int tailBytes = Long.BYTES + RING_BYTES;
+    int offset = tailStream.reserve(tailBytes);
+    tail = tailStream.getSegment().slice(offset, tailBytes).order(ByteOrder.LITTLE_ENDIAN);
+    tailStream.commit(tailBytes);
+  }
+
+  long getLastIndex() {
+    return lastIndex;
+  }
+
+  void recordDelivery(Message message, long nowNanos) {
+    long index = message.index();
+    long sequence = message.sequence();
+    Sender sender = findSender(message.sender());
+    if (index != lastIndex + 1) {
+      recordAnomaly(new HistoryEvent.IndexSkipped(nowNanos, lastIndex + 1, index));
+    }
+    if (sequence != sender.sequence + 1) {
+      recordAnomaly(
+          new HistoryEvent.SequenceSkipped(
+              nowNanos, index, new MessageId(sender.id, sequence), sender.sequence + 1));
+    }
+    ByteBuffer payload = message.payload();
+    latency.recordDelivery(
+        sender.peak, HistoryRecorder.getScheduledTime(payload, nowNanos), nowNanos);
+    int messageHash = Hashes.hashMessage(sequence, Hashes.hashPayload(checksum, payload));
+    runningHash = Hashes.extendRunningHash(runningHash, index, sender.id, messageHash);
+    sender.update(sequence, sender.digest + messageHash);
+    storeLastIndex(index);
+    if (index % CHUNK_SIZE == 0) {
+      recordCheckpoint();
+    }
+  }
+
+  /** Spreads the chunks that are kept in full evenly over the members of a view. */
+  void assignChunks(int memberCount, int ownRank) {
+    chunkStride = ownRank < 0 ? 1 : Math.max(1, memberCount / MIN_COPIES_PER_CHUNK);
+    rank = ownRank;
+  }
+
+  /** Returns the recorder's part of an application snapshot. */
+  byte[] saveState() {
+    ByteBuffer state = ByteBuffer.allocate(20 + 20 * senders.size());
+    state.putLong(lastIndex).putLong(runningHash).putInt(senders.size());
+    senders.values().forEach(s -> state.putLong(s.id).putLong(s.sequence).putInt(s.digest));
+    return state.array();
+  }
+
+  void restoreState(long index, InputStream snapshot, long nowNanos) throws IOException {
+    DataInputStream input = new DataInputStream(snapshot);
+    events.accept(new HistoryEvent.Restored(nowNanos, index, input.readLong()));
+    runningHash = input.readLong();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      findSender(new Peer(input.readLong(), "", "", "")).update(input.readLong(), input.readInt());
+    }
+    storeLastIndex(index);
+  }
+
+  private Sender findSender(Peer peer) {
+    Sender sender = lastSender;
+    if (sender == null || sender.id != peer.id()) {
+      sender = senders.get(peer);
+      if (sender == null) {
+        sender = new Sender(peer.id(), senderCells, latency);
+        senders.put(peer, sender);
+      }
+      lastSender = sender;
+    }
+    return sender;
+  }
+
+  private void storeLastIndex(long index) {
+    lastIndex = index;
+    tail.putInt(Long.BYTES + getRingOffset(index), (int) runningHash);
+    VarHandle.storeStoreFence();
+    tail.putLong(0, index);
+  }
+
+  static int getRingOffset(long index) {
+    return (int) (index & (CHUNK_SIZE - 1)) * Integer.BYTES;
+  }
+
+  private void recordCheckpoint() {
+    boolean keepsChunk = (lastIndex / CHUNK_SIZE + rank) % chunkStride == 0;
+    int length = CHECKPOINT_BYTES + (keepsChunk ? RING_BYTES : 0);
+    int offset = checkpoints.reserve(length);
+    checkpoints
+        .getSegment()
+        .putLong(offset, lastIndex)
+        .putLong(offset + 8, runningHash)
+        .put(offset + CHECKPOINT_BYTES, tail, Long.BYTES, length - CHECKPOINT_BYTES);
+    checkpoints.commit(length);
+  }
+
+  private void recordAnomaly(HistoryEvent anomaly) {
+    if (anomalyCount < MAX_RECORDED_ANOMALIES) {
+      anomalyCount++;
+      events.accept(anomaly);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.baton.checker.history;
+
+import java.util.List;
+import org.baton.api.MessageId;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Resolution;
+import org.baton.api.SwapRecord;
+import org.baton.api.Termination;
+
+/** An infrequent entry of a history. */
+public sealed interface HistoryEvent {
+  long timeNanos();
+
+  record Started(long timeNanos, int memberIndex) implements HistoryEvent {}
+
+  record Identified(long timeNanos, long id) implements HistoryEvent {}
+
+  /** {@code snapshotIndex} is the index at which the donor really took the snapshot. */
+  record Restored(long timeNanos, long index, long snapshotIndex) implements HistoryEvent {}
+
+  record SnapshotTaken(long timeNanos, long index) implements HistoryEvent {}
+
+  /** {@code deliveredIndex} is the member's own last index at the callback. */
+  record ViewInstalled(
+      long timeNanos, long deliveredIndex, long viewId, long viewIndex, List<Long> memberIds)
+      implements HistoryEvent {}
+
+  record RolesChanged(long timeNanos, List<Long> coordinatorIds, List<Long> demotedIds)
+      implements HistoryEvent {}
+
+  record SwapRequested(long timeNanos, String swapId) implements HistoryEvent {}
+
+  /** {@code deliveredIndex} is the member's own last index at the callback. */
+  record SwapReported(long timeNanos, long deliveredIndex, SwapRecord swap)
+      implements HistoryEvent {}
+
+  /** The future of a swap request completed. */
+  record SwapReturned(long timeNanos, SwapRecord swap) implements HistoryEvent {}
+
+  record Resolved(long timeNanos, MessageId id, Resolution resolution) implements HistoryEvent {}
+
+  record LeaveRequested(long timeNanos) implements HistoryEvent {}
+
+  record Terminated(long timeNanos, Termination termination) implements HistoryEvent {}
+
+  /** A delivery had the index {@code actual} instead of {@code expected}. */
+  record IndexSkipped(long timeNanos, long expected, long actual) implements HistoryEvent {}
+
+  /** The delivery at {@code index} was {@code id}, not its sender's sequence {@code expected}. */
+  record SequenceSkipped(long timeNanos, long index, MessageId id, long expected)
+      implements HistoryEvent {}
+
+  /** The run ended while the member had {@code modules} bound. */
+  record Finished(long timeNanos, List<ModuleSpec> modules) implements HistoryEvent {}
+}

@@ -1,0 +1,59 @@
+package org.baton.scenario.format;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import org.baton.api.ModuleKind;
+
+/** What an event does. */
+public sealed interface Action {
+  /**
+   * A swap request.
+   *
+   * @param moduleCycle the kinds that each repetition replaces atomically; never empty
+   * @param implementation a module name, {@code next}, {@code same}, {@code new_artifact}, {@code
+   *     initialization_failure}, {@code missing_artifact} or {@code no_progress}
+   */
+  record Swap(
+      String id,
+      List<List<ModuleKind>> moduleCycle,
+      String implementation,
+      Map<String, String> parameters,
+      int concurrentRequestCount,
+      List<Target> faultyTargets)
+      implements Action {
+    public List<ModuleKind> getModules(int repetition) {
+      return moduleCycle.get(repetition % moduleCycle.size());
+    }
+  }
+
+  record Kill(KillMode mode) implements Action {}
+
+  record Pause() implements Action {}
+
+  record Restart() implements Action {}
+
+  /** With {@code oneWay}, only packets to the first side are dropped. */
+  record Partition(List<Side> sides, boolean oneWay) implements Action {}
+
+  record Heal() implements Action {}
+
+  record Join() implements Action {}
+
+  record Leave() implements Action {}
+
+  /** A {@code deliveryRateFraction} of 0 blocks the callback. */
+  record SlowConsumer(double deliveryRateFraction) implements Action {}
+
+  record SetNetwork(Scenario.Network network) implements Action {}
+
+  enum KillMode {
+    PROCESS,
+    SILENT
+  }
+
+  /** One side of a partition. With none of the three sizes, it consists of {@code include}. */
+  record Side(
+      OptionalDouble fraction, OptionalInt count, boolean remainder, List<Target> include) {}
+}

@@ -1,0 +1,33 @@
+package org.baton.scenario.report;
+
+import java.util.List;
+import java.util.Map;
+import org.baton.checker.FaultLog;
+
+/**
+ * What one orchestrator observed beside the histories. Times are on the clock of the histories.
+ *
+ * @param faultLog its start is time 0 of the scenario
+ * @param cpuSeconds the CPU time of this orchestrator's member processes since time 0
+ * @param metrics further values for the report, such as {@code compression_ratio} and {@code
+ *     clock_error_bound_ms}; over several machines, the report shows the highest
+ */
+public record RunRecord(
+    FaultLog faultLog,
+    long seed,
+    double rateFactor,
+    double cpuSeconds,
+    List<ResourceSample> resourceSamples,
+    Map<String, Double> metrics) {
+
+  /** The resources of one member process after a full collection and {@code swapCount} swaps. */
+  public record ResourceSample(
+      long timeNanos,
+      int memberIndex,
+      int swapCount,
+      long liveHeapBytes,
+      long nativeMemoryBytes,
+      long metaspaceBytes,
+      int threadCount,
+      int fileDescriptorCount) {}
+}
