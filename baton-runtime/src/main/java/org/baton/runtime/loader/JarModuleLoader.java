@@ -1,0 +1,75 @@
+package org.baton.runtime.loader;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.baton.api.Artifact;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.spi.ModuleFactory;
+import org.baton.transport.security.ReloadingCredentials;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads modules from the class path and from jars. It retains nothing that it returns, so a jar's
+ * classes are collected with the last reference to its factory.
+ */
+public final class JarModuleLoader implements ModuleLoader {
+  private static final Duration INITIALIZATION_TIMEOUT = Duration.ofSeconds(15);
+
+  private final String group;
+
+  /** Empty if security is disabled. */
+  private final Optional<ReloadingCredentials> credentials;
+
+  public JarModuleLoader(MemberConfig config) {
+    group = config.group();
+    credentials = config.credentials().map(ReloadingCredentials::new);
+  }
+
+  /** Returns the modules on the class path. */
+  public static List<ModuleDescription> listModules() {
+    try {
+      return Factories.loadFromClassPath().listModules();
+    } catch (Refused e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns the factories of a jar as a member loads them, but verifies no signature. For tools
+   * that run on the author's own jar.
+   */
+  public static List<ModuleFactory> loadFactories(Artifact jar) throws Refused {
+    return Factories.loadFromJar(
+            JarContents.read(jar.copyBytes()), jar.getHash(), INITIALIZATION_TIMEOUT)
+        .listFactories();
+  }
+
+  @Override
+  public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
+    if (!spec.hasArtifact()) {
+      return Factories.loadFromClassPath().find(spec);
+    }
+    if (artifact == null || !artifact.getHash().equals(spec.artifactHash())) {
+      throw new Refused("the jar with hash " + spec.artifactHash() + " is missing");
+    }
+    byte[] bytes = artifact.copyBytes();
+    JarContents contents = JarContents.read(bytes);
+    if (credentials.isPresent()) {
+      JarSignature.verify(bytes, contents, credentials.get().get(), group);
+    }
+    return Factories.loadFromJar(contents, artifact.getHash(), INITIALIZATION_TIMEOUT).find(spec);
+  }
+
+  @Override
+  public Optional<String> authorize(SwapRequest request) throws Refused {
+    if (credentials.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(RequestSignature.verify(request, credentials.get().get(), group));
+  }
+}

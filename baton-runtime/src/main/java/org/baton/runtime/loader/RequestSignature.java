@@ -1,0 +1,124 @@
+package org.baton.runtime.loader;
+
+import java.io.ByteArrayInputStream;
+import java.security.GeneralSecurityException;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.CertPath;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader.Refused;
+import org.baton.spi.codec.Codec;
+import org.baton.spi.codec.MalformedMessageException;
+import org.baton.transport.security.LoadedCredentials;
+import org.baton.transport.security.Role;
+
+/** Creates and verifies {@link SwapRequest#authorization()}: a version, a dot, and Base64 data. */
+final class RequestSignature {
+  private static final String VERSION_PREFIX = "1.";
+
+  /** Keeps a signature that the same key made for another purpose from being valid here. */
+  private static final String PURPOSE = "Baton swap request, version 1";
+
+  private record Statement(
+      String purpose,
+      String group,
+      String id,
+      SwapRequest.Mode mode,
+      List<ModuleSpec> modules,
+      long expiryMillis) {}
+
+  private record Authorization(long expiryMillis, byte[] certificateChain, byte[] signature) {}
+
+  private RequestSignature() {}
+
+  static String sign(SwapRequest request, LoadedCredentials operator, String group, Instant expiry)
+      throws GeneralSecurityException {
+    byte[] chain =
+        CertificateFactory.getInstance("X.509")
+            .generateCertPath(operator.certificateChain())
+            .getEncoded();
+    Signature signature = Signature.getInstance(operator.signatureAlgorithm());
+    signature.initSign(operator.privateKey());
+    addSignedData(signature, request, group, expiry.toEpochMilli(), chain);
+    var authorization = new Authorization(expiry.toEpochMilli(), chain, signature.sign());
+    return VERSION_PREFIX
+        + Base64.getEncoder().encodeToString(Codec.of(Authorization.class).encode(authorization));
+  }
+
+  /** Returns the name of the operator of {@code group} who signed {@code request}. */
+  static String verify(SwapRequest request, LoadedCredentials trust, String group) throws Refused {
+    try {
+      Authorization authorization = decodeAuthorization(request.authorization());
+      List<X509Certificate> chain =
+          getCertificates(
+              CertificateFactory.getInstance("X.509")
+                  .generateCertPath(new ByteArrayInputStream(authorization.certificateChain())));
+      trust.verifyChain(chain, Role.OPERATOR, group);
+      PublicKey key = chain.getFirst().getPublicKey();
+      Signature signature = Signature.getInstance(LoadedCredentials.getSignatureAlgorithm(key));
+      signature.initVerify(key);
+      addSignedData(
+          signature,
+          request,
+          group,
+          authorization.expiryMillis(),
+          authorization.certificateChain());
+      if (!signature.verify(authorization.signature())) {
+        throw new Refused("the request was altered after signing, or signed for another group");
+      }
+      Instant expiry = Instant.ofEpochMilli(authorization.expiryMillis());
+      Instant now = Instant.now();
+      if (now.isAfter(expiry)) {
+        throw new Refused("the request expired at " + expiry + "; the member's time is " + now);
+      }
+      return getCommonName(chain.getFirst());
+    } catch (GeneralSecurityException | InvalidNameException e) {
+      throw new Refused("the request is not signed by an operator: " + e.getMessage(), e);
+    } catch (IllegalArgumentException | MalformedMessageException e) {
+      throw new Refused("the request's authorization is malformed: " + e.getMessage(), e);
+    }
+  }
+
+  static List<X509Certificate> getCertificates(CertPath path) {
+    return path.getCertificates().stream().map(X509Certificate.class::cast).toList();
+  }
+
+  private static Authorization decodeAuthorization(String text) throws Refused {
+    if (text.isEmpty()) {
+      throw new Refused("the request is not signed by an operator; see Credentials.sign");
+    }
+    if (!text.startsWith(VERSION_PREFIX)) {
+      throw new Refused("the request's authorization has an unsupported format version");
+    }
+    return Codec.of(Authorization.class)
+        .decode(Base64.getDecoder().decode(text.substring(VERSION_PREFIX.length())));
+  }
+
+  private static void addSignedData(
+      Signature signature, SwapRequest request, String group, long expiryMillis, byte[] chain)
+      throws GeneralSecurityException {
+    var statement =
+        new Statement(
+            PURPOSE, group, request.id(), request.mode(), request.modules(), expiryMillis);
+    signature.update(Codec.of(Statement.class).encode(statement));
+    signature.update(chain);
+  }
+
+  private static String getCommonName(X509Certificate certificate) throws InvalidNameException {
+    String subject = certificate.getSubjectX500Principal().getName();
+    return new LdapName(subject)
+        .getRdns().reversed().stream()
+            .filter(part -> part.getType().equalsIgnoreCase("CN"))
+            .map(part -> part.getValue().toString())
+            .findFirst()
+            .orElse(subject);
+  }
+}
