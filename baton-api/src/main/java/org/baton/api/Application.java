@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /**
- * The callbacks of a member. They run one at a time on its delivery thread, in the group's order.
- * A callback that throws terminates the member, because its state may have diverged.
+ * The callbacks of a member. They run one at a time on its delivery thread, in the group's order. A
+ * callback that throws terminates the member, because its state may have diverged.
  */
 @FunctionalInterface
 public interface Application {
@@ -21,7 +21,8 @@ public interface Application {
 
   /**
    * Captures the state after all messages delivered so far, for a joining member. Return quickly:
-   * the snapshot is written on another thread while delivery continues.
+   * the snapshot is written on another thread while delivery continues. If this method or the
+   * snapshot throws, this member continues, and the joiner asks another.
    */
   default Snapshot takeSnapshot() {
     return output -> {};

@@ -1,33 +1,407 @@
 package org.baton.core.member;
 
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
+import org.baton.api.MemberStatus;
+import org.baton.api.MessageId;
 import org.baton.api.Peer;
+import org.baton.api.Resolution;
+import org.baton.api.SendResult;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.core.ProtocolStack;
+import org.baton.core.block.SealedRun;
+import org.baton.core.delivery.ApplicationPort;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
+import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.core.transfer.JarLibrary;
+import org.baton.core.transfer.StateTransfer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A member on a {@link Platform}. */
-public abstract class StackMember implements Member {
-  /** Starts the first member of a new group. Callable from any thread. */
-  @SuppressWarnings("DoNotCallSuggester")
+/**
+ * A member on a {@link Platform}. The simulator and the real runtime both run this class.
+ *
+ * <p>The platform's protocol thread passes network events to {@link #getReceiver}, and calls {@link
+ * #runOnce} after them, after protocol tasks, and when an alarm is due.
+ *
+ * <p>Any thread can request termination, and the first request wins. {@code runOnce} then completes
+ * the futures and shuts the platform down, without waiting for the application. The delivery thread
+ * releases the blocks, because only it knows when it has stopped reading them.
+ */
+public final class StackMember implements Member {
+  private static final Logger LOG = LoggerFactory.getLogger(StackMember.class);
+
+  private final Peer self;
+  private final Platform platform;
+  private final SendQueue sendQueue;
+  private final DeliveryQueue deliveryQueue;
+  private final ProtocolStack stack;
+  private final StatusPublisher statusPublisher;
+  private final StateTransfer stateTransfer;
+  private final JarLibrary library;
+  private final SwapRequests swapRequests;
+  private final Network.Receiver receiver = new GuardedReceiver();
+  private final CompletableFuture<View> joined = new CompletableFuture<>();
+  private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
+
+  // Confined to the protocol thread.
+  private final List<ExecutedSlot> executedSlots = new ArrayList<>();
+  private final List<SwapRecord> finishedSwaps = new ArrayList<>();
+  private boolean leaveRequested;
+  private boolean leaveSubmitted;
+  private boolean shutDown;
+
+  private StackMember(LocalMember local, boolean founder, Application application) {
+    self = local.self();
+    platform = local.platform();
+    Executor protocolExecutor = this::executeOnProtocolThread;
+    Runnable notifyStack = () -> runGuarded(this::notifySendQueued);
+    sendQueue =
+        new SendQueue(
+            self.id(),
+            local.config().sendBufferBytes(),
+            platform.getResultExecutor(),
+            () -> platform.getProtocolExecutor().execute(notifyStack));
+    deliveryQueue =
+        new DeliveryQueue(
+            self, founder, application, platform.getDeliveryExecutor(), new DeliveryObserver());
+    stack = new ProtocolStack(local, new Port());
+    statusPublisher = stack.install("status-publisher", StatusPublisher::new);
+    stateTransfer =
+        stack.install(
+            "state-transfer",
+            context ->
+                new StateTransfer(context, local, protocolExecutor, deliveryQueue, this::failWith));
+    library =
+        stack.install("jar-library", context -> new JarLibrary(context, local, protocolExecutor));
+    swapRequests = new SwapRequests(local, protocolExecutor, stack, library);
+  }
+
+  /** Creates the first member of a new group. Its start is a task of the protocol executor. */
   public static StackMember found(
       Peer self, MemberConfig config, Application application, Platform platform) {
-    throw new UnsupportedOperationException();
+    return start(new LocalMember(self, config, platform, new Counters()), true, application);
   }
 
-  /** Starts a member that joins through its seeds. Callable from any thread. */
-  @SuppressWarnings("DoNotCallSuggester")
+  /** Creates a member that joins its seeds. Its start is a task of the protocol executor. */
   public static StackMember join(
       Peer self, MemberConfig config, Application application, Platform platform) {
-    throw new UnsupportedOperationException();
+    return start(new LocalMember(self, config, platform, new Counters()), false, application);
   }
 
-  public abstract Network.Receiver getReceiver();
+  private static StackMember start(LocalMember local, boolean founder, Application application) {
+    StackMember member = new StackMember(local, founder, application);
+    member.executeOnProtocolThread(founder ? member.stack::found : member.stack::join);
+    return member;
+  }
 
-  /** Returns the nanoseconds until the next alarm. */
-  public abstract long runOnce();
+  /** Returns the receiver of the platform's network events. */
+  public Network.Receiver getReceiver() {
+    return receiver;
+  }
 
-  public abstract HandlerGuard getGuard();
+  /** Returns the guard that a watchdog polls. Thread-safe. */
+  public HandlerGuard getGuard() {
+    return stack.getGuard();
+  }
+
+  /**
+   * Runs the stack until it is idle. A failure of the stack terminates the member.
+   *
+   * @return the nanoseconds until the next alarm, or {@link Long#MAX_VALUE} after termination
+   * @throws AbandonedThreadError if a watchdog has abandoned the calling thread
+   */
+  public long runOnce() {
+    if (shutDown) {
+      return Long.MAX_VALUE;
+    }
+    long delayNanos = 0;
+    try {
+      if (termination.get() == null) {
+        delayNanos = runStack();
+      }
+      publishResults();
+    } catch (Throwable failure) {
+      fail(failure);
+    }
+    Termination cause = termination.get();
+    if (cause == null) {
+      return delayNanos;
+    }
+    shutDown = true;
+    terminate(cause);
+    return Long.MAX_VALUE;
+  }
+
+  private long runStack() {
+    long delayNanos = stack.runOnce();
+    if (leaveRequested && !leaveSubmitted && sendQueue.isFullyAccepted()) {
+      leaveSubmitted = true;
+      if (statusPublisher.isAdmitted()) {
+        stack.leave();
+        delayNanos = stack.runOnce();
+      } else {
+        requestTermination(new Termination(Termination.Cause.LEFT, "left before its admission"));
+      }
+    }
+    return delayNanos;
+  }
+
+  /** The status goes first, so that it is never older than a callback or a result. */
+  private void publishResults() {
+    statusPublisher.publishIfStale(stack, platform.nanoTime());
+    if (!executedSlots.isEmpty()) {
+      deliveryQueue.addSlots(executedSlots);
+      executedSlots.clear();
+    }
+    finishedSwaps.forEach(swapRequests::finish);
+    finishedSwaps.clear();
+  }
+
+  /**
+   * Terminates the member because of a failure on the protocol thread.
+   *
+   * @throws AbandonedThreadError if {@code failure} is one; the thread no longer owns the member
+   */
+  public void fail(Throwable failure) {
+    if (failure instanceof AbandonedThreadError abandonment) {
+      throw abandonment;
+    }
+    LOG.error("{}: the protocol thread failed", self, failure);
+    failWith(describeCauses(failure));
+  }
+
+  private void failWith(String detail) {
+    abort(new Termination(Termination.Cause.FAILED, detail));
+  }
+
+  private void abort(Termination cause) {
+    deliveryQueue.stop();
+    requestTermination(cause);
+  }
+
+  private void requestTermination(Termination cause) {
+    sendQueue.close();
+    if (termination.compareAndSet(null, cause)) {
+      platform.getProtocolExecutor().execute(() -> {});
+    }
+  }
+
+  private void terminate(Termination cause) {
+    LOG.debug("{} terminates: {}", self, cause);
+    IllegalStateException error =
+        new IllegalStateException(self + " terminated as " + cause.cause() + ": " + cause.detail());
+    sendQueue.terminate();
+    swapRequests.terminate(error);
+    stateTransfer.close();
+    library.close();
+    executedSlots.clear();
+    try {
+      // The address is free before onTerminated, which may rejoin on it.
+      platform.shutDown();
+    } finally {
+      completeFuture(() -> joined.completeExceptionally(error));
+      if (cause.cause() != Termination.Cause.LEFT) {
+        completeFuture(() -> left.completeExceptionally(error));
+      }
+      deliveryQueue.finish(cause, stack::close, this::completeLeave);
+    }
+  }
+
+  private void completeLeave() {
+    Termination cause = termination.get();
+    if (cause != null && cause.cause() == Termination.Cause.LEFT && !left.isDone()) {
+      completeFuture(() -> left.complete(null));
+    }
+  }
+
+  private void completeFuture(Runnable completion) {
+    platform.getResultExecutor().execute(completion);
+  }
+
+  private void notifySendQueued() {
+    stack.onSendQueued();
+  }
+
+  private void executeOnProtocolThread(Runnable task) {
+    platform.getProtocolExecutor().execute(() -> runGuarded(task));
+  }
+
+  private void runGuarded(Runnable task) {
+    if (termination.get() == null) {
+      try {
+        task.run();
+      } catch (Throwable failure) {
+        fail(failure);
+      }
+    }
+  }
+
+  private static String describeCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(8)
+        .map(Throwable::toString)
+        .collect(Collectors.joining(", caused by "));
+  }
+
+  @Override
+  public Peer getSelf() {
+    return self;
+  }
+
+  @Override
+  public CompletableFuture<View> whenJoined() {
+    return joined.copy();
+  }
+
+  @Override
+  public CompletableFuture<SendResult> multicast(ByteBuffer payload) {
+    return sendQueue.multicast(payload);
+  }
+
+  @Override
+  public long offer(ByteBuffer payload) {
+    return sendQueue.offer(payload);
+  }
+
+  @Override
+  public long getAcceptedSequence() {
+    return sendQueue.getAcceptedSequence();
+  }
+
+  @Override
+  public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
+    return sendQueue.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public Resolution resolve(MessageId id) {
+    boolean accepted = id.senderId() == self.id() && id.sequence() <= getAcceptedSequence();
+    return accepted ? Resolution.DELIVERED : statusPublisher.resolve(id);
+  }
+
+  @Override
+  public CompletableFuture<SwapRecord> swap(SwapRequest request) {
+    return swapRequests.add(request, joined);
+  }
+
+  @Override
+  public MemberStatus getStatus() {
+    return statusPublisher.getStatus();
+  }
+
+  @Override
+  public CompletableFuture<Void> leave() {
+    sendQueue.close();
+    executeOnProtocolThread(() -> leaveRequested = true);
+    return left.copy();
+  }
+
+  /** Requests termination, and returns without waiting for it. */
+  @Override
+  public void close() {
+    abort(new Termination(Termination.Cause.CLOSED, "close() was called"));
+    completeLeave();
+  }
+
+  private final class Port implements ApplicationPort {
+    @Override
+    public @Nullable SealedRun pollRun(int maxBytes) {
+      return sendQueue.pollRun(maxBytes);
+    }
+
+    @Override
+    public void onAccepted(long sequence) {
+      sendQueue.acceptUpTo(sequence);
+    }
+
+    @Override
+    public void deliver(ExecutedSlot slot) {
+      executedSlots.add(slot);
+      statusPublisher.setOrderedIndex(slot.getLastIndex());
+    }
+
+    @Override
+    public long getConsumedSlot() {
+      return deliveryQueue.getConsumedSlot();
+    }
+
+    @Override
+    public boolean isRestored() {
+      return deliveryQueue.isRestored();
+    }
+
+    @Override
+    public void onMajorityChanged(boolean hasMajority) {
+      sendQueue.setMajority(hasMajority);
+      statusPublisher.markStale();
+    }
+
+    @Override
+    public void onSwapFinished(SwapRecord swap) {
+      finishedSwaps.add(swap);
+    }
+
+    @Override
+    public void onTerminated(Termination cause) {
+      statusPublisher.markStale();
+      requestTermination(cause);
+    }
+  }
+
+  private final class DeliveryObserver implements DeliveryQueue.Observer {
+    @Override
+    public void onJoining() {
+      sendQueue.open();
+    }
+
+    @Override
+    public void onJoined(View view) {
+      completeFuture(() -> joined.complete(view));
+    }
+
+    @Override
+    public void onCallbackFailed(Throwable cause) {
+      failWith("an application callback threw " + describeCauses(cause));
+    }
+  }
+
+  private final class GuardedReceiver implements Network.Receiver {
+    @Override
+    public void onFrame(Peer source, ByteBuf frame) {
+      runGuarded(() -> stack.onFrame(source, frame));
+    }
+
+    @Override
+    public void onPeerDown(Peer peer) {
+      runGuarded(() -> stack.onPeerDown(peer));
+    }
+
+    @Override
+    public void onHandshakeRefused(Peer peer, String reason) {
+      runGuarded(() -> stack.onHandshakeRefused(peer, reason));
+    }
+  }
 }

@@ -33,8 +33,9 @@ public interface Platform {
   SeekableByteChannel createSpoolFile() throws IOException;
 
   /**
-   * Stops the network and the executors. Called once, on the protocol thread, as the member's last
-   * action. Tasks already given to the result executor still run.
+   * Stops the network, the protocol executor and the background executor, which drop later tasks.
+   * Called once, on the protocol thread. The delivery and result executors keep running tasks, but
+   * hold no thread while they are idle.
    */
   void shutDown();
 }

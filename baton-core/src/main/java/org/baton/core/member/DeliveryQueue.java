@@ -1,0 +1,233 @@
+package org.baton.core.member;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.baton.api.Application;
+import org.baton.api.Message;
+import org.baton.api.Peer;
+import org.baton.api.Roles;
+import org.baton.api.SwapRecord;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.transfer.SnapshotPort;
+import org.baton.core.transfer.SnapshotPosition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs every callback of the application, in order, on the delivery executor. Thread-safe. */
+final class DeliveryQueue implements SnapshotPort {
+  private static final Logger LOG = LoggerFactory.getLogger(DeliveryQueue.class);
+
+  /** What the member learns from the delivery thread. */
+  interface Observer {
+    /** The application is about to receive the first view that contains this member. */
+    void onJoining();
+
+    /** The application has received that view. */
+    void onJoined(View view);
+
+    void onCallbackFailed(Throwable cause);
+  }
+
+  private record SnapshotRequest(long minSlot, BiConsumer<Application, SnapshotPosition> task) {}
+
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private final Peer self;
+  private final Application application;
+  private final Executor executor;
+  private final Observer observer;
+  private final Application filter = new CallbackFilter();
+  private final Runnable drainTask = this::drain;
+
+  private final ArrayDeque<ExecutedSlot> slots = new ArrayDeque<>();
+  private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
+  private @Nullable Step restoreStep;
+  private @Nullable Step finalStep;
+  private boolean running;
+
+  private volatile boolean restored;
+  private volatile boolean stopped;
+  private volatile long consumedSlot;
+
+  // Confined to the delivery thread.
+  private SnapshotPosition position = new SnapshotPosition(0, 0);
+  private boolean joined;
+
+  DeliveryQueue(
+      Peer self, boolean founder, Application application, Executor executor, Observer observer) {
+    this.self = self;
+    this.restored = founder;
+    this.application = application;
+    this.executor = executor;
+    this.observer = observer;
+  }
+
+  synchronized void addSlots(List<ExecutedSlot> newSlots) {
+    slots.addAll(newSlots);
+    if (restored) {
+      wakeIfIdle();
+    }
+  }
+
+  long getConsumedSlot() {
+    return consumedSlot;
+  }
+
+  @Override
+  public boolean isRestored() {
+    return restored;
+  }
+
+  @Override
+  public synchronized void runBetweenSlots(
+      long minSlot, BiConsumer<Application, SnapshotPosition> task) {
+    snapshotRequests.add(new SnapshotRequest(minSlot, task));
+    wakeIfIdle();
+  }
+
+  @Override
+  public synchronized void restore(SnapshotPosition snapshotPosition, InputStream snapshot) {
+    restoreStep =
+        () -> {
+          try (snapshot) {
+            application.restore(snapshotPosition.lastIndex(), snapshot);
+          }
+          position = snapshotPosition;
+          restored = true;
+        };
+    wakeIfIdle();
+  }
+
+  /** Suppresses every callback that has not started, except {@link Application#onTerminated}. */
+  void stop() {
+    stopped = true;
+  }
+
+  /**
+   * Delivers the queued slots unless the queue is stopped. Then runs {@code releaseBlocks}, {@link
+   * Application#onTerminated} and {@code onFinished}. Called once, after the last slot was added.
+   */
+  synchronized void finish(Termination termination, Runnable releaseBlocks, Runnable onFinished) {
+    restoreStep = null;
+    snapshotRequests.clear();
+    finalStep =
+        () -> {
+          try {
+            releaseBlocks.run();
+          } finally {
+            try {
+              application.onTerminated(termination);
+            } finally {
+              onFinished.run();
+            }
+          }
+        };
+    wakeIfIdle();
+  }
+
+  private void wakeIfIdle() {
+    if (!running) {
+      running = true;
+      executor.execute(drainTask);
+    }
+  }
+
+  private void drain() {
+    for (Step step = pollStep(); step != null; step = pollStep()) {
+      try {
+        step.run();
+      } catch (Throwable failure) {
+        stopped = true;
+        LOG.error("{}: an application callback failed", self, failure);
+        observer.onCallbackFailed(failure);
+      }
+    }
+  }
+
+  private synchronized @Nullable Step pollStep() {
+    Step step = stopped ? null : pollCallbackStep();
+    if (step == null && finalStep != null) {
+      stopped = true;
+      slots.clear();
+      step = finalStep;
+      finalStep = null;
+    }
+    running = step != null;
+    return step;
+  }
+
+  private @Nullable Step pollCallbackStep() {
+    if (!restored) {
+      Step step = restoreStep;
+      restoreStep = null;
+      return step;
+    }
+    for (int i = 0; i < snapshotRequests.size(); i++) {
+      if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
+        SnapshotRequest request = snapshotRequests.remove(i);
+        return () -> request.task().accept(application, position);
+      }
+    }
+    ExecutedSlot slot = slots.poll();
+    return slot == null ? null : () -> consumeSlot(slot);
+  }
+
+  /** A slot at or below the position is already part of the restored snapshot. */
+  private void consumeSlot(ExecutedSlot slot) {
+    if (slot.getSlotIndex() > position.slotIndex()) {
+      slot.deliverTo(filter);
+      position = new SnapshotPosition(slot.getSlotIndex(), slot.getLastIndex());
+    }
+    consumedSlot = slot.getSlotIndex();
+  }
+
+  /** Detects the join, and lets {@link #stop} take effect in the middle of a slot. */
+  private final class CallbackFilter implements Application {
+    @Override
+    public void onMessage(Message message) {
+      if (!stopped) {
+        application.onMessage(message);
+      }
+    }
+
+    @Override
+    public void onView(View view) {
+      if (stopped) {
+        return;
+      }
+      if (joined || !view.members().contains(self)) {
+        application.onView(view);
+        return;
+      }
+      joined = true;
+      observer.onJoining();
+      application.onView(view);
+      observer.onJoined(view);
+    }
+
+    @Override
+    public void onSwap(SwapRecord swap) {
+      if (!stopped) {
+        application.onSwap(swap);
+      }
+    }
+
+    @Override
+    public void onRoles(Roles roles) {
+      if (!stopped) {
+        application.onRoles(roles);
+      }
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package org.baton.core.member;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.baton.api.Member;
+import org.baton.api.MessageId;
+import org.baton.api.Refusal;
+import org.baton.api.SendResult;
+import org.baton.core.block.SealedRun;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers this member's messages, and holds them until the protocol thread takes them in runs. */
+final class SendQueue {
+  private static final int INITIAL_STAGING_BYTES = 16 << 10;
+  private static final int MAX_IDLE_STAGING_BYTES = 4 << 20;
+
+  private record TakenRun(long lastSequence, int byteCount) {}
+
+  private record PendingResult(MessageId id, CompletableFuture<SendResult> future) {}
+
+  private final long senderId;
+  private final int capacityBytes;
+  private final Executor resultExecutor;
+  private final Runnable wakeConsumer;
+  private final ArrayDeque<TakenRun> takenRuns = new ArrayDeque<>();
+  private final ArrayDeque<PendingResult> pendingResults = new ArrayDeque<>();
+
+  /**
+   * Holds the messages not taken yet, in the format of a run, from {@code head} to {@code tail}.
+   */
+  private ByteBuffer staging = ByteBuffer.allocate(INITIAL_STAGING_BYTES);
+
+  private int head;
+  private int tail;
+  private long unacceptedBytes;
+  private long lastSequence;
+  private long takenSequence;
+  private volatile long acceptedSequence;
+  private boolean consumerIdle = true;
+  private boolean opened;
+  private boolean closed;
+  private boolean hasMajority = true;
+
+  /** {@code wakeConsumer} runs after the first send that follows an empty {@link #pollRun}. */
+  SendQueue(long senderId, int capacityBytes, Executor resultExecutor, Runnable wakeConsumer) {
+    this.senderId = senderId;
+    this.capacityBytes = capacityBytes;
+    this.resultExecutor = resultExecutor;
+    this.wakeConsumer = wakeConsumer;
+  }
+
+  long offer(ByteBuffer payload) {
+    return enqueue(payload, null);
+  }
+
+  CompletableFuture<SendResult> multicast(ByteBuffer payload) {
+    CompletableFuture<SendResult> future = new CompletableFuture<>();
+    long result = enqueue(payload, future);
+    if (result < 0) {
+      future.complete(new SendResult.Refused(Refusal.fromCode(result)));
+    }
+    return future;
+  }
+
+  private long enqueue(ByteBuffer payload, @Nullable CompletableFuture<SendResult> future) {
+    int length = payload.remaining();
+    long sequence;
+    boolean wasIdle;
+    synchronized (this) {
+      Refusal refusal = findRefusal(length);
+      if (refusal != null) {
+        return refusal.code();
+      }
+      int byteCount = SealedRun.LENGTH_BYTES + length;
+      reserveStaging(byteCount);
+      staging.putInt(tail, length);
+      staging.put(tail + SealedRun.LENGTH_BYTES, payload, payload.position(), length);
+      sequence = lastSequence + 1;
+      if (future != null) {
+        pendingResults.add(new PendingResult(new MessageId(senderId, sequence), future));
+      }
+      lastSequence = sequence;
+      tail += byteCount;
+      unacceptedBytes += byteCount;
+      wasIdle = consumerIdle;
+      consumerIdle = false;
+    }
+    if (wasIdle) {
+      wakeConsumer.run();
+    }
+    return sequence;
+  }
+
+  private @Nullable Refusal findRefusal(int payloadBytes) {
+    if (payloadBytes > Member.MAX_MESSAGE_BYTES) {
+      return Refusal.TOO_LARGE;
+    }
+    if (closed) {
+      return Refusal.TERMINATED;
+    }
+    if (!opened) {
+      return Refusal.NOT_JOINED;
+    }
+    if (!hasMajority) {
+      return Refusal.NO_MAJORITY;
+    }
+    boolean fits = unacceptedBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes;
+    return fits ? null : Refusal.BACKPRESSURE;
+  }
+
+  /** Leaves a third of the buffer free, so that each byte moves a constant number of times. */
+  private void reserveStaging(int byteCount) {
+    if (staging.capacity() - tail >= byteCount) {
+      return;
+    }
+    int stagedBytes = tail - head;
+    int requiredBytes = (int) Math.min((stagedBytes + byteCount) * 3L / 2, Integer.MAX_VALUE - 8);
+    ByteBuffer target =
+        requiredBytes > staging.capacity() ? ByteBuffer.allocate(requiredBytes) : staging;
+    System.arraycopy(staging.array(), head, target.array(), 0, stagedBytes);
+    staging = target;
+    head = 0;
+    tail = stagedBytes;
+  }
+
+  synchronized boolean awaitCapacity(int payloadBytes, Duration timeout)
+      throws InterruptedException {
+    long remainingNanos = NANOSECONDS.convert(timeout);
+    // This is the caller's real time, which no protocol decision depends on.
+    long deadlineNanos = System.nanoTime() + remainingNanos;
+    while (findRefusal(payloadBytes) == Refusal.BACKPRESSURE) {
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      NANOSECONDS.timedWait(this, remainingNanos);
+      remainingNanos = deadlineNanos - System.nanoTime();
+    }
+    return true;
+  }
+
+  /** See {@link ApplicationPort#pollRun}. */
+  synchronized @Nullable SealedRun pollRun(int maxBytes) {
+    if (head == tail) {
+      consumerIdle = true;
+      return null;
+    }
+    int end = head;
+    int messageCount = 0;
+    while (end < tail) {
+      int nextEnd = end + SealedRun.LENGTH_BYTES + staging.getInt(end);
+      if (messageCount > 0 && nextEnd - head > maxBytes) {
+        break;
+      }
+      end = nextEnd;
+      messageCount++;
+    }
+    SealedRun run =
+        new SealedRun(
+            takenSequence + 1, messageCount, Arrays.copyOfRange(staging.array(), head, end));
+    takenSequence = run.getLastSequence();
+    takenRuns.add(new TakenRun(takenSequence, run.getByteCount()));
+    head = end;
+    if (head == tail) {
+      resetStaging();
+    }
+    return run;
+  }
+
+  private void resetStaging() {
+    head = 0;
+    tail = 0;
+    if (staging.capacity() > MAX_IDLE_STAGING_BYTES) {
+      staging = ByteBuffer.allocate(INITIAL_STAGING_BYTES);
+    }
+  }
+
+  synchronized void acceptUpTo(long sequence) {
+    acceptedSequence = Math.max(acceptedSequence, sequence);
+    while (!takenRuns.isEmpty() && takenRuns.getFirst().lastSequence() <= sequence) {
+      unacceptedBytes -= takenRuns.removeFirst().byteCount();
+    }
+    completeResults(sequence, SendResult.Accepted::new);
+    notifyAll();
+  }
+
+  /** Closes the queue, and reports every message that is not accepted as unknown. */
+  synchronized void terminate() {
+    close();
+    resetStaging();
+    completeResults(lastSequence, SendResult.Unknown::new);
+  }
+
+  private void completeResults(long sequence, Function<MessageId, SendResult> createResult) {
+    List<PendingResult> batch = new ArrayList<>();
+    while (!pendingResults.isEmpty() && pendingResults.getFirst().id().sequence() <= sequence) {
+      batch.add(pendingResults.removeFirst());
+    }
+    if (!batch.isEmpty()) {
+      resultExecutor.execute(
+          () -> batch.forEach(it -> it.future().complete(createResult.apply(it.id()))));
+    }
+  }
+
+  synchronized void open() {
+    opened = true;
+  }
+
+  /** Refuses new sends. Earlier ones can still be taken and accepted. */
+  synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+
+  synchronized void setMajority(boolean value) {
+    hasMajority = value;
+    notifyAll();
+  }
+
+  synchronized boolean isFullyAccepted() {
+    return acceptedSequence == lastSequence;
+  }
+
+  long getAcceptedSequence() {
+    return acceptedSequence;
+  }
+}

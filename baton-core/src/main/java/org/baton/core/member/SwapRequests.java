@@ -1,0 +1,153 @@
+package org.baton.core.member;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.core.ProtocolStack;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.core.platform.Platform;
+import org.baton.core.state.SwapProposal;
+import org.baton.core.system.LocalMember;
+import org.baton.core.transfer.JarLibrary;
+import org.baton.spi.codec.Codec;
+import org.jspecify.annotations.Nullable;
+
+/** The swaps that this member's application requested, from the call until the outcome. */
+final class SwapRequests {
+  /** A proposal travels in a slot and in the state of every epoch, so it must stay small. */
+  static final int MAX_PROPOSAL_BYTES = 64 << 10;
+
+  private static final Codec<SwapProposal> PROPOSAL_CODEC = Codec.of(SwapProposal.class);
+
+  private final Peer self;
+  private final Platform platform;
+  private final Executor protocolExecutor;
+  private final ProtocolStack stack;
+  private final JarLibrary library;
+
+  /** Confined to the protocol thread. */
+  private final Map<String, List<CompletableFuture<SwapRecord>>> submittedFutures = new TreeMap<>();
+
+  private final List<CompletableFuture<SwapRecord>> openFutures = new ArrayList<>();
+  private @Nullable RuntimeException terminationError;
+
+  SwapRequests(
+      LocalMember local, Executor protocolExecutor, ProtocolStack stack, JarLibrary library) {
+    this.self = local.self();
+    this.platform = local.platform();
+    this.protocolExecutor = protocolExecutor;
+    this.stack = stack;
+    this.library = library;
+  }
+
+  /** Submits {@code request} once {@code joined} completes. Thread-safe. */
+  synchronized CompletableFuture<SwapRecord> add(SwapRequest request, CompletableFuture<?> joined) {
+    if (terminationError != null) {
+      return CompletableFuture.failedFuture(terminationError);
+    }
+    CompletableFuture<SwapRecord> future = new CompletableFuture<>();
+    openFutures.add(future);
+    var _ = joined.thenRunAsync(() -> authorize(request, future), platform.getBackgroundExecutor());
+    return future;
+  }
+
+  private void authorize(SwapRequest request, CompletableFuture<SwapRecord> future) {
+    try {
+      String requester = platform.getModuleLoader().authorize(request).orElse(self.name());
+      protocolExecutor.execute(() -> submit(request, requester, future));
+    } catch (ModuleLoader.Refused | RuntimeException failure) {
+      String reason = JarLibrary.describeFailure(failure);
+      protocolExecutor.execute(() -> reject(request, self.name(), reason, future));
+    }
+  }
+
+  private void submit(SwapRequest request, String requester, CompletableFuture<SwapRecord> future) {
+    List<CompletableFuture<SwapRecord>> sameId = submittedFutures.get(request.id());
+    if (sameId != null) {
+      sameId.add(future);
+      return;
+    }
+    for (SwapRecord swap : stack.getStatus().swaps()) {
+      if (swap.id().equals(request.id()) && swap.state() != SwapRecord.State.PREPARING) {
+        complete(future, swap);
+        return;
+      }
+    }
+    SwapProposal proposal =
+        new SwapProposal(
+            request.id(),
+            request.mode(),
+            request.modules(),
+            request.authorization(),
+            requester,
+            self.id());
+    String defect = findDefect(request, proposal);
+    if (defect != null) {
+      reject(request, requester, defect, future);
+      return;
+    }
+    submittedFutures.put(request.id(), new ArrayList<>(List.of(future)));
+    library.pinJars(request);
+    stack.requestSwap(proposal);
+  }
+
+  private @Nullable String findDefect(SwapRequest request, SwapProposal proposal) {
+    int proposalBytes = PROPOSAL_CODEC.encode(proposal).length;
+    if (proposalBytes > MAX_PROPOSAL_BYTES) {
+      return "the request has %s bytes without its jars; the limit is %s"
+          .formatted(proposalBytes, MAX_PROPOSAL_BYTES);
+    }
+    for (ModuleSpec spec : request.modules()) {
+      String hash = spec.artifactHash();
+      if (spec.hasArtifact()
+          && !library.isRetained(hash)
+          && request.artifacts().stream().noneMatch(jar -> jar.getHash().equals(hash))) {
+        return "the jar of " + spec + " is neither attached nor retained by the group";
+      }
+    }
+    return null;
+  }
+
+  private void reject(
+      SwapRequest request, String requester, String reason, CompletableFuture<SwapRecord> future) {
+    complete(
+        future,
+        new SwapRecord(
+            request.id(),
+            requester,
+            request.modules(),
+            SwapRecord.State.REJECTED,
+            stack.getStatus().orderedIndex(),
+            self.name() + ": " + reason));
+  }
+
+  /** Called on the protocol thread with the outcome of a submitted swap. */
+  void finish(SwapRecord swap) {
+    List<CompletableFuture<SwapRecord>> futures = submittedFutures.remove(swap.id());
+    if (futures != null) {
+      library.unpinJars(swap.id());
+      futures.forEach(future -> complete(future, swap));
+    }
+  }
+
+  private synchronized void complete(CompletableFuture<SwapRecord> future, SwapRecord swap) {
+    openFutures.removeIf(future::equals);
+    platform.getResultExecutor().execute(() -> future.complete(swap));
+  }
+
+  /** Fails all open and later requests with {@code error}. */
+  synchronized void terminate(RuntimeException error) {
+    terminationError = error;
+    for (CompletableFuture<SwapRecord> future : openFutures) {
+      platform.getResultExecutor().execute(() -> future.completeExceptionally(error));
+    }
+    openFutures.clear();
+  }
+}

@@ -1,0 +1,13 @@
+package org.baton.core.transfer;
+
+/** Names what a download requests. */
+sealed interface ContentKey {
+  /** The jar with this SHA-256, which is equal on every source. */
+  record Jar(String hash) implements ContentKey {}
+
+  /** Any snapshot that includes {@code minSlot}. The first chunk names the one that was chosen. */
+  record AnySnapshot(long minSlot) implements ContentKey {}
+
+  /** One snapshot of one donor. */
+  record DonorSnapshot(long snapshotId) implements ContentKey {}
+}

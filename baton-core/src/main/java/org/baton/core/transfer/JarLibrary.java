@@ -1,0 +1,223 @@
+package org.baton.core.transfer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.core.delivery.Group;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.core.platform.Platform;
+import org.baton.core.replacement.ModuleLibrary;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.SwapProposal;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.Listener;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.jspecify.annotations.Nullable;
+
+/** Loads module factories in the background, and caches them while the group retains them. */
+public final class JarLibrary implements ProtocolModule, ModuleLibrary {
+  /** A module's code, which does not depend on its parameters. */
+  private record CodeKey(ModuleKind kind, String name, String hash) {
+    static CodeKey of(ModuleSpec spec) {
+      return new CodeKey(spec.kind(), spec.name(), spec.artifactHash());
+    }
+  }
+
+  private record Waiter(ModuleSpec spec, Results results) {}
+
+  private static final class Code {
+    final ModuleSpec spec;
+    final List<Waiter> waiters = new ArrayList<>();
+    boolean loading;
+    @Nullable ModuleFactory factory;
+
+    Code(ModuleSpec spec) {
+      this.spec = spec;
+    }
+  }
+
+  private final ModuleContext context;
+  private final Platform platform;
+  private final Executor protocolExecutor;
+  private final JarStore jars;
+  private final Map<CodeKey, Code> codes = new LinkedHashMap<>();
+  private final Map<String, List<ModuleSpec>> pinnedModules = new TreeMap<>();
+  private Set<ModuleSpec> retainedModules = new LinkedHashSet<>();
+
+  public JarLibrary(ModuleContext context, LocalMember local, Executor protocolExecutor) {
+    this.context = context;
+    this.platform = local.platform();
+    this.protocolExecutor = protocolExecutor;
+    jars = new JarStore(context, local, protocolExecutor, this::onJarSettled);
+    context.provide(ModuleLibrary.SERVICE, this);
+    context.subscribe(Group.SERVICE, new GroupEvents());
+  }
+
+  /** Returns the reason that an operator sees for a failure of the {@link ModuleLoader}. */
+  public static String describeFailure(Throwable failure) {
+    return failure instanceof ModuleLoader.Refused
+        ? String.valueOf(failure.getMessage())
+        : failure.toString();
+  }
+
+  @Override
+  public void load(ModuleSpec spec, Listener<Results> listener) {
+    Results results = context.getReplier(ModuleLibrary.SERVICE, listener);
+    Code code = codes.computeIfAbsent(CodeKey.of(spec), _ -> new Code(spec));
+    if (code.factory != null) {
+      results.onLoaded(spec, code.factory);
+      return;
+    }
+    code.waiters.add(new Waiter(spec, results));
+    if (!spec.hasArtifact()) {
+      startLoading(code, null);
+      return;
+    }
+    Content jar = jars.fetchJar(spec.artifactHash());
+    if (jar.isComplete()) {
+      startLoading(code, jar);
+    }
+  }
+
+  @Override
+  public void authorize(SwapProposal proposal, Listener<Results> listener) {
+    Results results = context.getReplier(ModuleLibrary.SERVICE, listener);
+    runInBackground(
+        () -> platform.getModuleLoader().authorize(proposal.toRequest()),
+        _ -> results.onAuthorized(proposal.id()),
+        failure -> results.onAuthorizationFailed(proposal.id(), describeFailure(failure)));
+  }
+
+  /** Tells whether the group retains the jar with this hash. */
+  public boolean isRetained(String hash) {
+    return retainedModules.stream().anyMatch(spec -> spec.artifactHash().equals(hash));
+  }
+
+  /** Holds the jars of a local request until {@link #unpinJars}. */
+  public void pinJars(SwapRequest request) {
+    pinnedModules.put(request.id(), request.modules());
+    for (Artifact jar : request.artifacts()) {
+      if (request.modules().stream().anyMatch(it -> it.artifactHash().equals(jar.getHash()))) {
+        jars.addJar(jar);
+      }
+    }
+  }
+
+  public void unpinJars(String swapId) {
+    pinnedModules.remove(swapId);
+    dropUnusedCode();
+  }
+
+  /** Drops all jars and factories. Called when the member terminates. */
+  public void close() {
+    jars.close();
+    codes.clear();
+  }
+
+  private void dropUnusedCode() {
+    List<ModuleSpec> used = new ArrayList<>(retainedModules);
+    pinnedModules.values().forEach(used::addAll);
+    codes.keySet().retainAll(used.stream().map(CodeKey::of).toList());
+    jars.retainOnly(used.stream().map(ModuleSpec::artifactHash).collect(Collectors.toSet()));
+  }
+
+  private void onJarSettled(String hash, Content jar) {
+    for (Code code : List.copyOf(codes.values())) {
+      if (code.spec.artifactHash().equals(hash) && !code.loading) {
+        String failure = jar.getFailure();
+        if (failure == null) {
+          startLoading(code, jar);
+        } else {
+          failLoading(code, failure);
+        }
+      }
+    }
+  }
+
+  private void startLoading(Code code, @Nullable Content jar) {
+    if (code.loading) {
+      return;
+    }
+    code.loading = true;
+    runInBackground(
+        () -> platform.getModuleLoader().load(code.spec, jar == null ? null : readJar(code, jar)),
+        factory -> finishLoading(code, factory),
+        failure -> {
+          failLoading(code, describeFailure(failure));
+          if (jar != null && failure instanceof IOException) {
+            jar.fail(describeFailure(failure));
+          }
+        });
+  }
+
+  private static Artifact readJar(Code code, Content jar) throws IOException {
+    try (InputStream input = jar.openStream(() -> {})) {
+      Artifact artifact = new Artifact(input.readNBytes(Artifact.MAX_BYTES));
+      if (!artifact.getHash().equals(code.spec.artifactHash())) {
+        throw new IOException("the jar of " + code.spec + " has the hash " + artifact.getHash());
+      }
+      return artifact;
+    }
+  }
+
+  private void finishLoading(Code code, ModuleFactory factory) {
+    if (codes.get(CodeKey.of(code.spec)) == code) {
+      code.factory = factory;
+      code.waiters.forEach(waiter -> waiter.results().onLoaded(waiter.spec(), factory));
+      code.waiters.clear();
+    }
+  }
+
+  /** A failure is not cached, because the jar or the class may be present at the next attempt. */
+  private void failLoading(Code code, String reason) {
+    if (codes.remove(CodeKey.of(code.spec), code)) {
+      code.waiters.forEach(waiter -> waiter.results().onLoadFailed(waiter.spec(), reason));
+    }
+  }
+
+  /** A jar's code can throw anything, including a {@link LinkageError}. */
+  private <T> void runInBackground(
+      Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    platform
+        .getBackgroundExecutor()
+        .execute(
+            () -> {
+              try {
+                T result = task.call();
+                protocolExecutor.execute(() -> onSuccess.accept(result));
+              } catch (Throwable failure) {
+                protocolExecutor.execute(() -> onFailure.accept(failure));
+              }
+            });
+  }
+
+  private final class GroupEvents implements Group.Events {
+    /** Every member holds every retained jar, so that a rollback survives any minority's crash. */
+    @Override
+    public void onState(GroupState state, Roster roster) {
+      retainedModules = state.deployment().getRetainedModules();
+      jars.setGroup(roster, state.deployment().pendingSwap());
+      dropUnusedCode();
+      retainedModules.stream()
+          .filter(ModuleSpec::hasArtifact)
+          .forEach(spec -> jars.fetchJar(spec.artifactHash()));
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package org.baton.core.transfer;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.baton.api.Application;
+import org.baton.api.Snapshot;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes snapshots for joiners, and keeps each one while a joiner is reading it. */
+final class SnapshotDonor {
+  /** Longer than any pause that a joiner survives, and than its interval between retries. */
+  static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private static final class Entry {
+    final Content content;
+
+    /** The snapshot includes this slot. It is a lower bound until the snapshot is taken. */
+    long slotIndex;
+
+    long requestedNanos;
+    volatile boolean expired;
+
+    Entry(Content content, long slotIndex) {
+      this.content = content;
+      this.slotIndex = slotIndex;
+    }
+  }
+
+  private final ChunkTransfer transfer;
+  private final SnapshotPort application;
+  private final Executor protocolExecutor;
+  private final Clock clock;
+  private final Timer expiryTimer;
+  private final Counters.Counter takenSnapshots;
+  private final Map<Long, Entry> entries = new TreeMap<>();
+  private long lastSnapshotId;
+
+  SnapshotDonor(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      ChunkTransfer transfer,
+      SnapshotPort application) {
+    this.transfer = transfer;
+    this.application = application;
+    this.protocolExecutor = protocolExecutor;
+    clock = context.require(Clock.SERVICE);
+    expiryTimer = new Timer(context, this::expireIdleSnapshots);
+    takenSnapshots = local.counters().register("snapshots_taken");
+  }
+
+  @Nullable Content findContent(ContentKey key) {
+    Entry entry =
+        switch (key) {
+          case ContentKey.AnySnapshot any -> findOrTakeSnapshot(any.minSlot());
+          case ContentKey.DonorSnapshot exact -> entries.get(exact.snapshotId());
+          case ContentKey.Jar _ -> null;
+        };
+    if (entry == null) {
+      return null;
+    }
+    entry.requestedNanos = clock.getNanos();
+    return entry.content;
+  }
+
+  /** A joiner queues every slot after {@code minSlot}, so any later snapshot suits it. */
+  private Entry findOrTakeSnapshot(long minSlot) {
+    for (Entry entry : entries.values()) {
+      if (entry.slotIndex >= minSlot && entry.content.getFailure() == null) {
+        return entry;
+      }
+    }
+    lastSnapshotId++;
+    Entry entry =
+        new Entry(transfer.createContent(new ContentKey.DonorSnapshot(lastSnapshotId)), minSlot);
+    entries.put(lastSnapshotId, entry);
+    expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS / 4);
+    application.runBetweenSlots(minSlot, (state, position) -> takeSnapshot(entry, state, position));
+    return entry;
+  }
+
+  /** Runs on the delivery thread. A failure changes no state, so it does not end the donor. */
+  private void takeSnapshot(Entry entry, Application state, SnapshotPosition position) {
+    if (entry.expired) {
+      return;
+    }
+    try {
+      Snapshot snapshot = state.takeSnapshot();
+      protocolExecutor.execute(() -> writeSnapshot(entry, position, snapshot));
+    } catch (RuntimeException cause) {
+      protocolExecutor.execute(() -> entry.content.failProduction(cause));
+    }
+  }
+
+  private void writeSnapshot(Entry entry, SnapshotPosition position, Snapshot snapshot) {
+    takenSnapshots.increment();
+    entry.slotIndex = position.slotIndex();
+    entry.content.produce(
+        output -> {
+          position.writeTo(output);
+          snapshot.writeTo(output);
+        });
+  }
+
+  private void expireIdleSnapshots() {
+    for (Entry entry : entries.values()) {
+      if (clock.getNanos() - entry.requestedNanos >= IDLE_TIMEOUT_NANOS) {
+        entry.expired = true;
+        entry.content.fail("the snapshot expired");
+      }
+    }
+    entries.values().removeIf(entry -> entry.expired);
+    if (!entries.isEmpty()) {
+      expiryTimer.schedule(IDLE_TIMEOUT_NANOS / 4);
+    }
+  }
+}

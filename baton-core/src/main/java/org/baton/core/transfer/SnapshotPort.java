@@ -1,0 +1,17 @@
+package org.baton.core.transfer;
+
+import java.io.InputStream;
+import java.util.function.BiConsumer;
+import org.baton.api.Application;
+
+/** The application, as state transfer sees it. No method blocks. */
+public interface SnapshotPort {
+  /** Tells whether the application has its state. */
+  boolean isRestored();
+
+  /** Runs {@code task} on the delivery thread, once the state includes {@code minSlot}. */
+  void runBetweenSlots(long minSlot, BiConsumer<Application, SnapshotPosition> task);
+
+  /** Restores a complete snapshot on the delivery thread, and closes it. Called at most once. */
+  void restore(SnapshotPosition position, InputStream snapshot);
+}

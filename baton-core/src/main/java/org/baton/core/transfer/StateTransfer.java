@@ -1,0 +1,186 @@
+package org.baton.core.transfer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.baton.api.Peer;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.Group;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Randomness;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a joiner the application's state. The joiner downloads a snapshot from one donor, and
+ * starts again with another donor after any failure. The application sees only a complete snapshot.
+ */
+public final class StateTransfer implements ProtocolModule {
+  /**
+   * The join fails after this many refusals, because the cause is then unlikely to be one donor.
+   */
+  static final int MAX_REFUSALS = 8;
+
+  private static final Logger LOG = LoggerFactory.getLogger(StateTransfer.class);
+  private static final long MIN_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(128);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  private record Attempt(Peer donor, Content content) {}
+
+  private final SnapshotPort application;
+  private final Consumer<String> failMember;
+  private final Executor protocolExecutor;
+  private final ChunkTransfer transfer;
+  private final SnapshotDonor donor;
+  private final Randomness randomness;
+  private final Timer attemptTimer;
+  private final Counters.Counter replacedDonors;
+  private final Set<Peer> failedDonors = new HashSet<>();
+  private @Nullable Roster roster;
+  private @Nullable Attempt attempt;
+  private long entrySlot = -1;
+  private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+  private int refusalCount;
+
+  /** {@code failMember} terminates the member with a reason. */
+  public StateTransfer(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      SnapshotPort application,
+      Consumer<String> failMember) {
+    this.application = application;
+    this.failMember = failMember;
+    this.protocolExecutor = protocolExecutor;
+    transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
+    donor = new SnapshotDonor(context, local, protocolExecutor, transfer, application);
+    randomness = context.require(Randomness.SERVICE);
+    attemptTimer = new Timer(context, this::startAttempt);
+    replacedDonors = local.counters().register("snapshot_donors_replaced");
+    context.subscribe(Group.SERVICE, new GroupEvents());
+  }
+
+  /** Deletes all snapshots. Called when the member terminates. */
+  public void close() {
+    transfer.close();
+  }
+
+  private void startAttempt() {
+    Peer source = selectDonor(requireNonNull(roster));
+    Content content = transfer.createContent(new ContentKey.AnySnapshot(entrySlot));
+    attempt = new Attempt(source, content);
+    transfer.startDownload(content, source, stallTimeoutNanos, this::replaceDonor);
+  }
+
+  /** Prefers an eligible voter, and among those one without the work of a coordinator. */
+  private Peer selectDonor(Roster current) {
+    if (failedDonors.containsAll(current.getVoters())) {
+      failedDonors.clear();
+    }
+    List<Peer> candidates = prefer(current.getVoters(), voter -> !failedDonors.contains(voter));
+    candidates = prefer(candidates, current::isEligible);
+    candidates = prefer(candidates, voter -> !current.getCoordinators().contains(voter));
+    return candidates.get((int) randomness.nextLong(candidates.size()));
+  }
+
+  private static List<Peer> prefer(List<Peer> candidates, Predicate<Peer> condition) {
+    List<Peer> matching = candidates.stream().filter(condition).toList();
+    return matching.isEmpty() ? candidates : matching;
+  }
+
+  private void replaceDonor(Download.Failure failure, String reason) {
+    Attempt failed = requireNonNull(attempt);
+    attempt = null;
+    failed.content().fail(reason);
+    failedDonors.add(failed.donor());
+    replacedDonors.increment();
+    LOG.info("no snapshot from {}", reason);
+    if (failure == Download.Failure.REFUSED && ++refusalCount == MAX_REFUSALS) {
+      failMember.accept(MAX_REFUSALS + " snapshot requests failed; the last went to " + reason);
+      return;
+    }
+    if (failure == Download.Failure.STALLED) {
+      // The application may need this long before its first bytes, on every donor.
+      stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
+    }
+    attemptTimer.schedule(RETRY_DELAY_NANOS);
+  }
+
+  private void restore(Content content) {
+    InputStream snapshot =
+        content.openStream(() -> protocolExecutor.execute(() -> content.fail("it was restored")));
+    try {
+      SnapshotPosition position = SnapshotPosition.readFrom(snapshot);
+      if (position.slotIndex() < entrySlot) {
+        throw new IOException("it ends at slot " + position.slotIndex() + ", before " + entrySlot);
+      }
+      application.restore(position, snapshot);
+    } catch (IOException e) {
+      failMember.accept("the snapshot is invalid: " + e);
+    }
+  }
+
+  private final class TransferEvents implements ChunkTransfer.Owner {
+    @Override
+    public @Nullable Content findContent(ContentKey key) {
+      return application.isRestored() ? donor.findContent(key) : null;
+    }
+
+    @Override
+    public void onSettled(Content content) {
+      if (attempt == null || attempt.content() != content) {
+        return;
+      }
+      attempt = null;
+      if (content.isComplete()) {
+        restore(content);
+      } else {
+        failMember.accept("cannot store the snapshot: " + content.getFailure());
+      }
+    }
+  }
+
+  private final class GroupEvents implements Group.Events {
+    @Override
+    public void onEpoch(EpochStart start) {
+      if (entrySlot < 0) {
+        entrySlot = start.slotIndex();
+      }
+    }
+
+    @Override
+    public void onState(GroupState state, Roster newRoster) {
+      boolean first = roster == null;
+      roster = newRoster;
+      if (first && !application.isRestored()) {
+        startAttempt();
+      } else if (attempt != null && !isWorthAwaiting(attempt, newRoster)) {
+        replaceDonor(Download.Failure.UNREACHABLE, attempt.donor() + ": it is suspected or gone");
+      }
+    }
+
+    /** A suspicion may be a short pause, which is no reason to discard a partial snapshot. */
+    private static boolean isWorthAwaiting(Attempt current, Roster newRoster) {
+      return current.content().isReceived(0)
+          ? newRoster.isVoter(current.donor().id())
+          : newRoster.isEligible(current.donor());
+    }
+  }
+}
