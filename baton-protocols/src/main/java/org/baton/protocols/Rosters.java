@@ -1,0 +1,35 @@
+package org.baton.protocols;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.baton.api.Peer;
+import org.baton.spi.Roster;
+
+/** Selections from a roster that several overlays need. */
+public final class Rosters {
+  private Rosters() {}
+
+  /**
+   * Splits the members into rows of {@code width} consecutive ranks. A departure changes two ranks,
+   * so it changes at most two rows of voters.
+   */
+  public static List<List<Peer>> splitIntoRows(Roster roster, int width) {
+    List<Peer> members = roster.getMembers();
+    return IntStream.range(0, Math.ceilDiv(members.size(), width))
+        .mapToObj(row -> members.subList(row * width, Math.min((row + 1) * width, members.size())))
+        .toList();
+  }
+
+  /** Returns the first candidate that is not a coordinator, or else the first candidate. */
+  public static Peer chooseWriter(Roster roster, List<Peer> candidates) {
+    return candidates.stream()
+        .filter(candidate -> !roster.getCoordinators().contains(candidate))
+        .findFirst()
+        .orElse(candidates.getFirst());
+  }
+
+  /** Returns {@code members} without the member that has {@code excludedId}. */
+  public static List<Peer> exclude(List<Peer> members, long excludedId) {
+    return members.stream().filter(member -> member.id() != excludedId).toList();
+  }
+}

@@ -1,0 +1,111 @@
+package org.baton.protocols.multicast;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.baton.api.ModuleKind;
+import org.baton.api.Peer;
+import org.baton.protocols.BuiltInFactory;
+import org.baton.protocols.Rosters;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+
+/**
+ * One tree per lane, with disjoint interior members (Castro et al., SplitStream). Each member
+ * relays one lane to about as many children as there are lanes, so it sends about what it receives.
+ */
+public final class StripedTreeRoutes implements Routes {
+  /** From this many voters on, the columns can spare the coordinators from relaying. */
+  private static final int LARGE_VOTER_COUNT = 128;
+
+  private record Lane(Peer root, List<Peer> ownChildren) {}
+
+  private final Peer self;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final int preferredLane;
+
+  StripedTreeRoutes(Roster roster, int maxLaneCount) {
+    this.self = roster.getSelf();
+    int width = Math.clamp(roster.getVoters().size() / 2, 1, maxLaneCount);
+    List<List<Peer>> columns = splitIntoColumns(roster.getVoters(), width);
+    Predicate<Peer> isRelay = createRelayFilter(roster);
+    List<List<Peer>> relays =
+        columns.stream().map(column -> column.stream().filter(isRelay).toList()).toList();
+    int maxRelayCount = relays.stream().mapToInt(List::size).max().orElseThrow();
+
+    int ownRank = roster.getRank(self.id());
+    int ownLane = -1;
+    for (int index = 0; index < width; index++) {
+      // A column that lost most of its relays would overload the rest, so it has no lane.
+      if (2 * relays.get(index).size() >= maxRelayCount) {
+        if (index == ownRank % width) {
+          ownLane = lanes.size();
+        }
+        StripeTree tree = new StripeTree(roster, width, columns.get(index), relays.get(index));
+        lanes.add(new Lane(tree.getRoot(), tree.getChildren(self)));
+      }
+    }
+    this.preferredLane = ownLane >= 0 ? ownLane : ownRank / width % lanes.size();
+  }
+
+  private static List<List<Peer>> splitIntoColumns(List<Peer> voters, int width) {
+    List<List<Peer>> columns = Stream.<List<Peer>>generate(ArrayList::new).limit(width).toList();
+    for (int rank = 0; rank < voters.size(); rank++) {
+      columns.get(rank % width).add(voters.get(rank));
+    }
+    return columns;
+  }
+
+  private static Predicate<Peer> createRelayFilter(Roster roster) {
+    List<Peer> voters = roster.getVoters();
+    boolean sparesCoordinators =
+        voters.size() >= LARGE_VOTER_COUNT
+            && voters.stream().filter(roster::isEligible).count() > voters.size() / 4;
+    return member ->
+        roster.isEligible(member)
+            && !(sparesCoordinators && roster.getCoordinators().contains(member));
+  }
+
+  @Override
+  public List<Peer> getWriters() {
+    List<Peer> writers = new ArrayList<>(lanes.stream().map(Lane::root).toList());
+    Collections.rotate(writers, -preferredLane);
+    return writers;
+  }
+
+  @Override
+  public int chooseRoute(BlockId block) {
+    return preferredLane;
+  }
+
+  @Override
+  public List<Peer> getDestinations(BlockId block, int route) {
+    Lane lane = lanes.get(route);
+    if (block.writerId() == lane.root().id()) {
+      return lane.ownChildren();
+    }
+    // Another instance chose this writer. It sends to the root, and is skipped on the way down.
+    if (block.writerId() == self.id()) {
+      return Stream.concat(Stream.of(lane.root()), lane.ownChildren().stream()).toList();
+    }
+    return Rosters.exclude(lane.ownChildren(), block.writerId());
+  }
+
+  /** Creates the {@code striped-tree} module. */
+  public static final class Factory extends BuiltInFactory {
+    public Factory() {
+      super(ModuleKind.RELIABLE_MULTICAST, "striped-tree", MAX_GROUP_SIZE);
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      int maxLaneCount = RoutedMulticast.getMaxLaneCount(parameters);
+      return new RoutedMulticast(context, new StripedTreeRoutes(roster, maxLaneCount));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package org.baton.protocols.order;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.protocols.Rosters;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
+import org.baton.spi.service.VoteLog;
+
+/**
+ * Tells a proposer which groups to bypass: those whose relay has not voted for a slot in time. The
+ * timeout follows the usual time to a decision, so general slowness does not bypass every group.
+ */
+final class RelayMonitor {
+  private static final long MAX_LATENCY_SAMPLE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Receives the members that must now be served directly, from {@code firstSlotIndex} on. */
+  interface BypassHandler {
+    void onBypass(List<Peer> members, long firstSlotIndex);
+  }
+
+  private record Proposal(long slotIndex, long sentNanos) {}
+
+  private final RelayGroups groups;
+  private final long minTimeoutNanos;
+  private final BypassHandler handler;
+  private final VoteLog log;
+  private final Clock clock;
+  private final Timer timer;
+  private final Deque<Proposal> uncheckedProposals = new ArrayDeque<>();
+  private final Set<Peer> lateRelays = new HashSet<>();
+  private List<Peer> bypassedMembers = List.of();
+  private long latencyNanos;
+
+  RelayMonitor(
+      ModuleContext context, RelayGroups groups, long minTimeoutNanos, BypassHandler handler) {
+    this.groups = groups;
+    this.minTimeoutNanos = minTimeoutNanos;
+    this.handler = handler;
+    this.log = context.require(VoteLog.SERVICE);
+    this.clock = context.require(Clock.SERVICE);
+    this.timer = new Timer(context, this::checkOldestProposal);
+  }
+
+  /** Returns the members behind the relays that were late at the last check. */
+  List<Peer> getBypassedMembers() {
+    return bypassedMembers;
+  }
+
+  void recordProposal(long slotIndex) {
+    if (!groups.getGroups().isEmpty()) {
+      uncheckedProposals.add(new Proposal(slotIndex, clock.getNanos()));
+      timer.scheduleIfIdle(getTimeoutNanos());
+    }
+  }
+
+  void recordDecision(long slotIndex) {
+    for (Proposal proposal : uncheckedProposals) {
+      if (proposal.slotIndex() == slotIndex) {
+        long sampleNanos =
+            Math.min(clock.getNanos() - proposal.sentNanos(), MAX_LATENCY_SAMPLE_NANOS);
+        latencyNanos += (sampleNanos - latencyNanos) / 8;
+      }
+    }
+  }
+
+  /** Forgets the proposals of an earlier round. */
+  void reset() {
+    uncheckedProposals.clear();
+    timer.cancel();
+  }
+
+  private long getTimeoutNanos() {
+    return minTimeoutNanos + 2 * latencyNanos;
+  }
+
+  private void checkOldestProposal() {
+    long slotIndex = uncheckedProposals.remove().slotIndex();
+    List<Peer> allMembers = new ArrayList<>();
+    List<Peer> newMembers = new ArrayList<>();
+    for (RelayGroups.Group group : groups.getGroups()) {
+      Peer relay = group.getRelay(0);
+      if (log.getVote(relay) >= slotIndex) {
+        lateRelays.remove(relay);
+        continue;
+      }
+      List<Peer> members = Rosters.exclude(group.members(), relay.id());
+      allMembers.addAll(members);
+      if (lateRelays.add(relay)) {
+        newMembers.addAll(members);
+      }
+    }
+    bypassedMembers = allMembers;
+    if (!newMembers.isEmpty()) {
+      handler.onBypass(newMembers, slotIndex);
+    }
+    if (!uncheckedProposals.isEmpty()) {
+      timer.schedule(
+          uncheckedProposals.element().sentNanos() + getTimeoutNanos() - clock.getNanos());
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package org.baton.protocols.order;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.baton.api.ModuleKind;
+import org.baton.api.Peer;
+import org.baton.protocols.BuiltInFactory;
+import org.baton.protocols.Rosters;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.VoteLog;
+
+/**
+ * One member proposes every slot. Slots and decisions go down through one relay per group, and the
+ * relay returns its group's votes in one message (compare PigPaxos).
+ *
+ * <p>The redundant path is the proposer's own link to every member: it serves a group directly for
+ * as long as the relay is late. Any set of paused relays therefore costs one timeout.
+ */
+public final class Sequencer implements ProtocolModule, VoteLog.Events {
+  /** Asks a member that may have voted through a late relay to vote directly. */
+  record VoteRequest(long slotIndex) {}
+
+  private final Peer self;
+  private final List<Peer> firstHops;
+
+  /** The rest of this member's group if it is the relay, and otherwise empty. */
+  private final List<Peer> children;
+
+  private final VoteLog log;
+  private final ProposalPacer pacer;
+  private final VoteReporter voteReporter;
+  private final DecisionSender decisionSender;
+  private final RelayMonitor relayMonitor;
+  private final Channel<VoteRequest> channel;
+  private Peer sequencer;
+  private long lastProposedIndex;
+
+  /** This member passes its turns to {@code initialSequencer}, until a new round has an owner. */
+  Sequencer(ModuleContext context, Roster roster, Parameters parameters, Peer initialSequencer) {
+    this.self = roster.getSelf();
+    this.sequencer = initialSequencer;
+    RelayGroups groups = new RelayGroups(roster, parameters);
+    RelayGroups.Group group = groups.getOwnGroup();
+    List<Peer> subtree =
+        group != null && group.getRelay(0).equals(self) ? group.members() : List.of(self);
+    this.children = Rosters.exclude(subtree, self.id());
+    this.firstHops = Rosters.exclude(groups.getFirstHops(0), self.id());
+
+    this.log = context.require(VoteLog.SERVICE);
+    this.pacer = new ProposalPacer(context, roster, parameters, () -> sequencer, this::onSlot);
+    this.voteReporter = new VoteReporter(context, roster, subtree);
+    this.decisionSender = new DecisionSender(context);
+    this.relayMonitor =
+        new RelayMonitor(
+            context, groups, RelayGroups.getRelayTimeoutNanos(parameters), this::bypassRelays);
+    this.channel =
+        new Channel<>(
+            context,
+            VoteRequest.class,
+            (source, request) -> voteReporter.expectVotes(request.slotIndex(), source));
+    context.subscribe(VoteLog.SERVICE, this);
+  }
+
+  private void onSlot(long slotIndex, Peer proposer, Peer source) {
+    if (!source.equals(self)) {
+      sendSlot(slotIndex, children);
+      voteReporter.expectVotes(slotIndex, source);
+      return;
+    }
+    lastProposedIndex = slotIndex;
+    sendSlot(slotIndex, getProposalDestinations());
+    relayMonitor.recordProposal(slotIndex);
+  }
+
+  private void sendSlot(long slotIndex, List<Peer> destinations) {
+    if (!destinations.isEmpty()) {
+      log.sendSlot(slotIndex, destinations, pacer.getSlotListener());
+      decisionSender.coverSlot(slotIndex, destinations);
+    }
+  }
+
+  private List<Peer> getProposalDestinations() {
+    return Stream.of(firstHops, children, relayMonitor.getBypassedMembers())
+        .flatMap(List::stream)
+        .filter(member -> !member.equals(self))
+        .distinct()
+        .toList();
+  }
+
+  private void bypassRelays(List<Peer> members, long firstSlotIndex) {
+    List<Peer> destinations = Rosters.exclude(members, self.id());
+    for (long slotIndex = firstSlotIndex; slotIndex <= lastProposedIndex; slotIndex++) {
+      log.sendSlot(slotIndex, destinations, pacer.getSlotListener());
+    }
+    if (log.getDecidedIndex() < lastProposedIndex) {
+      channel.send(destinations, new VoteRequest(lastProposedIndex));
+    }
+    decisionSender.coverSlot(lastProposedIndex, getProposalDestinations());
+  }
+
+  @Override
+  public void onVotes() {
+    voteReporter.onVotes();
+  }
+
+  @Override
+  public void onDecided(long slotIndex) {
+    relayMonitor.recordDecision(slotIndex);
+    pacer.proposeIfDue();
+    decisionSender.onDecided();
+  }
+
+  /** The owner keeps the turn, because the previous sequencer may be the reason for the round. */
+  @Override
+  public void onRoundOpened(Peer owner) {
+    sequencer = owner;
+    voteReporter.reset();
+    relayMonitor.reset();
+  }
+
+  /** Creates the {@code sequencer} module. */
+  public static final class Factory extends BuiltInFactory {
+    public Factory() {
+      super(ModuleKind.TOTAL_ORDER, "sequencer", MAX_GROUP_SIZE);
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      return new Sequencer(context, roster, parameters, roster.getLeader());
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.baton.protocols.order;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Arrays;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Timer;
+import org.baton.spi.service.VoteLog;
+
+/**
+ * Sends the votes of some voters upward: those of a relay's group, or a member's own.
+ *
+ * <p>It reports once three quarters have voted, because a majority does not need the slowest. Other
+ * votes follow on a timer that doubles with each report, so a slot causes only a few messages. It
+ * stays silent about slots that it was not told to expect, which belong to another instance.
+ */
+final class VoteReporter {
+  private static final long INITIAL_DELAY_NANOS = MILLISECONDS.toNanos(3);
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(48);
+
+  private final Peer self;
+  private final List<Peer> voters;
+  private final long[] votes;
+  private final VoteLog log;
+  private final Timer timer;
+  private List<Peer> collector = List.of();
+  private long expectedIndex;
+  private long reportedQuorumIndex;
+  private long reportedOwnIndex;
+  private long delayNanos = INITIAL_DELAY_NANOS;
+
+  /** Demoted {@code members} are not awaited, but their votes are reported with the others. */
+  VoteReporter(ModuleContext context, Roster roster, List<Peer> members) {
+    this.self = roster.getSelf();
+    this.voters =
+        members.stream()
+            .filter(member -> member.equals(self) || roster.isEligible(member))
+            .toList();
+    this.votes = new long[voters.size()];
+    this.log = context.require(VoteLog.SERVICE);
+    this.timer = new Timer(context, this::reportRemainingVotes);
+  }
+
+  /** Reports the votes up to {@code slotIndex} to {@code destination}, now or as they arrive. */
+  void expectVotes(long slotIndex, Peer destination) {
+    if (slotIndex < expectedIndex) {
+      return;
+    }
+    expectedIndex = slotIndex;
+    collector = destination.equals(self) ? List.of() : List.of(destination);
+    reportedQuorumIndex = Math.min(reportedQuorumIndex, slotIndex - 1);
+    delayNanos = INITIAL_DELAY_NANOS;
+    if (isQuorumUnreported()) {
+      reportVotes();
+    }
+  }
+
+  void onVotes() {
+    if (isQuorumUnreported()) {
+      reportVotes();
+    } else if (voters.size() > 1 && areVotesNeeded()) {
+      timer.scheduleIfIdle(delayNanos);
+    }
+  }
+
+  /** Forgets the indexes of an earlier round. */
+  void reset() {
+    expectedIndex = 0;
+    reportedQuorumIndex = 0;
+    reportedOwnIndex = 0;
+  }
+
+  private boolean isQuorumUnreported() {
+    return reportedQuorumIndex < expectedIndex && getQuorumIndex() > reportedQuorumIndex;
+  }
+
+  /** A relay's own vote is needed even for a decided slot, as its sign of life. */
+  private boolean areVotesNeeded() {
+    return Math.min(log.getDecidedIndex(), reportedOwnIndex) < expectedIndex;
+  }
+
+  private long getQuorumIndex() {
+    Arrays.setAll(votes, index -> log.getVote(voters.get(index)));
+    Arrays.sort(votes);
+    return votes[votes.length / 4];
+  }
+
+  private void reportRemainingVotes() {
+    if (areVotesNeeded()) {
+      reportVotes();
+    }
+  }
+
+  private void reportVotes() {
+    log.sendVotes(collector);
+    reportedQuorumIndex = getQuorumIndex();
+    reportedOwnIndex = log.getVote(self);
+    delayNanos = Math.min(2 * delayNanos, MAX_DELAY_NANOS);
+    timer.cancel();
+  }
+}
