@@ -1,0 +1,150 @@
+package org.baton.core.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.baton.api.Member;
+import org.baton.api.MessageId;
+import org.baton.api.Refusal;
+import org.baton.api.SendResult;
+import org.baton.core.block.RunBytes;
+import org.baton.core.block.SealedRun;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SendQueueTest {
+  private static final int CAPACITY_BYTES = 2 * Member.MAX_MESSAGE_BYTES;
+  private static final long SENDER_ID = 7;
+
+  private final AtomicInteger wakeCount = new AtomicInteger();
+  private final SendQueue queue =
+      new SendQueue(SENDER_ID, CAPACITY_BYTES, Runnable::run, wakeCount::incrementAndGet);
+
+  private long offerBytes(int length) {
+    return queue.offer(ByteBuffer.allocate(length));
+  }
+
+  @Test
+  void refusalsConsumeNoSequenceNumber() {
+    assertThat(offerBytes(1)).isEqualTo(Refusal.NOT_JOINED.code());
+    queue.open();
+    assertThat(offerBytes(Member.MAX_MESSAGE_BYTES + 1)).isEqualTo(Refusal.TOO_LARGE.code());
+    assertThat(offerBytes(Member.MAX_MESSAGE_BYTES)).isEqualTo(1);
+    assertThat(offerBytes(Member.MAX_MESSAGE_BYTES)).isEqualTo(Refusal.BACKPRESSURE.code());
+    queue.setMajority(false);
+    assertThat(offerBytes(1)).isEqualTo(Refusal.NO_MAJORITY.code());
+    queue.setMajority(true);
+    assertThat(offerBytes(0)).isEqualTo(2);
+    queue.close();
+    assertThat(queue.multicast(ByteBuffer.allocate(1)))
+        .isCompletedWithValue(new SendResult.Refused(Refusal.TERMINATED));
+  }
+
+  @Test
+  void runsRespectMaxBytesButHoldAtLeastOneMessage() {
+    queue.open();
+    IntStream.of(96, 96, 96, 1000, 96).forEach(this::offerBytes);
+
+    assertThat(Stream.generate(() -> queue.pollRun(200)).takeWhile(Objects::nonNull))
+        .map(run -> List.of(run.getFirstSequence(), run.getLastSequence()))
+        .containsExactly(List.of(1L, 2L), List.of(3L, 3L), List.of(4L, 4L), List.of(5L, 5L));
+  }
+
+  @Test
+  void payloadsSurviveGrowthAndCompaction() {
+    queue.open();
+    Random random = new Random(1);
+    ByteBuf expected = Unpooled.buffer();
+    ByteBuf actual = Unpooled.buffer();
+    for (int step = 0; step < 5000; step++) {
+      byte[] bytes = new byte[3 + random.nextInt(2000)];
+      random.nextBytes(bytes);
+      ByteBuffer payload = ByteBuffer.wrap(bytes).position(3);
+      assertThat(queue.offer(payload)).isEqualTo(step + 1);
+      assertThat(payload.position()).isEqualTo(3);
+      expected.writeInt(payload.remaining()).writeBytes(payload);
+      if (random.nextInt(4) == 0) {
+        takeRun(random.nextInt(10_000), actual);
+      }
+    }
+    takeRun(Integer.MAX_VALUE, actual);
+
+    assertThat(ByteBufUtil.getBytes(actual)).isEqualTo(ByteBufUtil.getBytes(expected));
+  }
+
+  private void takeRun(int maxBytes, ByteBuf output) {
+    SealedRun run = queue.pollRun(maxBytes);
+    if (run != null) {
+      output.writeBytes(RunBytes.getMessages(run));
+      queue.acceptUpTo(run.getLastSequence());
+    }
+  }
+
+  @Test
+  void wakesTheConsumerOnlyAfterAnEmptyPoll() {
+    queue.open();
+    offerBytes(1);
+    offerBytes(1);
+    queue.pollRun(100);
+    offerBytes(1);
+    queue.pollRun(100);
+    assertThat(wakeCount).hasValue(1);
+
+    assertThat(queue.pollRun(100)).isNull();
+    offerBytes(1);
+    assertThat(wakeCount).hasValue(2);
+  }
+
+  @Test
+  void resultsAreAcceptedOrUnknown() {
+    queue.open();
+    var first = queue.multicast(ByteBuffer.allocate(8));
+    var second = queue.multicast(ByteBuffer.allocate(8));
+    queue.pollRun(1);
+    queue.acceptUpTo(1);
+    assertThat(first).isCompletedWithValue(new SendResult.Accepted(new MessageId(SENDER_ID, 1)));
+    assertThat(second).isNotDone();
+    assertThat(queue.isFullyAccepted()).isFalse();
+
+    queue.terminate();
+    assertThat(second).isCompletedWithValue(new SendResult.Unknown(new MessageId(SENDER_ID, 2)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"accept", "lose majority", "close"})
+  @Timeout(30)
+  void awaitCapacityReturnsWhenBackpressureEnds(String event) throws Exception {
+    queue.open();
+    offerBytes(Member.MAX_MESSAGE_BYTES);
+    queue.pollRun(1);
+    assertThat(queue.awaitCapacity(Member.MAX_MESSAGE_BYTES, Duration.ofMillis(1))).isFalse();
+    FutureTask<Boolean> waiter =
+        new FutureTask<>(
+            () -> queue.awaitCapacity(Member.MAX_MESSAGE_BYTES, ChronoUnit.FOREVER.getDuration()));
+    Thread thread = Thread.ofPlatform().start(waiter);
+    while (thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+
+    switch (event) {
+      case "accept" -> queue.acceptUpTo(1);
+      case "lose majority" -> queue.setMajority(false);
+      default -> queue.close();
+    }
+    assertThat(waiter.get()).isTrue();
+  }
+}
