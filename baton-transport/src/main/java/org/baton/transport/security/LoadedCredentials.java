@@ -14,6 +14,7 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.baton.api.Credentials;
@@ -79,13 +80,21 @@ public record LoadedCredentials(
    */
   public void verifyChain(List<X509Certificate> chain, Role role, String group)
       throws CertificateException {
+    verifyChain(chain, role, group, Instant.now());
+  }
+
+  /**
+   * Like {@link #verifyChain(List, Role, String)}, with validity periods checked at {@code time}.
+   */
+  public void verifyChain(List<X509Certificate> chain, Role role, String group, Instant time)
+      throws CertificateException {
     if (chain.isEmpty()) {
       throw new CertificateException("the certificate chain is empty");
     }
     X509Certificate holder = chain.getFirst();
-    checkValidityPeriod(holder);
+    checkValidityPeriod(holder, time);
     try {
-      buildTrustedPath(holder, chain);
+      buildTrustedPath(holder, chain, time);
     } catch (GeneralSecurityException e) {
       throw new CertificateException(
           "certificate '%s', issued by '%s', has no valid path to a trusted authority"
@@ -95,7 +104,7 @@ public record LoadedCredentials(
     role.checkGranted(holder, group);
   }
 
-  private void buildTrustedPath(X509Certificate holder, List<X509Certificate> chain)
+  private void buildTrustedPath(X509Certificate holder, List<X509Certificate> chain, Instant time)
       throws GeneralSecurityException {
     var target = new X509CertSelector();
     target.setCertificate(holder);
@@ -105,17 +114,18 @@ public record LoadedCredentials(
                 .map(authority -> new TrustAnchor(authority, null))
                 .collect(Collectors.toSet()),
             target);
+    parameters.setDate(Date.from(time));
     parameters.setRevocationEnabled(false);
     parameters.addCertStore(
         CertStore.getInstance("Collection", new CollectionCertStoreParameters(chain)));
     CertPathBuilder.getInstance("PKIX").build(parameters);
   }
 
-  private static void checkValidityPeriod(X509Certificate certificate) throws CertificateException {
+  private static void checkValidityPeriod(X509Certificate certificate, Instant time)
+      throws CertificateException {
     Instant start = certificate.getNotBefore().toInstant();
     Instant end = certificate.getNotAfter().toInstant();
-    Instant now = Instant.now();
-    if (now.isBefore(start) || now.isAfter(end)) {
+    if (time.isBefore(start) || time.isAfter(end)) {
       throw new CertificateException(
           "certificate '%s' is valid only from %s to %s"
               .formatted(certificate.getSubjectX500Principal(), start, end));

@@ -1,5 +1,7 @@
 package org.baton.transport.security;
 
+import java.security.cert.CertificateException;
+import java.util.function.Consumer;
 import org.baton.api.Credentials;
 import org.baton.transport.security.LoadedCredentials.PemFiles;
 import org.slf4j.Logger;
@@ -10,15 +12,40 @@ public final class ReloadingCredentials {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingCredentials.class);
 
   private final Credentials files;
+  private final Consumer<LoadedCredentials> validator;
   private PemFiles content;
   private LoadedCredentials current;
   private String lastError = "";
 
   /** Loads the files as {@link LoadedCredentials#load} does. */
   public ReloadingCredentials(Credentials files) {
+    this(files, _ -> {});
+  }
+
+  /** Also requires that the files' own authorities grant their holder {@code role}. */
+  public ReloadingCredentials(Credentials files, Role role, String group) {
+    this(
+        files,
+        loaded -> {
+          try {
+            loaded.verifyChain(loaded.certificateChain(), role, group);
+          } catch (CertificateException e) {
+            throw new IllegalArgumentException(files.certificateChain() + ": " + e.getMessage(), e);
+          }
+        });
+  }
+
+  private ReloadingCredentials(Credentials files, Consumer<LoadedCredentials> validator) {
     this.files = files;
+    this.validator = validator;
     content = LoadedCredentials.readFiles(files);
-    current = LoadedCredentials.parse(content);
+    current = parseAndValidate(content);
+  }
+
+  private LoadedCredentials parseAndValidate(PemFiles pemFiles) {
+    LoadedCredentials loaded = LoadedCredentials.parse(pemFiles);
+    validator.accept(loaded);
+    return loaded;
   }
 
   /**
@@ -30,7 +57,7 @@ public final class ReloadingCredentials {
       // Content, not modification time: a copy or a symbolic link change can preserve the time.
       PemFiles latest = LoadedCredentials.readFiles(files);
       if (!latest.equals(content)) {
-        current = LoadedCredentials.parse(latest);
+        current = parseAndValidate(latest);
         content = latest;
         LOGGER.info("Reloaded the credentials of '{}' from {}", current, files.certificateChain());
       }

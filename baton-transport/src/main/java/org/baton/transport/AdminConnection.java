@@ -1,0 +1,224 @@
+package org.baton.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.baton.api.Credentials;
+import org.baton.api.Peer;
+import org.baton.core.platform.Network;
+import org.baton.transport.Handshake.Hello;
+import org.baton.transport.Handshake.Purpose;
+import org.baton.transport.security.ReloadingCredentials;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Either end of an operator's connection to a member. Its methods block, and are thread-safe. */
+public final class AdminConnection implements AutoCloseable {
+  public static final int MAX_MESSAGE_BYTES = 128 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdminConnection.class);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+  /** An operator is no member, so the peer in its hello is a placeholder. */
+  private static final Peer OPERATOR = new Peer(-1, "operator", "", "");
+
+  private final Channel channel;
+  private final List<X509Certificate> peerCertificates;
+
+  /** The received messages, then an empty element once the connection has closed. */
+  private final BlockingQueue<Optional<byte[]>> messages = new LinkedBlockingQueue<>();
+
+  private AdminConnection(Channel channel) {
+    this.channel = channel;
+    peerCertificates = TlsContexts.getPeerCertificates(channel);
+    SocketBackend.setStallTimeout(channel, STALL_TIMEOUT);
+    channel.pipeline().get(FrameDecoder.class).setMaxFrameBytes(MAX_MESSAGE_BYTES);
+    channel.pipeline().addLast(new MessageHandler());
+  }
+
+  /**
+   * Connects to the member at {@code address}.
+   *
+   * @param credentials an operator's, or empty if the group's security is disabled
+   * @throws IOException naming the cause, which may be the member's reason for a refusal
+   */
+  public static AdminConnection connect(
+      String address, String group, Optional<Credentials> credentials, Duration timeout)
+      throws IOException {
+    Addresses.parse(address);
+    var settings = TransportSettings.createDefaults();
+    var setup =
+        new ChannelSetup(
+            settings,
+            credentials.map(ReloadingCredentials::new).map(TlsContexts::new).orElse(null));
+    var threads = new DefaultThreadFactory("baton-admin-client", true);
+    EventLoop loop =
+        new MultiThreadIoEventLoopGroup(1, threads, settings.backend().createIoHandlerFactory())
+            .next();
+    loop.terminationFuture().addListener(_ -> setup.close());
+    var result = new CompletableFuture<AdminConnection>();
+    var listener =
+        new Connector.Listener() {
+          @Override
+          public void onEstablished(Channel channel, Peer remote) {
+            channel.closeFuture().addListener(_ -> stopLoop(loop));
+            result.complete(new AdminConnection(channel));
+          }
+
+          @Override
+          public void onConnectFailure(Throwable cause) {
+            result.completeExceptionally(cause);
+          }
+        };
+    var hello = new Hello(Purpose.ADMIN, Network.ANY_ID, group, OPERATOR);
+    loop.execute(() -> new Connector(loop, setup, timeout).connect(address, hello, listener));
+    try {
+      return awaitConnection(result, address, timeout);
+    } catch (IOException e) {
+      stopLoop(loop);
+      throw e;
+    }
+  }
+
+  private static AdminConnection awaitConnection(
+      CompletableFuture<AdminConnection> result, String address, Duration timeout)
+      throws IOException {
+    String prefix = "cannot connect to " + address + ": ";
+    try {
+      return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(prefix + TlsContexts.describeFailure(e), e);
+    } catch (TimeoutException e) {
+      throw new SocketTimeoutException(prefix + "no reply within " + timeout.toMillis() + " ms");
+    } catch (InterruptedException e) {
+      throw restoreInterrupt();
+    }
+  }
+
+  private static void stopLoop(EventLoop loop) {
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  /** Runs {@code handler} for an accepted channel, off the event loop. */
+  static void serve(Channel channel, Consumer<AdminConnection> handler) {
+    var connection = new AdminConnection(channel);
+    Workers.BLOCKING.execute(
+        () -> {
+          try (connection) {
+            handler.accept(connection);
+          } catch (RuntimeException e) {
+            LOGGER.warn("The admin handler failed for {}", channel.remoteAddress(), e);
+          }
+        });
+  }
+
+  /** Returns the other side's verified chain, which is empty if security is disabled. */
+  public List<X509Certificate> getPeerCertificates() {
+    return peerCertificates;
+  }
+
+  /** Returns once the socket has accepted all of {@code message}. */
+  public void send(byte[] message) throws IOException {
+    if (message.length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "message length " + message.length + " exceeds " + MAX_MESSAGE_BYTES);
+    }
+    ByteBuf frame =
+        Unpooled.wrappedBuffer(Unpooled.copyInt(message.length), Unpooled.wrappedBuffer(message));
+    try {
+      ChannelFuture written = channel.writeAndFlush(frame).await();
+      if (!written.isSuccess()) {
+        throw new IOException("the admin connection is closed", written.cause());
+      }
+    } catch (InterruptedException e) {
+      throw restoreInterrupt();
+    }
+  }
+
+  /**
+   * Returns the next message.
+   *
+   * @throws EOFException if the connection is closed
+   * @throws SocketTimeoutException if no message arrives within {@code timeout}
+   */
+  public byte[] receive(Duration timeout) throws IOException {
+    if (messages.isEmpty()) {
+      runOnLoop(() -> channel.config().setAutoRead(messages.isEmpty()));
+    }
+    Optional<byte[]> message;
+    try {
+      message = messages.poll(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw restoreInterrupt();
+    }
+    if (message == null) {
+      throw new SocketTimeoutException("no admin message within " + timeout.toMillis() + " ms");
+    }
+    if (message.isEmpty()) {
+      messages.add(message);
+      throw new EOFException("the admin connection is closed");
+    }
+    return message.get();
+  }
+
+  @Override
+  public void close() {
+    runOnLoop(channel::close);
+  }
+
+  private void runOnLoop(Runnable task) {
+    try {
+      channel.eventLoop().execute(task);
+    } catch (RejectedExecutionException _) {
+      // A closed loop has closed the channel too.
+    }
+  }
+
+  private static InterruptedIOException restoreInterrupt() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("the thread was interrupted");
+  }
+
+  private final class MessageHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      // Reading resumes when receive() needs another message, which bounds the queue.
+      channel.config().setAutoRead(false);
+      messages.add(Optional.of(ByteBufUtil.getBytes(frame)));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOGGER.debug("The admin connection to {} failed", channel.remoteAddress(), cause);
+      context.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      messages.add(Optional.empty());
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package org.baton.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives new channels their socket options and their pipeline. Belongs to one event loop. */
+final class ChannelSetup implements AutoCloseable {
+  /**
+   * Above the 1 s pause that must lose no frame. TCP retransmits 0.2, 0.6, 1.4 and 3.0 s after a
+   * loss, so replacing the connection at 2 s keeps the delay after a partition below 1 s.
+   */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Frames beyond this stay in their {@link SendQueue}, where they outlive the connection. */
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(256 << 10, 512 << 10);
+
+  final TransportSettings settings;
+  final @Nullable TlsContexts tls;
+  private final ByteBuf sharedReadBuffer;
+
+  ChannelSetup(TransportSettings settings, @Nullable TlsContexts tls) {
+    this.settings = settings;
+    this.tls = tls;
+    sharedReadBuffer = settings.allocator().directBuffer(ReadBufferSelector.SHARED_BUFFER_BYTES);
+  }
+
+  ChannelInitializer<Channel> createInitializer(Supplier<HandshakeHandler> handshake) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        configureChannel(channel);
+        channel.pipeline().addLast(handshake.get());
+      }
+    };
+  }
+
+  private void configureChannel(Channel channel) {
+    channel.config().setAllocator(settings.allocator()).setWriteBufferWaterMark(WATER_MARK);
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    SocketBackend.setStallTimeout(channel, STALL_TIMEOUT);
+    SocketBackend.setKeepAlive(channel, true);
+    var decoder = new FrameDecoder(Handshake.MAX_FRAME_BYTES);
+    if (tls == null) {
+      channel.config().setRecvByteBufAllocator(new ReadBufferSelector(decoder, sharedReadBuffer));
+    } else {
+      boolean accepted = channel.parent() != null;
+      channel
+          .pipeline()
+          .addLast(accepted ? tls.createServerHandler() : tls.createClientHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(decoder);
+  }
+
+  @Override
+  public void close() {
+    sharedReadBuffer.release();
+  }
+}

@@ -1,0 +1,153 @@
+package org.baton.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.platform.Network;
+import org.baton.core.platform.Network.Priority;
+import org.baton.transport.Counters.Counter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** An established connection to one incarnation. Either side sends on it, whichever opened it. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+  final Peer remote;
+  final Priority priority;
+  final long establishedAtNanos = System.nanoTime();
+
+  private final Channel channel;
+  private final EventQueue events;
+  private final Counters counters;
+
+  /** The links that have sent on it: the peer's, and a seed address's if that opened it. */
+  private final List<Link> links = new ArrayList<>(1);
+
+  private long idleSinceNanos = establishedAtNanos;
+  private boolean used;
+  private boolean closing;
+  private boolean aborted;
+
+  Connection(
+      Channel channel, Peer remote, Priority priority, EventQueue events, Counters counters) {
+    this.channel = channel;
+    this.remote = remote;
+    this.priority = priority;
+    this.events = events;
+    this.counters = counters;
+    channel.pipeline().get(FrameDecoder.class).setMaxFrameBytes(Network.MAX_FRAME_BYTES);
+    SocketBackend.setKeepAlive(channel, false);
+  }
+
+  void addLink(Link link) {
+    links.add(link);
+  }
+
+  void writeFrames(SendQueue queue) {
+    used = true;
+    queue.drainTo(channel);
+  }
+
+  /**
+   * Starts an orderly close after {@code timeoutNanos} without traffic. This side keeps reading
+   * until the peer closes, so a frame that crosses the notice is not lost.
+   */
+  void closeIfIdle(long nowNanos, long timeoutNanos) {
+    if (used || !channel.isWritable()) {
+      used = false;
+      idleSinceNanos = nowNanos;
+    } else if (nowNanos - idleSinceNanos >= timeoutNanos) {
+      idleSinceNanos = nowNanos;
+      if (closing) {
+        channel.close();
+      } else {
+        counters.add(Counter.IDLE_TIMEOUTS, 1);
+        sendCloseNotice();
+      }
+    }
+  }
+
+  /** Closes now. The notice spares the peer a check of whether this process has died. */
+  void close() {
+    sendCloseNotice();
+    channel.close();
+  }
+
+  /** Closes now, and withholds the frames that were read but not yet delivered. */
+  void abort() {
+    aborted = true;
+    close();
+  }
+
+  boolean isAborted() {
+    return aborted;
+  }
+
+  private void sendCloseNotice() {
+    if (!closing) {
+      detachLinks(false);
+      channel.writeAndFlush(Unpooled.copyInt(FrameDecoder.CLOSE_NOTICE));
+    }
+  }
+
+  private void detachLinks(boolean unexpected) {
+    closing = true;
+    links.forEach(link -> link.onConnectionClosed(this, unexpected));
+    links.clear();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf frame = (ByteBuf) message;
+    used = true;
+    counters.add(Counter.FRAMES_RECEIVED, 1);
+    counters.add(Counter.BYTES_RECEIVED, FrameDecoder.PREFIX_BYTES + frame.readableBytes());
+    events.addFrame(this, frame);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == FrameDecoder.Event.CLOSE_NOTICE_RECEIVED) {
+      detachLinks(false);
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      links.forEach(Link::scheduleFlush);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof CorruptedFrameException) {
+      counters.add(Counter.MALFORMED_FRAMES, 1);
+      LOGGER.warn("Closing the {} connection to {}: {}", priority, remote, cause.getMessage());
+      close();
+    } else {
+      LOGGER
+          .atLevel(cause instanceof Error ? Level.ERROR : Level.DEBUG)
+          .log("The {} connection to {} failed: {}", priority, remote, cause.toString());
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (!closing) {
+      counters.add(Counter.CONNECTIONS_LOST, 1);
+      detachLinks(true);
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package org.baton.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import org.baton.api.Peer;
+import org.baton.core.platform.Network;
+import org.baton.transport.Handshake.Hello;
+import org.baton.transport.Handshake.PeerAbsentException;
+import org.baton.transport.Handshake.RefusedException;
+import org.baton.transport.security.Role;
+import org.jspecify.annotations.Nullable;
+
+/** Opens outbound connections: resolves the name, tries its addresses, and sends the hello. */
+final class Connector {
+  private final EventLoop loop;
+  private final ChannelSetup setup;
+  private final Duration connectTimeout;
+
+  /** Gets exactly one call, on the event loop. */
+  interface Listener {
+    /** The listener adds the handler for the following frames. */
+    void onEstablished(Channel channel, Peer remote);
+
+    /** {@code cause} is a {@link PeerAbsentException} only if that holds at every address. */
+    void onConnectFailure(Throwable cause);
+  }
+
+  Connector(EventLoop loop, ChannelSetup setup, Duration connectTimeout) {
+    this.loop = loop;
+    this.setup = setup;
+    this.connectTimeout = connectTimeout;
+  }
+
+  /** Must be called on the event loop. */
+  void connect(String address, Hello hello, Listener listener) {
+    InetSocketAddress target;
+    try {
+      target = Addresses.parse(address);
+    } catch (IllegalArgumentException e) {
+      listener.onConnectFailure(e);
+      return;
+    }
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.getHostString());
+    if (literal != null) {
+      new Attempt(List.of(literal), target.getPort(), hello, listener).tryNextAddress();
+    } else {
+      Workers.BLOCKING.execute(() -> resolveAndConnect(target, hello, listener));
+    }
+  }
+
+  private void resolveAndConnect(InetSocketAddress target, Hello hello, Listener listener) {
+    Runnable continuation;
+    try {
+      List<InetAddress> hosts = setup.settings.resolver().resolveHost(target.getHostString());
+      continuation = new Attempt(hosts, target.getPort(), hello, listener)::tryNextAddress;
+    } catch (UnknownHostException e) {
+      continuation = () -> listener.onConnectFailure(e);
+    }
+    try {
+      loop.execute(continuation);
+    } catch (RejectedExecutionException _) {
+      // The loop was closed during the lookup, and nothing waits for the result.
+    }
+  }
+
+  /** Only ECONNREFUSED shows that no process listens. Netty and the JDK name it only in text. */
+  private static boolean isConnectionRefused(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    return cause instanceof ConnectException
+        && (message.contains("Connection refused") || message.contains("error(-111)"));
+  }
+
+  private final class Attempt {
+    private final Iterator<InetAddress> hosts;
+    private final int port;
+    private final Hello hello;
+    private final Listener listener;
+    private @Nullable Throwable failure;
+
+    Attempt(List<InetAddress> hosts, int port, Hello hello, Listener listener) {
+      this.hosts = hosts.iterator();
+      this.port = port;
+      this.hello = hello;
+      this.listener = listener;
+    }
+
+    void tryNextAddress() {
+      var handshake = new ClientHandshake();
+      ChannelFactory<Channel> factory = setup.settings.backend()::createChannel;
+      ChannelFuture connected =
+          new Bootstrap()
+              .group(loop)
+              .channelFactory(factory)
+              .disableResolver()
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) connectTimeout.toMillis())
+              .handler(setup.createInitializer(() -> handshake))
+              .connect(new InetSocketAddress(hosts.next(), port));
+      connected.addListener(
+          result -> {
+            if (!result.isSuccess()) {
+              // Without a file descriptor, Netty reports the failure on a thread of its own.
+              loop.execute(() -> handshake.fail(connected.channel(), result.cause()));
+            } else if (setup.tls == null) {
+              handshake.sendHello(connected.channel());
+            }
+          });
+    }
+
+    private void onAddressFailure(Throwable cause) {
+      if (failure == null || failure instanceof PeerAbsentException) {
+        failure =
+            isConnectionRefused(cause) ? new PeerAbsentException("connection refused") : cause;
+      }
+      if (hosts.hasNext() && !loop.isShuttingDown()) {
+        tryNextAddress();
+      } else {
+        listener.onConnectFailure(failure);
+      }
+    }
+
+    private final class ClientHandshake extends HandshakeHandler {
+      void sendHello(Channel channel) {
+        channel.writeAndFlush(Handshake.encodeHello(hello));
+      }
+
+      @Override
+      void onTlsEstablished(ChannelHandlerContext context) throws IOException {
+        TlsContexts.checkPeerRole(context.channel(), Role.MEMBER, hello.group());
+        sendHello(context.channel());
+      }
+
+      @Override
+      void onFrame(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+        if (setup.tls != null) {
+          TlsContexts.checkPeerRole(context.channel(), Role.MEMBER, hello.group());
+        }
+        Peer remote = Handshake.decodeReply(frame);
+        if (hello.expectedId() != Network.ANY_ID && hello.expectedId() != remote.id()) {
+          throw new RefusedException(remote + " accepted a connection to another peer id");
+        }
+        finish(context);
+        listener.onEstablished(context.channel(), remote);
+      }
+
+      @Override
+      void onFailure(Channel channel, Throwable cause) {
+        if (channel.isRegistered()) {
+          channel.close();
+        }
+        onAddressFailure(cause);
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package org.baton.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.CorruptedFrameException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a stream into frames, each a big-endian 32-bit length followed by that many bytes. Every
+ * frame gets a buffer of its own size, so retaining it retains no other memory.
+ */
+final class FrameDecoder extends ChannelInboundHandlerAdapter {
+  static final int PREFIX_BYTES = Integer.BYTES;
+
+  /** The length that announces an orderly close: the sender writes nothing after it. */
+  static final int CLOSE_NOTICE = -1;
+
+  /** The user event for {@link #CLOSE_NOTICE}. */
+  enum Event {
+    CLOSE_NOTICE_RECEIVED
+  }
+
+  private int maxFrameBytes;
+  private int prefix;
+  private int prefixByteCount;
+  private int frameLength;
+  private @Nullable ByteBuf partialFrame;
+  private boolean stopped;
+
+  FrameDecoder(int maxFrameBytes) {
+    this.maxFrameBytes = maxFrameBytes;
+  }
+
+  void setMaxFrameBytes(int value) {
+    maxFrameBytes = value;
+  }
+
+  /** Returns the length of the partial frame, or else of the last complete one. */
+  int getFrameLength() {
+    return frameLength;
+  }
+
+  /**
+   * Returns the incomplete frame, which has room for the next frame's prefix. A caller may retain
+   * it, append to it and pass it to {@link #channelRead}, which then copies nothing.
+   */
+  @Nullable ByteBuf getPartialFrame() {
+    return partialFrame;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares content.
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (input == partialFrame) {
+        consumeInPlace(context, input);
+      } else {
+        consumeByCopy(context, input);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  private void consumeInPlace(ChannelHandlerContext context, ByteBuf frame) {
+    if (frame.writerIndex() < frameLength) {
+      return;
+    }
+    for (int index = frameLength; index < frame.writerIndex(); index++) {
+      appendPrefixByte(frame.getUnsignedByte(index));
+    }
+    emitFrame(context, frame.writerIndex(frameLength));
+    if (prefixByteCount == PREFIX_BYTES) {
+      startFrame(context);
+    }
+  }
+
+  private void consumeByCopy(ChannelHandlerContext context, ByteBuf input) {
+    while (input.isReadable() && !stopped) {
+      ByteBuf frame = partialFrame;
+      if (frame == null) {
+        appendPrefixByte(input.readUnsignedByte());
+        if (prefixByteCount == PREFIX_BYTES) {
+          startFrame(context);
+        }
+      } else {
+        frame.writeBytes(input, Math.min(input.readableBytes(), frameLength - frame.writerIndex()));
+        if (frame.writerIndex() == frameLength) {
+          emitFrame(context, frame);
+        }
+      }
+    }
+  }
+
+  private void appendPrefixByte(int value) {
+    prefix = prefix << 8 | value;
+    prefixByteCount++;
+  }
+
+  private void startFrame(ChannelHandlerContext context) {
+    prefixByteCount = 0;
+    stopped = true; // Stays set unless the frame is allocated: the stream position is then lost.
+    if (prefix == CLOSE_NOTICE) {
+      context.fireUserEventTriggered(Event.CLOSE_NOTICE_RECEIVED);
+      return;
+    }
+    if (prefix < 0 || prefix > maxFrameBytes) {
+      throw new CorruptedFrameException(
+          "frame length " + prefix + " is outside 0 to " + maxFrameBytes);
+    }
+    frameLength = prefix;
+    int capacity = frameLength + PREFIX_BYTES;
+    ByteBuf frame = context.alloc().directBuffer(capacity, capacity);
+    stopped = false;
+    partialFrame = frame;
+    if (frameLength == 0) {
+      emitFrame(context, frame);
+    }
+  }
+
+  private void emitFrame(ChannelHandlerContext context, ByteBuf frame) {
+    partialFrame = null;
+    context.fireChannelRead(frame);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    stopped = true;
+    if (partialFrame != null) {
+      partialFrame.release();
+      partialFrame = null;
+    }
+  }
+}

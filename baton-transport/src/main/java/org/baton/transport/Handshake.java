@@ -1,0 +1,182 @@
+package org.baton.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UTFDataFormatException;
+import java.io.UncheckedIOException;
+import org.baton.api.Peer;
+import org.baton.core.platform.Network;
+import org.baton.core.platform.Network.Priority;
+import org.baton.transport.security.Role;
+
+/**
+ * The first frame in each direction. Strings are in {@link DataOutput#writeUTF} form.
+ *
+ * <pre>
+ * hello: magic(4) version(2) purpose(1) expected-id(8) group peer
+ * reply: magic(4) status(1), then a peer if accepted, and otherwise a reason
+ * peer:  id(8) name host address
+ * </pre>
+ *
+ * A hello's first two fields and the layout of a refusal are the same in every version.
+ */
+final class Handshake {
+  static final int MAGIC = 0x4241_544e; // "BATN"
+  static final int WIRE_VERSION = 1;
+  static final int MAX_FRAME_BYTES = 16 << 10;
+
+  private static final int MAX_REASON_LENGTH = 1000;
+  private static final int STATUS_ACCEPTED = 0;
+  private static final int STATUS_REFUSED = 1;
+  private static final int STATUS_OTHER_INCARNATION = 2;
+
+  private Handshake() {}
+
+  /** What a connection carries. */
+  enum Purpose {
+    CONTROL,
+    BULK,
+    ADMIN;
+
+    static Purpose of(Priority priority) {
+      return priority == Priority.CONTROL ? CONTROL : BULK;
+    }
+
+    Priority toPriority() {
+      return this == CONTROL ? Priority.CONTROL : Priority.BULK;
+    }
+
+    Role getRequiredRole() {
+      return this == ADMIN ? Role.OPERATOR : Role.MEMBER;
+    }
+  }
+
+  record Hello(Purpose purpose, long expectedId, String group, Peer sender) {}
+
+  /** The two sides are incompatible, or one does not trust the other. */
+  static final class RefusedException extends IOException {
+    /** {@code reason} may quote remote input, so it is reduced to one line of bounded length. */
+    RefusedException(String reason) {
+      super(
+          reason
+              .substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))
+              .replaceAll("\\p{Cc}", " "));
+    }
+  }
+
+  /** The expected incarnation does not listen at the address. */
+  static final class PeerAbsentException extends IOException {
+    PeerAbsentException(String reason) {
+      super(reason);
+    }
+  }
+
+  static ByteBuf encodeHello(Hello hello) {
+    return encodeFrame(
+        output -> {
+          output.writeShort(WIRE_VERSION);
+          output.writeByte(hello.purpose().ordinal());
+          output.writeLong(hello.expectedId());
+          output.writeUTF(hello.group());
+          writePeer(output, hello.sender());
+        });
+  }
+
+  static Hello decodeHello(ByteBuf frame) throws IOException {
+    return decodeFrame(
+        frame,
+        input -> {
+          int version = input.readUnsignedShort();
+          if (version != WIRE_VERSION) {
+            throw new RefusedException(
+                "wire version " + version + " differs from the member's, " + WIRE_VERSION);
+          }
+          int purpose = input.readUnsignedByte();
+          if (purpose >= Purpose.values().length) {
+            throw new RefusedException("connection purpose " + purpose + " is unknown");
+          }
+          return new Hello(
+              Purpose.values()[purpose], input.readLong(), input.readUTF(), readPeer(input));
+        });
+  }
+
+  static ByteBuf encodeAcceptance(Peer acceptor) {
+    return encodeFrame(
+        output -> {
+          output.writeByte(STATUS_ACCEPTED);
+          writePeer(output, acceptor);
+        });
+  }
+
+  /** Encodes the reply for which {@link #decodeReply} throws the same exception. */
+  static ByteBuf encodeRejection(Throwable cause) {
+    return encodeFrame(
+        output -> {
+          output.writeByte(
+              cause instanceof PeerAbsentException ? STATUS_OTHER_INCARNATION : STATUS_REFUSED);
+          output.writeUTF(String.valueOf(cause.getMessage()));
+        });
+  }
+
+  /** Returns the peer that accepted the connection. */
+  static Peer decodeReply(ByteBuf frame) throws IOException {
+    return decodeFrame(
+        frame,
+        input ->
+            switch (input.readUnsignedByte()) {
+              case STATUS_ACCEPTED -> readPeer(input);
+              case STATUS_OTHER_INCARNATION -> throw new PeerAbsentException(input.readUTF());
+              default -> throw new RefusedException(input.readUTF());
+            });
+  }
+
+  private static void writePeer(DataOutput output, Peer peer) throws IOException {
+    output.writeLong(peer.id());
+    output.writeUTF(peer.name());
+    output.writeUTF(peer.host());
+    output.writeUTF(peer.address());
+  }
+
+  private static Peer readPeer(DataInput input) throws IOException {
+    Peer peer = new Peer(input.readLong(), input.readUTF(), input.readUTF(), input.readUTF());
+    if (peer.id() == Network.ANY_ID) {
+      throw new RefusedException("peer id " + Network.ANY_ID + " is reserved");
+    }
+    return peer;
+  }
+
+  private interface BodyWriter {
+    void writeBody(DataOutput output) throws IOException;
+  }
+
+  private interface BodyReader<T> {
+    T readBody(DataInput input) throws IOException;
+  }
+
+  private static ByteBuf encodeFrame(BodyWriter writer) {
+    ByteBuf frame = Unpooled.buffer().writeInt(0).writeInt(MAGIC);
+    try {
+      writer.writeBody(new ByteBufOutputStream(frame));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return frame.setInt(0, frame.writerIndex() - FrameDecoder.PREFIX_BYTES);
+  }
+
+  private static <T> T decodeFrame(ByteBuf frame, BodyReader<T> reader) throws IOException {
+    try (var input = new ByteBufInputStream(frame)) {
+      if (input.readInt() != MAGIC) {
+        throw new RefusedException("the first frame is not a Baton handshake");
+      }
+      return reader.readBody(input);
+    } catch (EOFException | UTFDataFormatException e) {
+      throw new RefusedException("the handshake is malformed");
+    }
+  }
+}

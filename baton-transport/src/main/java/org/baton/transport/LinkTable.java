@@ -1,0 +1,179 @@
+package org.baton.transport;
+
+import io.netty.channel.Channel;
+import io.netty.util.collection.LongObjectHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.baton.api.Peer;
+import org.baton.core.platform.Network;
+import org.baton.core.platform.Network.Priority;
+import org.baton.core.platform.Network.Receiver;
+import org.baton.transport.Counters.Counter;
+import org.baton.transport.Handshake.Hello;
+import org.baton.transport.Handshake.Purpose;
+import org.baton.transport.TransportSettings.QueueLimits;
+
+/** All links and connections of one member. */
+final class LinkTable {
+  /** Below TCP's first SYN retransmission at 1 s, so that a healed path is found sooner. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(750);
+
+  private final Peer self;
+  private final String group;
+  private final IoLoop loop;
+  private final TransportSettings settings;
+  private final Connector connector;
+  private final EventQueue events;
+  private final Counters counters;
+  private final PriorityClass control;
+  private final PriorityClass bulk;
+  private final Set<Connection> connections = new HashSet<>();
+
+  /** The links of one priority. */
+  private static final class PriorityClass {
+    final LongObjectHashMap<Link> linksById = new LongObjectHashMap<>();
+
+    /** The links to {@link Network#ANY_ID}. */
+    final Map<String, Link> linksByAddress = new HashMap<>();
+
+    final ArrayDeque<Link> pendingFlushes = new ArrayDeque<>();
+    final SendQueue.Budget budget;
+
+    PriorityClass(QueueLimits limits) {
+      budget = new SendQueue.Budget(limits);
+    }
+
+    void flushLinks() {
+      for (Link link = pendingFlushes.poll(); link != null; link = pendingFlushes.poll()) {
+        link.flush();
+      }
+    }
+
+    void closeLinks(Predicate<Link> filter) {
+      for (Map<?, Link> links : List.of(linksById, linksByAddress)) {
+        List<Link> matches = links.values().stream().filter(filter).toList();
+        for (Link link : matches) {
+          link.close();
+          if (link.peer.id() == Network.ANY_ID) {
+            linksByAddress.remove(link.peer.address());
+          } else {
+            linksById.remove(link.peer.id());
+          }
+        }
+      }
+    }
+  }
+
+  LinkTable(
+      Peer self,
+      String group,
+      IoLoop loop,
+      ChannelSetup setup,
+      EventQueue events,
+      Counters counters) {
+    this.self = self;
+    this.group = group;
+    this.loop = loop;
+    this.events = events;
+    this.counters = counters;
+    settings = setup.settings;
+    connector = new Connector(loop, setup, CONNECT_TIMEOUT);
+    control = new PriorityClass(settings.controlLimits());
+    bulk = new PriorityClass(settings.bulkLimits());
+  }
+
+  /** Creates the link if necessary. */
+  Link getLink(Peer peer, Priority priority) {
+    PriorityClass links = getPriorityClass(priority);
+    if (peer.id() == Network.ANY_ID) {
+      return links.linksByAddress.computeIfAbsent(peer.address(), _ -> createLink(peer, priority));
+    }
+    Link link = links.linksById.get(peer.id());
+    if (link == null) {
+      link = createLink(peer, priority);
+      links.linksById.put(peer.id(), link);
+    }
+    return link;
+  }
+
+  private Link createLink(Peer peer, Priority priority) {
+    var queue = new SendQueue(getPriorityClass(priority).budget, settings.allocator(), counters);
+    return new Link(peer, priority, this, queue);
+  }
+
+  private PriorityClass getPriorityClass(Priority priority) {
+    return priority == Priority.CONTROL ? control : bulk;
+  }
+
+  void addPendingFlush(Link link) {
+    getPriorityClass(link.priority).pendingFlushes.add(link);
+  }
+
+  void flushLinks() {
+    control.flushLinks();
+    bulk.flushLinks();
+  }
+
+  void connect(Link link) {
+    var hello = new Hello(Purpose.of(link.priority), link.peer.id(), group, self);
+    connector.connect(link.peer.address(), hello, link);
+  }
+
+  /** Runs {@code retry} after a failed connection attempt. */
+  void scheduleRetry(Runnable retry, long delayMillis) {
+    counters.add(Counter.CONNECT_FAILURES, 1);
+    loop.schedule(retry, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  void notifyReceiver(Consumer<Receiver> notification) {
+    events.addNotification(notification);
+  }
+
+  /** Starts receiving frames on a channel whose handshake is complete. */
+  Connection addConnection(Channel channel, Peer remote, Priority priority) {
+    var connection = new Connection(channel, remote, priority, events, counters);
+    channel.pipeline().addLast(connection);
+    connections.add(connection);
+    counters.add(Counter.CONNECTIONS_ESTABLISHED, 1);
+    counters.add(Counter.OPEN_CONNECTIONS, 1);
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              connections.remove(connection);
+              counters.add(Counter.OPEN_CONNECTIONS, -1);
+            });
+    return connection;
+  }
+
+  void disconnect(Peer peer) {
+    closeLinks(
+        link ->
+            link.peer.equals(peer)
+                && (peer.id() != Network.ANY_ID || link.peer.address().equals(peer.address())));
+    connections.stream()
+        .filter(connection -> connection.remote.equals(peer))
+        .toList()
+        .forEach(Connection::close);
+  }
+
+  void closeIdle() {
+    long nowNanos = System.nanoTime();
+    long timeoutNanos = settings.idleTimeout().toNanos();
+    List.copyOf(connections).forEach(connection -> connection.closeIfIdle(nowNanos, timeoutNanos));
+    closeLinks(Link::isUnused);
+  }
+
+  void closeLinks(Predicate<Link> filter) {
+    control.closeLinks(filter);
+    bulk.closeLinks(filter);
+  }
+}

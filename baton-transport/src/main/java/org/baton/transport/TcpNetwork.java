@@ -1,0 +1,260 @@
+package org.baton.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.baton.api.MemberConfig;
+import org.baton.api.Peer;
+import org.baton.core.platform.Network;
+import org.baton.transport.Counters.Counter;
+import org.baton.transport.Handshake.Hello;
+import org.baton.transport.Handshake.Purpose;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Network} over TCP, with one connection per peer and priority. It has no I/O thread: the
+ * protocol thread calls {@link #poll} and {@link #flush}. That is the thread that called {@link
+ * #bind}, until another calls {@link #adoptCurrentThread}. Only the methods that say so may be
+ * called from other threads.
+ */
+public final class TcpNetwork implements Network, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TcpNetwork.class);
+
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
+
+  private final String group;
+  private final IoLoop loop;
+  private final ChannelSetup setup;
+  private final Counters counters = new Counters();
+  private final EventQueue events;
+  private final Channel serverChannel;
+  private final int port;
+  private volatile Consumer<AdminConnection> adminHandler = _ -> {};
+  private @Nullable Session session;
+  private String lastRefusalReason = "";
+
+  /** What exists once the member's identity is known. */
+  private record Session(Peer self, Receiver receiver, LinkTable links) {}
+
+  /**
+   * Listens at the configured bind address.
+   *
+   * @throws UncheckedIOException if the address cannot be bound
+   * @throws IllegalArgumentException if the credentials are not those of a member of the group
+   */
+  public static TcpNetwork bind(MemberConfig config) {
+    return new TcpNetwork(config, TransportSettings.createDefaults());
+  }
+
+  TcpNetwork(MemberConfig config, TransportSettings settings) {
+    group = config.group();
+    TlsContexts tls =
+        config.credentials().map(files -> TlsContexts.createForMember(files, group)).orElse(null);
+    loop = new IoLoop(settings.backend());
+    setup = new ChannelSetup(settings, tls);
+    events = new EventQueue(loop, counters);
+    try {
+      serverChannel = bindServerChannel(config.bindAddress());
+    } catch (IOException e) {
+      loop.close();
+      setup.close();
+      throw new UncheckedIOException(
+          "cannot listen on " + config.bindAddress() + ": " + e.getMessage(), e);
+    }
+    port = ((InetSocketAddress) serverChannel.localAddress()).getPort();
+  }
+
+  private Channel bindServerChannel(String bindAddress) throws IOException {
+    InetSocketAddress address = Addresses.parse(bindAddress);
+    var host = setup.settings.resolver().resolveHost(address.getHostString()).getFirst();
+    ChannelFactory<ServerChannel> factory = setup.settings.backend()::createServerChannel;
+    var listener = new InboundListener();
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channelFactory(factory)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                setup.createInitializer(
+                    () ->
+                        new ServerHandshake(
+                            getSession().self(), group, setup.tls != null, listener)))
+            .bind(host, address.getPort());
+    while (!bound.isDone()) {
+      loop.runOnce(0);
+    }
+    if (!bound.isSuccess()) {
+      throw new IOException(bound.cause().getMessage(), bound.cause());
+    }
+    return bound.channel();
+  }
+
+  /** Returns the bound port. Thread-safe. */
+  public int getPort() {
+    return port;
+  }
+
+  /** Starts accepting connections as {@code self}. Call it once, before any send or poll. */
+  public void start(Peer self, Receiver receiver) {
+    if (session != null) {
+      throw new IllegalStateException("the network was already started as " + session.self());
+    }
+    session =
+        new Session(self, receiver, new LinkTable(self, group, loop, setup, events, counters));
+    serverChannel.config().setAutoRead(true);
+    long interval =
+        Math.min(MAINTENANCE_INTERVAL_MILLIS, setup.settings.idleTimeout().toMillis() / 2);
+    loop.scheduleWithFixedDelay(this::runMaintenance, interval, interval, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Sets the handler that serves each operator's connection, on a thread of its own. The connection
+   * is closed when the handler returns. Thread-safe.
+   */
+  public void setAdminHandler(Consumer<AdminConnection> handler) {
+    adminHandler = handler;
+  }
+
+  /**
+   * Makes the calling thread the protocol thread, with all connections and queues intact. The
+   * previous one must be outside this class, or inside a call of the receiver.
+   */
+  public void adoptCurrentThread() {
+    loop.adoptCurrentThread();
+  }
+
+  /**
+   * Flushes, waits at most {@code timeoutNanos} for I/O, and calls the receiver. It may return
+   * early without an event.
+   */
+  public void poll(long timeoutNanos) {
+    flush();
+    if (loop.isShutdown()) {
+      return;
+    }
+    loop.runOnce(events.isEmpty() ? timeoutNanos : 0);
+    flush();
+    events.dispatchTo(getSession().receiver());
+  }
+
+  /** Writes the frames that were sent since the last flush, control frames first. */
+  public void flush() {
+    getLinks().flushLinks();
+  }
+
+  /** Makes the current or the next {@link #poll} return without waiting. Thread-safe. */
+  public void wakeup() {
+    loop.wakeup();
+  }
+
+  @Override
+  public void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body) {
+    LinkTable links = getLinks();
+    ByteBuf content = body == null ? Unpooled.EMPTY_BUFFER : body;
+    long frameLength = (long) header.length + content.readableBytes();
+    if (frameLength > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "frame length " + frameLength + " exceeds " + MAX_FRAME_BYTES);
+    }
+    if (!loop.isShutdown()) {
+      links.getLink(destination, priority).send(header, content);
+    }
+  }
+
+  @Override
+  public void disconnect(Peer peer) {
+    getLinks().disconnect(peer);
+  }
+
+  /** Thread-safe. */
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return setup.settings.allocator();
+  }
+
+  /** Returns the transport's statistics by name. Thread-safe. */
+  public Map<String, Long> getCounters() {
+    return counters.toMap();
+  }
+
+  /**
+   * Writes what the sockets accept without waiting, and closes them. Peers then see this member as
+   * down. Any thread that could call {@link #adoptCurrentThread} may call it.
+   */
+  @Override
+  public void close() {
+    adoptCurrentThread();
+    if (loop.isShutdown()) {
+      return;
+    }
+    if (session != null) {
+      flush();
+      session.links().closeLinks(_ -> true);
+    }
+    serverChannel.close();
+    loop.close();
+    if (session != null) {
+      session.links().closeLinks(_ -> true);
+    }
+    events.discardAll();
+    setup.close();
+  }
+
+  private void runMaintenance() {
+    getLinks().closeIdle();
+    if (setup.tls != null) {
+      setup.tls.reloadInBackground();
+    }
+  }
+
+  private Session getSession() {
+    if (session == null) {
+      throw new IllegalStateException("the network has not been started");
+    }
+    return session;
+  }
+
+  private LinkTable getLinks() {
+    if (!loop.inEventLoop()) {
+      throw new IllegalStateException(Thread.currentThread() + " is not the protocol thread");
+    }
+    return getSession().links();
+  }
+
+  private final class InboundListener implements ServerHandshake.Listener {
+    @Override
+    public void onAccepted(Channel channel, Hello hello) {
+      if (hello.purpose() == Purpose.ADMIN) {
+        AdminConnection.serve(channel, adminHandler);
+      } else {
+        Priority priority = hello.purpose().toPriority();
+        Connection connection = getLinks().addConnection(channel, hello.sender(), priority);
+        getLinks().getLink(hello.sender(), priority).offerConnection(connection);
+      }
+    }
+
+    @Override
+    public void onRefused(Channel channel, String reason) {
+      counters.add(Counter.HANDSHAKES_REFUSED, 1);
+      if (!reason.equals(lastRefusalReason)) {
+        lastRefusalReason = reason;
+        LOGGER.warn("Refused a connection from {}: {}", channel.remoteAddress(), reason);
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package org.baton.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslClosedEngineException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.channels.ClosedChannelException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.baton.api.Credentials;
+import org.baton.transport.Handshake.RefusedException;
+import org.baton.transport.security.LoadedCredentials;
+import org.baton.transport.security.ReloadingCredentials;
+import org.baton.transport.security.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Mutual TLS 1.3 with the current content of a set of credential files. */
+final class TlsContexts {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsContexts.class);
+
+  private final ReloadingCredentials credentials;
+  private final AtomicBoolean reloading = new AtomicBoolean();
+  private volatile Contexts contexts;
+
+  private record Contexts(LoadedCredentials source, SslContext client, SslContext server) {}
+
+  TlsContexts(ReloadingCredentials credentials) {
+    this.credentials = credentials;
+    contexts = buildContexts(credentials.get());
+  }
+
+  /** Accepts only files, at first and at each reload, with which the member trusts itself. */
+  static TlsContexts createForMember(Credentials files, String group) {
+    return new TlsContexts(new ReloadingCredentials(files, Role.MEMBER, group));
+  }
+
+  /** Makes later connections use the files' current content. Does not block. */
+  void reloadInBackground() {
+    if (reloading.compareAndSet(false, true)) {
+      Workers.BLOCKING.execute(this::reloadContexts);
+    }
+  }
+
+  private void reloadContexts() {
+    try {
+      LoadedCredentials latest = credentials.get();
+      if (!latest.equals(contexts.source())) {
+        contexts = buildContexts(latest);
+      }
+    } catch (IllegalArgumentException e) {
+      LOGGER.warn("Keeping the previous credentials: {}", e.getMessage());
+    } finally {
+      reloading.set(false);
+    }
+  }
+
+  ChannelHandler createClientHandler(ByteBufAllocator allocator) {
+    return createHandler(contexts.client(), allocator);
+  }
+
+  /** Lets a plaintext hello through, so that {@link #checkPeerRole} can name the mismatch. */
+  ChannelHandler createServerHandler() {
+    return new OptionalSslHandler(contexts.server()) {
+      @Override
+      protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext sslContext) {
+        return createHandler(sslContext, context.alloc());
+      }
+    };
+  }
+
+  /** Checks that the channel uses TLS, and that the peer's verified certificate has the role. */
+  static void checkPeerRole(Channel channel, Role role, String group) throws RefusedException {
+    List<X509Certificate> chain = getPeerCertificates(channel);
+    if (chain.isEmpty()) {
+      throw new RefusedException("the member requires TLS with a certificate of the role " + role);
+    }
+    try {
+      role.checkGranted(chain.getFirst(), group);
+    } catch (CertificateException e) {
+      throw new RefusedException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the chain that TLS has verified, which is empty on a plaintext channel. */
+  static List<X509Certificate> getPeerCertificates(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    if (handler == null) {
+      return List.of();
+    }
+    try {
+      return Arrays.stream(handler.engine().getSession().getPeerCertificates())
+          .map(X509Certificate.class::cast)
+          .toList();
+    } catch (SSLPeerUnverifiedException e) {
+      return List.of();
+    }
+  }
+
+  /** Tells a rejection by either side from a connection that merely closed. */
+  static boolean isRejection(SSLException failure) {
+    return !(failure instanceof SslClosedEngineException
+        || failure.getCause() instanceof ClosedChannelException);
+  }
+
+  /** Returns the innermost message: the outer ones name only the TLS provider. */
+  static String describeFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause == null ? String.valueOf(failure.getMessage()) : describeFailure(cause);
+  }
+
+  private static SslHandler createHandler(SslContext context, ByteBufAllocator allocator) {
+    SslHandler handler = context.newHandler(allocator, Workers.HANDSHAKES);
+    handler.setHandshakeTimeoutMillis(0); // HandshakeHandler has the timeout.
+    return handler;
+  }
+
+  private static Contexts buildContexts(LoadedCredentials source) {
+    SslContextBuilder client =
+        SslContextBuilder.forClient()
+            .keyManager(source.privateKey(), source.certificateChain())
+            // A member's identity is its role in the group, not its host name.
+            .endpointIdentificationAlgorithm(null);
+    SslContextBuilder server =
+        SslContextBuilder.forServer(source.privateKey(), source.certificateChain())
+            .clientAuth(ClientAuth.REQUIRE);
+    return new Contexts(source, buildContext(client, source), buildContext(server, source));
+  }
+
+  private static SslContext buildContext(SslContextBuilder builder, LoadedCredentials source) {
+    try {
+      return builder.trustManager(source.authorities()).protocols("TLSv1.3").build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException(
+          "TLS cannot use the credentials of '" + source + "': " + describeFailure(e), e);
+    }
+  }
+}

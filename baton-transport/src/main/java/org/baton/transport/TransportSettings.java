@@ -1,0 +1,45 @@
+package org.baton.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The parts of the transport that tests replace.
+ *
+ * @param idleTimeout how long a connection stays open without a frame in either direction
+ */
+record TransportSettings(
+    SocketBackend backend,
+    ByteBufAllocator allocator,
+    NameResolver resolver,
+    Duration idleTimeout,
+    QueueLimits controlLimits,
+    QueueLimits bulkLimits) {
+
+  /** One arena of 4 MiB chunks: Netty's default of two arenas per core multiplies the footprint. */
+  private static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 1, 8192, 9, 0, 0, false);
+
+  /** A blocking host name lookup. */
+  interface NameResolver {
+    List<InetAddress> resolveHost(String host) throws UnknownHostException;
+  }
+
+  /** Limits on the bytes that wait to be written, to one peer and to all peers. */
+  record QueueLimits(long peerBytes, long totalBytes) {}
+
+  static TransportSettings createDefaults() {
+    return new TransportSettings(
+        SocketBackend.selectAvailable(),
+        ALLOCATOR,
+        host -> List.of(InetAddress.getAllByName(host)),
+        Duration.ofMinutes(1),
+        new QueueLimits(16 << 20, 256 << 20),
+        // A relayed body counts once per destination, but occupies memory once.
+        new QueueLimits(256 << 20, 2L << 30));
+  }
+}
