@@ -1,37 +1,98 @@
 package org.baton.core;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.baton.api.MemberStatus;
+import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
+import org.baton.api.Roles;
+import org.baton.api.View;
+import org.baton.core.block.BlockStoreModule;
 import org.baton.core.delivery.ApplicationPort;
+import org.baton.core.delivery.DeliveryModule;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.OutboxModule;
+import org.baton.core.log.ReplicatedLog;
+import org.baton.core.membership.MembershipModule;
 import org.baton.core.platform.Network;
+import org.baton.core.replacement.ReplacementModule;
+import org.baton.core.replacement.SwappableServices;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.ServiceStack;
+import org.baton.core.state.Deployment;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.PendingSwap;
 import org.baton.core.state.SwapProposal;
+import org.baton.core.system.ClockModule;
 import org.baton.core.system.LocalMember;
+import org.baton.core.system.TransportModule;
 import org.baton.spi.ProtocolModule;
 
 /** The protocol side of one member. Only the protocol thread uses it, between handlers. */
 public final class ProtocolStack implements Network.Receiver {
-  private final ServiceStack services = new ServiceStack(() -> 0);
+  private final LocalMember local;
+  private final ServiceStack services;
+  private final ClockModule clock;
+  private final TransportModule transport;
+  private final BlockStoreModule store;
+  private final DeliveryModule delivery;
+  private final OutboxModule outbox;
+  private final MembershipModule membership;
+  private final ReplacementModule replacement;
+  private long lastModuleId;
+  private boolean closed;
 
-  /** Installs the fixed modules, except those that the caller adds with {@link #install}. */
-  public ProtocolStack(LocalMember local, ApplicationPort application) {}
+  /**
+   * Installs the fixed modules, except those that the caller adds with {@link #install}. Their
+   * order gives them their ids, which are part of the wire format.
+   */
+  public ProtocolStack(LocalMember local, ApplicationPort application) {
+    this.local = local;
+    services = new ServiceStack(this::getNanos);
+    for (ModuleKind kind : ModuleKind.values()) {
+      services.declareSwappable(SwappableServices.getService(kind));
+    }
+    clock = install("clock", context -> new ClockModule(context, local.platform()));
+    transport = install("transport", context -> new TransportModule(context, local));
+    store = install("block-store", context -> new BlockStoreModule(context, local, true));
+    install("log", context -> new ReplicatedLog(context, local, true));
+    delivery = install("delivery", context -> new DeliveryModule(context, local, application));
+    outbox = install("outbox", context -> new OutboxModule(context, local, application));
+    MembershipModule members =
+        install("membership", context -> new MembershipModule(context, local, application));
+    membership = members;
+    replacement =
+        install(
+            "replacement",
+            context ->
+                new ReplacementModule(context, local, services, application, members::terminate));
+  }
 
   /** Adds a fixed module before the start. One of them must provide {@link ModuleLibrary}. */
   public <M extends ProtocolModule> M install(
       String name, Function<FixedModuleContext, M> constructor) {
-    return services.install(new ModuleIdentity(1, name), constructor);
+    if (lastModuleId == Deployment.LAST_FIXED_MODULE_ID) {
+      throw new IllegalStateException("no fixed module id is left for " + name);
+    }
+    return services.install(new ModuleIdentity(++lastModuleId, name), constructor);
   }
 
   /** Starts as the only member of a new group. */
-  public void found() {}
+  public void found() {
+    services.start();
+    delivery.enter(EpochStart.found(local.self(), local.config().modules()));
+  }
 
   /** Starts, and asks the seeds for admission. */
-  public void join() {}
+  public void join() {
+    services.start();
+    membership.join();
+  }
 
   /**
    * Runs the due alarms and all queued calls.
@@ -40,21 +101,58 @@ public final class ProtocolStack implements Network.Receiver {
    * @throws IllegalStateException if a fixed module fails; the member must then terminate
    */
   public long runOnce() {
-    return 0;
+    if (!closed) {
+      clock.advance();
+      // Received frames go first, so that a timeout sees the answers that have arrived.
+      services.runPending();
+      clock.fireDueAlarms();
+      services.runPending();
+    }
+    return closed ? Long.MAX_VALUE : clock.getSleepNanos();
   }
 
   /** {@link ApplicationPort#pollRun} has messages again. */
-  public void onSendQueued() {}
+  public void onSendQueued() {
+    clock.advance();
+    outbox.scheduleSend();
+  }
 
   /** The outcome goes to {@link ApplicationPort#onSwapFinished}. */
-  public void requestSwap(SwapProposal proposal) {}
+  public void requestSwap(SwapProposal proposal) {
+    replacement.requestSwap(proposal);
+  }
 
   /** Asks the group to remove this member, whose messages must all be accepted by now. */
-  public void leave() {}
+  public void leave() {
+    membership.leave();
+  }
 
-  @SuppressWarnings("DoNotCallSuggester")
   public MemberStatus getStatus() {
-    throw new UnsupportedOperationException();
+    Map<String, Long> counters = local.counters().toMap();
+    counters.put("malformed_messages", services.getMalformedMessageCount());
+    counters.put("retained_bytes", store.getStatistics().retainedBytes());
+    counters.put("blocks_written", store.getStatistics().writtenPosition());
+    counters.put("blocks_received", store.getStatistics().receivedCount());
+    counters.put("executed_slot", delivery.getExecutedSlot());
+    GroupState state = delivery.getState();
+    if (state == null) {
+      View noView = new View(0, 0, List.of());
+      Roles noRoles = new Roles(List.of(), List.of());
+      return new MemberStatus(noView, noRoles, List.of(), false, 0, List.of(), List.of(), counters);
+    }
+    Optional<PendingSwap> swap = state.deployment().pendingSwap();
+    counters.put("swap_phase", swap.map(pending -> pending.isInTrial() ? 2L : 1L).orElse(0L));
+    counters.put(
+        "swap_approvals", swap.map(pending -> (long) pending.approvals().size()).orElse(0L));
+    return new MemberStatus(
+        delivery.getEpochStart().orElseThrow().getView(),
+        state.membership().roles(),
+        state.deployment().getModules(),
+        membership.hasMajority(),
+        delivery.getOrderedIndex(),
+        state.deployment().history(),
+        state.membership().departures(),
+        counters);
   }
 
   /** Returns the guard that a watchdog polls. Thread-safe. */
@@ -63,14 +161,32 @@ public final class ProtocolStack implements Network.Receiver {
   }
 
   /** Releases all buffers. The application must no longer be reading a slot. */
-  public void close() {}
+  public void close() {
+    closed = true;
+    replacement.close();
+    services.close();
+    store.close();
+  }
 
   @Override
-  public void onFrame(Peer source, ByteBuf frame) {}
+  public void onFrame(Peer source, ByteBuf frame) {
+    if (!closed) {
+      clock.advance();
+      transport.receiveFrame(source, frame, clock.getNanos());
+    }
+  }
 
   @Override
-  public void onPeerDown(Peer peer) {}
+  public void onPeerDown(Peer peer) {
+    transport.reportPeerDown(peer);
+  }
 
   @Override
-  public void onHandshakeRefused(Peer peer, String reason) {}
+  public void onHandshakeRefused(Peer peer, String reason) {
+    membership.onHandshakeRefused(peer, reason);
+  }
+
+  private long getNanos() {
+    return clock.getNanos();
+  }
 }

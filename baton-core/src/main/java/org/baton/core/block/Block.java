@@ -30,11 +30,8 @@ public final class Block {
   private static final int SEQUENCE_OFFSET = 16;
   private static final int RUN_COUNT_OFFSET = 24;
   private static final int HEADER_BYTES = 28;
-  static final int RUN_HEADER_BYTES = 24;
+  private static final int RUN_HEADER_BYTES = 24;
   private static final int UNCOMPRESSED = 0;
-
-  /** A run on its way into a block. */
-  record PendingRun(long senderId, long firstSequence, int messageCount, ByteBuf messages) {}
 
   private final BlockId id;
   private final ByteBuf bytes;
@@ -59,25 +56,31 @@ public final class Block {
     }
   }
 
-  static Block pack(BlockId id, List<PendingRun> runs, ByteBufAllocator allocator) {
-    int size = HEADER_BYTES;
-    for (PendingRun run : runs) {
-      size += RUN_HEADER_BYTES + run.messages().readableBytes();
+  /** Creates the block in which a run travels to its writer. Its lane sequence is 0. */
+  static Block wrap(long senderId, SealedRun run, ByteBufAllocator allocator) {
+    int contentBytes = RUN_HEADER_BYTES + run.getByteCount();
+    ByteBuf bytes = writeHeader(new BlockId(senderId, 0), 1, contentBytes, allocator);
+    bytes.writeLong(senderId).writeLong(run.getFirstSequence());
+    bytes.writeInt(run.getMessageCount()).writeInt(run.getByteCount());
+    return seal(bytes.writeBytes(run.getMessages()));
+  }
+
+  /** Creates a block with all runs of {@code parts}, in order. */
+  static Block merge(BlockId id, List<Block> parts, ByteBufAllocator allocator) {
+    int runCount = 0;
+    int contentBytes = 0;
+    for (Block part : parts) {
+      runCount += part.getRunCount();
+      contentBytes += part.getByteCount() - HEADER_BYTES;
     }
-    ByteBuf bytes = allocator.buffer(size, size);
-    bytes.writeInt(0).writeInt(UNCOMPRESSED);
-    bytes.writeLong(id.writerId()).writeLong(id.sequence()).writeInt(runs.size());
-    for (PendingRun run : runs) {
-      bytes.writeLong(run.senderId()).writeLong(run.firstSequence());
-      bytes.writeInt(run.messageCount()).writeInt(run.messages().readableBytes());
+    ByteBuf bytes = writeHeader(id, runCount, contentBytes, allocator);
+    for (Block part : parts) {
+      part.copyRange(HEADER_BYTES, getRunHeaderOffset(part.getRunCount()), bytes);
     }
-    for (PendingRun run : runs) {
-      ByteBuf messages = run.messages();
-      bytes.writeBytes(messages, messages.readerIndex(), messages.readableBytes());
+    for (Block part : parts) {
+      part.copyRange(getRunHeaderOffset(part.getRunCount()), part.getByteCount(), bytes);
     }
-    ByteBuffer view = bytes.nioBuffer().slice();
-    bytes.setInt(0, computeChecksum(view));
-    return new Block(bytes, view);
+    return seal(bytes);
   }
 
   /** Reads a block's id without verifying the block. */
@@ -106,19 +109,6 @@ public final class Block {
     Block block = new Block(bytes, view);
     bytes.retain();
     return block;
-  }
-
-  /** Verifies that {@code messages} is exactly {@code messageCount} length-prefixed payloads. */
-  static void validateMessages(ByteBuf messages, int messageCount) {
-    long offset = messages.readerIndex();
-    int count = 0;
-    for (; offset + SealedRun.LENGTH_BYTES <= messages.writerIndex(); count++) {
-      offset += SealedRun.LENGTH_BYTES + messages.getUnsignedInt((int) offset);
-    }
-    if (offset != messages.writerIndex() || count != messageCount || count == 0) {
-      throw new MalformedMessageException(
-          "a run of " + messages.readableBytes() + " bytes is not " + messageCount + " messages");
-    }
   }
 
   public BlockId getId() {
@@ -157,6 +147,26 @@ public final class Block {
 
   ByteBuf getBytes() {
     return bytes;
+  }
+
+  void release() {
+    bytes.release();
+  }
+
+  private void copyRange(int start, int end, ByteBuf destination) {
+    destination.writeBytes(bytes, bytes.readerIndex() + start, end - start);
+  }
+
+  private static ByteBuf writeHeader(
+      BlockId id, int runCount, int contentBytes, ByteBufAllocator allocator) {
+    ByteBuf bytes = allocator.buffer(HEADER_BYTES + contentBytes, HEADER_BYTES + contentBytes);
+    bytes.writeInt(0).writeInt(UNCOMPRESSED);
+    return bytes.writeLong(id.writerId()).writeLong(id.sequence()).writeInt(runCount);
+  }
+
+  private static Block seal(ByteBuf bytes) {
+    ByteBuffer view = bytes.nioBuffer().slice();
+    return new Block(bytes.setInt(0, computeChecksum(view)), view);
   }
 
   private static int getRunHeaderOffset(int runIndex) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.api.View;
 import org.baton.core.state.GroupState;
 import org.baton.spi.service.Round;
 
@@ -15,7 +16,8 @@ import org.baton.spi.service.Round;
  * @param orderedIndex the index of the last message of the preceding epoch
  * @param lanePositions the last ordered block of each voter's lane, by member id
  * @param senderSequences the last delivered message of each voter, by member id
- * @param announcedVoterIds the last view that was announced to applications
+ * @param viewId the epoch in which the voters last changed
+ * @param viewIndex the index of the last message before that epoch
  */
 public record EpochStart(
     long slotIndex,
@@ -24,10 +26,15 @@ public record EpochStart(
     GroupState state,
     Map<Long, Long> lanePositions,
     Map<Long, Long> senderSequences,
-    List<Long> announcedVoterIds) {
+    long viewId,
+    long viewIndex) {
 
   public static EpochStart found(Peer founder, List<ModuleSpec> modules) {
     return new EpochStart(
-        0, Round.firstOf(0), 0, GroupState.found(founder, modules), Map.of(), Map.of(), List.of());
+        0, Round.firstOf(0), 0, GroupState.found(founder, modules), Map.of(), Map.of(), 1, 0);
+  }
+
+  public View getView() {
+    return new View(viewId, viewIndex, state.membership().voters());
   }
 }

@@ -44,6 +44,9 @@ public interface Group {
     /** This member's messages up to {@code sequence} were ordered. */
     default void onAccepted(long sequence) {}
 
+    /** A view change dropped runs of this member that were waiting for their predecessor. */
+    default void onRunsDropped() {}
+
     /** This member executed its own removal, and executes nothing further. */
     default void onRemoved(GroupState state) {}
   }

@@ -111,7 +111,7 @@ public final class ServiceStack {
     getRoute(service).bindNullProvider();
   }
 
-  /** Removes a module: it is unbound, receives no more calls, and its handles are revoked. */
+  /** Removes a module: it is unbound, and its calls and the calls to it are dropped. */
   public void remove(long moduleId) {
     InstalledModule module = listeners.unregister(moduleId);
     if (module != null) {
@@ -162,7 +162,7 @@ public final class ServiceStack {
 
   private void dispatch(Call call, Handler handler) {
     InstalledModule module = handler.module();
-    if (module.isRevoked()) {
+    if (module.isRevoked() || call.getCaller().isRevoked()) {
       call.discard();
       return;
     }

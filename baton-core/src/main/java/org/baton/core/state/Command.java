@@ -23,7 +23,8 @@ public sealed interface Command {
       implements Command {}
 
   /** Moves roles away from suspected members, and makes recovered ones eligible again. */
-  record ChangeRoles(long epoch, List<Long> demoted, List<Long> restored) implements Command {}
+  record ChangeRoles(long epoch, long coordinatorId, List<Long> demoted, List<Long> restored)
+      implements Command {}
 
   /**
    * Opens a recovery round: installs its owner as the leader, with fresh module instances.

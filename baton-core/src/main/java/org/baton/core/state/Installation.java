@@ -10,4 +10,10 @@ import org.baton.api.ModuleSpec;
  * @param moduleId the id of the current instance, which changes with the roster
  */
 public record Installation(
-    ModuleSpec spec, ModuleSpec fallback, long firstModuleId, long moduleId) {}
+    ModuleSpec spec, ModuleSpec fallback, long firstModuleId, long moduleId) {
+
+  /** Tells whether a rollback would install different code or parameters. */
+  public boolean hasFallback() {
+    return !fallback.equals(spec);
+  }
+}

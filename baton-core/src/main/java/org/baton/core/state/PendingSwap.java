@@ -1,7 +1,10 @@
 package org.baton.core.state;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
 
 /**
  * The one swap in progress.
@@ -21,5 +24,11 @@ public record PendingSwap(
 
   public boolean isInTrial() {
     return trialId != 0;
+  }
+
+  /** Returns those of {@code voters} that have yet to approve the current phase. */
+  public List<Peer> listMissingVoters(List<Peer> voters) {
+    Set<Long> approvedIds = new HashSet<>(approvals);
+    return voters.stream().filter(voter -> !approvedIds.contains(voter.id())).toList();
   }
 }

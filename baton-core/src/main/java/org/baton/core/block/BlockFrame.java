@@ -1,0 +1,13 @@
+package org.baton.core.block;
+
+/** The header of a bulk frame whose body is a {@link Block}. */
+sealed interface BlockFrame {
+  /** A sender's run, for the lane of the receiver. */
+  record Append() implements BlockFrame {}
+
+  /** A block on a multicast module's route, with the name of the module's listener. */
+  record Push(long moduleId, int listenerIndex, int route) implements BlockFrame {}
+
+  /** The answer to a repair request. */
+  record Repair() implements BlockFrame {}
+}

@@ -1,0 +1,157 @@
+package org.baton.core.block;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.baton.api.Peer;
+import org.baton.core.system.AdaptiveTimeout;
+import org.baton.core.system.RepairSources;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Randomness;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls the blocks that their routes did not deliver.
+ *
+ * <p>Only a lane that has stopped advancing is repaired. A lane that is merely late is already
+ * limited by bandwidth, and pulling its blocks a second time would make it later still.
+ */
+final class BlockRepair {
+  private static final int MAX_REQUESTS_PER_LANE = 16;
+  private static final int MAX_SCAN_LENGTH = 1024;
+  private static final int LATE_RETRY_FACTOR = 4;
+
+  record Request(long writerId, List<Long> sequences) {}
+
+  /** The repair of one lane that has a gap. */
+  private static final class Gap {
+    final Lane lane;
+    final Set<Long> requestedSequences = new HashSet<>();
+    long deadlineNanos;
+    long holderId;
+    int attempt;
+    @Nullable Peer source;
+
+    Gap(Lane lane) {
+      this.lane = lane;
+    }
+  }
+
+  private final Clock clock;
+  private final Randomness randomness;
+  private final Channel<Request> channel;
+  private final Timer timer;
+  private final AdaptiveTimeout timeout;
+  private final Map<Long, Gap> gaps = new LinkedHashMap<>();
+  private @Nullable RepairSources sources;
+
+  BlockRepair(ModuleContext context, BiConsumer<Peer, Request> requestHandler) {
+    this.clock = context.require(Clock.SERVICE);
+    this.randomness = context.require(Randomness.SERVICE);
+    this.channel = new Channel<>(context, Request.class, requestHandler);
+    this.timer = new Timer(context, this::retryOverdueGaps);
+    this.timeout = new AdaptiveTimeout(clock, 10, 75, 400);
+  }
+
+  void updateRoster(Roster roster) {
+    sources = new RepairSources(roster, randomness);
+    timeout.setMemberCount(roster.getMembers().size());
+  }
+
+  /** Starts or ends the repair of a lane whose positions changed. */
+  void watch(Lane lane, long holderId) {
+    if (lane.getHeldPosition() == lane.getKnownPosition()) {
+      gaps.remove(lane.getWriterId());
+      return;
+    }
+    Gap gap = gaps.get(lane.getWriterId());
+    if (gap == null) {
+      gap = new Gap(lane);
+      gaps.put(lane.getWriterId(), gap);
+      postpone(gap);
+    }
+    gap.holderId = holderId;
+  }
+
+  /** A route extended the lane's held prefix. */
+  void recordPushProgress(Lane lane) {
+    Gap gap = gaps.get(lane.getWriterId());
+    if (gap != null) {
+      gap.attempt = 0;
+      postpone(gap);
+    }
+  }
+
+  /** A route delivered a block that had already been pulled. */
+  void recordLatePush() {
+    timeout.recordSpuriousExpiry();
+  }
+
+  /** A pulled block arrived. Once half of the requests are answered, more follow. */
+  void recordRepair(Lane lane, long sequence) {
+    Gap gap = gaps.get(lane.getWriterId());
+    if (gap != null && gap.requestedSequences.remove(sequence)) {
+      postpone(gap);
+      if (gap.requestedSequences.size() == MAX_REQUESTS_PER_LANE / 2) {
+        requestMissingBlocks(gap);
+      }
+    }
+  }
+
+  private void postpone(Gap gap) {
+    long delayNanos = timeout.getNanos();
+    if (gap.attempt > RepairSources.CYCLE_LENGTH) {
+      delayNanos *= LATE_RETRY_FACTOR;
+    }
+    gap.deadlineNanos = clock.getNanos() + delayNanos;
+    timer.scheduleIfIdle(timeout.getNanos());
+  }
+
+  private void retryOverdueGaps() {
+    long nowNanos = clock.getNanos();
+    long nextDelayNanos = timeout.getNanos();
+    for (Gap gap : gaps.values()) {
+      if (gap.deadlineNanos <= nowNanos) {
+        boolean sourceAnsweredAll = gap.source != null && gap.requestedSequences.isEmpty();
+        if (sourceAnsweredAll) {
+          gap.attempt = 0;
+        }
+        gap.source =
+            requireNonNull(sources).select(gap.attempt++, gap.holderId, gap.lane.getWriterId());
+        gap.requestedSequences.clear();
+        requestMissingBlocks(gap);
+        postpone(gap);
+      }
+      nextDelayNanos = Math.min(nextDelayNanos, gap.deadlineNanos - nowNanos);
+    }
+    if (!gaps.isEmpty()) {
+      timer.schedule(nextDelayNanos);
+    }
+  }
+
+  private void requestMissingBlocks(Gap gap) {
+    Lane lane = gap.lane;
+    long last = Math.min(lane.getKnownPosition(), lane.getHeldPosition() + MAX_SCAN_LENGTH);
+    List<Long> sequences = new ArrayList<>();
+    for (long sequence = lane.getHeldPosition() + 1;
+        sequence <= last && gap.requestedSequences.size() < MAX_REQUESTS_PER_LANE;
+        sequence++) {
+      if (lane.isMissing(sequence) && gap.requestedSequences.add(sequence)) {
+        sequences.add(sequence);
+      }
+    }
+    if (!sequences.isEmpty()) {
+      channel.send(requireNonNull(gap.source), new Request(lane.getWriterId(), sequences));
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package org.baton.core.block;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.core.system.BulkChannel;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ContractViolation;
+import org.baton.spi.Listener;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.BlockStore;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.ReliableMulticast;
+import org.baton.spi.service.Run;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the bytes of all blocks. Each voter writes one lane for life, so a {@link BlockId} names one
+ * byte string whichever multicast module routed it, and a lane continues across swaps.
+ */
+public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes {
+  /** Bounds the size of a slot. Lanes beyond it are cut by the next slot. */
+  private static final int MAX_LANES_PER_CUT = 256;
+
+  private final ModuleContext context;
+  private final Peer self;
+  private final ByteBufAllocator allocator;
+  private final Clock clock;
+  private final ReliableMulticast multicast;
+  private final Lanes.Events events;
+  private final BulkChannel<BlockFrame> channel;
+  private final LaneWriter writer;
+  private final BlockRepair repair;
+  private final boolean repairEnabled;
+  private final Counters.Counter repairedBlocks;
+  private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
+  private final Set<Lane> lanesWithUnorderedBlocks = new LinkedHashSet<>();
+  private long receivedCount;
+  private long pushedCount;
+  private long storedBytes;
+  private long retainedBytes;
+
+  /** A trial disables repair, which would hide the faults that the trial looks for. */
+  public BlockStoreModule(ModuleContext context, LocalMember local, boolean repairEnabled) {
+    this.context = context;
+    this.self = local.self();
+    this.allocator = local.platform().getNetwork().getAllocator();
+    this.clock = context.require(Clock.SERVICE);
+    this.multicast = context.require(ReliableMulticast.SERVICE);
+    this.events = context.getNotifier(Lanes.SERVICE);
+    this.channel = new BulkChannel<>(context, BlockFrame.class, this::onFrame);
+    this.writer = new LaneWriter(context, local, this::onWritten);
+    this.repair = new BlockRepair(context, this::onRepairRequest);
+    this.repairEnabled = repairEnabled;
+    this.repairedBlocks = local.counters().register("blocks_repaired");
+    context.provide(BlockStore.SERVICE, this);
+    context.provide(Lanes.SERVICE, this);
+  }
+
+  @Override
+  public void append(Run run, Peer writerPeer) {
+    if (!(run instanceof SealedRun sealedRun)) {
+      throw new ContractViolation("append was given a run that the stack did not create");
+    }
+    Block wrapped = Block.wrap(self.id(), sealedRun, allocator);
+    if (writerPeer.equals(self)) {
+      writer.append(wrapped);
+    } else {
+      channel.send(List.of(writerPeer), new BlockFrame.Append(), wrapped.getBytes());
+      wrapped.release();
+    }
+  }
+
+  @Override
+  public void forward(BlockId id, List<Peer> destinations, int route, Listener<Relay> listener) {
+    Lane.Entry entry = findEntry(id);
+    if (entry != null) {
+      BlockFrame header = new BlockFrame.Push(listener.moduleId(), listener.index(), route);
+      channel.send(destinations, header, entry.block.getBytes());
+    }
+  }
+
+  @Override
+  public boolean contains(BlockId id) {
+    Lane lane = lanes.get(id.writerId());
+    return lane != null && !lane.isMissing(id.sequence());
+  }
+
+  @Override
+  public void enterEpoch(Roster roster, Map<Long, Long> lanePositions) {
+    for (Lane lane : List.copyOf(lanes.values())) {
+      if (!roster.isVoter(lane.getWriterId())) {
+        closeLane(lane, lane.getOrderedPosition());
+      }
+    }
+    for (Peer voter : roster.getVoters()) {
+      lanes.computeIfAbsent(voter.id(), id -> new Lane(id, lanePositions.getOrDefault(id, 0L)));
+    }
+    if (roster.isVoter(self.id())) {
+      writer.open();
+    }
+    updateRoster(roster);
+  }
+
+  @Override
+  public void updateRoster(Roster roster) {
+    repair.updateRoster(roster);
+    writer.getPacer().setMemberCount(roster.getMembers().size());
+  }
+
+  @Override
+  public void demand(Cut cut, long holderId) {
+    for (BlockId last : cut.lastBlocks()) {
+      Lane lane = lanes.get(last.writerId());
+      if (lane != null && last.sequence() > lane.getHeldPosition()) {
+        lane.learn(last.sequence());
+        watchGap(lane, holderId);
+      }
+    }
+  }
+
+  @Override
+  public void markOrdered(Cut cut) {
+    for (BlockId last : cut.lastBlocks()) {
+      Lane lane = requireNonNull(lanes.get(last.writerId()));
+      if (last.writerId() == self.id() && last.sequence() > lane.getOrderedPosition()) {
+        long writtenNanos = requireNonNull(lane.find(last.sequence())).storedNanos;
+        writer.getPacer().recordLatency(clock.getNanos() - writtenNanos);
+      }
+      lane.markOrdered(last.sequence());
+      lanesWithUnorderedBlocks.remove(lane);
+      if (lane.getHeldPosition() > lane.getOrderedPosition()) {
+        lanesWithUnorderedBlocks.add(lane);
+      }
+    }
+  }
+
+  @Override
+  public void release(List<BlockId> blocks) {
+    for (BlockId id : blocks) {
+      Lane lane = requireNonNull(lanes.get(id.writerId()));
+      retainedBytes -= lane.release(id.sequence());
+      if (lane.isClosedAndEmpty()) {
+        lanes.remove(id.writerId());
+      }
+    }
+  }
+
+  @Override
+  public boolean holds(Cut cut) {
+    for (BlockId last : cut.lastBlocks()) {
+      Lane lane = lanes.get(last.writerId());
+      if (lane == null || lane.getHeldPosition() < last.sequence()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public Cut getHeldCut() {
+    List<BlockId> lastBlocks = new ArrayList<>();
+    for (Lane lane : lanesWithUnorderedBlocks) {
+      if (lastBlocks.size() < MAX_LANES_PER_CUT) {
+        lastBlocks.add(new BlockId(lane.getWriterId(), lane.getHeldPosition()));
+      }
+    }
+    return new Cut(lastBlocks);
+  }
+
+  @Override
+  public Block getBlock(BlockId id) {
+    Lane.Entry entry = findEntry(id);
+    if (entry == null) {
+      throw new IllegalStateException(id + " is not held");
+    }
+    return entry.block;
+  }
+
+  @Override
+  public Statistics getStatistics() {
+    return new Statistics(
+        writer.getWrittenPosition(), receivedCount, pushedCount, storedBytes, retainedBytes);
+  }
+
+  /** Frees every block. The store must receive no further calls. */
+  public void close() {
+    writer.discardPendingRuns();
+    List.copyOf(lanes.values()).forEach(lane -> closeLane(lane, 0));
+  }
+
+  private void onFrame(Peer source, BlockFrame header, ByteBuf body) {
+    switch (header) {
+      case BlockFrame.Append _ -> writer.append(Block.parse(body));
+      case BlockFrame.Push push -> onPush(source, push, body);
+      case BlockFrame.Repair _ -> onRepair(source, body);
+    }
+  }
+
+  private void onPush(Peer source, BlockFrame.Push push, ByteBuf body) {
+    BlockId id = Block.peekId(body);
+    Lane lane = lanes.get(id.writerId());
+    if (lane == null) {
+      return;
+    }
+    Lane.Entry entry = lane.find(id.sequence());
+    if (lane.isMissing(id.sequence())) {
+      long heldPosition = lane.getHeldPosition();
+      entry = store(lane, Block.parse(body), source);
+      if (lane.getHeldPosition() > heldPosition) {
+        repair.recordPushProgress(lane);
+      }
+    } else if (entry == null || entry.pushed) {
+      return;
+    } else if (id.writerId() != self.id()) {
+      repair.recordLatePush();
+    }
+    entry.pushed = true;
+    pushedCount++;
+    Listener<Relay> listener = new Listener<>(push.moduleId(), push.listenerIndex());
+    context.getReplier(BlockStore.SERVICE, listener).onBlock(id, push.route(), source);
+  }
+
+  private void onRepair(Peer source, ByteBuf body) {
+    BlockId id = Block.peekId(body);
+    Lane lane = lanes.get(id.writerId());
+    if (lane == null) {
+      return;
+    }
+    if (lane.isMissing(id.sequence())) {
+      store(lane, Block.parse(body), source);
+      repairedBlocks.increment();
+    }
+    repair.recordRepair(lane, id.sequence());
+  }
+
+  private void onRepairRequest(Peer source, BlockRepair.Request request) {
+    for (long sequence : request.sequences()) {
+      Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
+      if (entry != null) {
+        channel.send(List.of(source), new BlockFrame.Repair(), entry.block.getBytes());
+      }
+    }
+  }
+
+  private void onWritten(Block block) {
+    store(requireNonNull(lanes.get(self.id())), block, self);
+    multicast.disseminate(block.getId());
+  }
+
+  private Lane.Entry store(Lane lane, Block block, Peer source) {
+    Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
+    receivedCount += source.equals(self) ? 0 : 1;
+    storedBytes += block.getByteCount();
+    retainedBytes += block.getByteCount();
+    if (lane.store(entry)) {
+      lanesWithUnorderedBlocks.add(lane);
+      events.onBlocksHeld();
+    }
+    watchGap(lane, source.id());
+    return entry;
+  }
+
+  private void watchGap(Lane lane, long holderId) {
+    if (repairEnabled) {
+      repair.watch(lane, holderId);
+    }
+  }
+
+  private void closeLane(Lane lane, long lastRetained) {
+    retainedBytes -= lane.close(lastRetained);
+    lanesWithUnorderedBlocks.remove(lane);
+    watchGap(lane, 0);
+    if (lane.isClosedAndEmpty()) {
+      lanes.remove(lane.getWriterId());
+    }
+  }
+
+  private Lane.@Nullable Entry findEntry(BlockId id) {
+    Lane lane = lanes.get(id.writerId());
+    return lane == null ? null : lane.find(id.sequence());
+  }
+}

@@ -1,0 +1,110 @@
+package org.baton.core.block;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This member's blocks of one writer. Positions satisfy ordered &le; held &le; known. */
+final class Lane {
+  /** A block, and what has happened to it here. */
+  static final class Entry {
+    final Block block;
+    final long storedNanos;
+    boolean pushed;
+
+    Entry(Block block, long storedNanos) {
+      this.block = block;
+      this.storedNanos = storedNanos;
+    }
+  }
+
+  private final long writerId;
+  private final LongObjectHashMap<Entry> entries = new LongObjectHashMap<>();
+  private long orderedPosition;
+  private long heldPosition;
+  private long knownPosition;
+  private boolean closed;
+
+  Lane(long writerId, long orderedPosition) {
+    this.writerId = writerId;
+    this.orderedPosition = orderedPosition;
+    this.heldPosition = orderedPosition;
+    this.knownPosition = orderedPosition;
+  }
+
+  long getWriterId() {
+    return writerId;
+  }
+
+  long getOrderedPosition() {
+    return orderedPosition;
+  }
+
+  /** Returns the end of the prefix without gaps. */
+  long getHeldPosition() {
+    return heldPosition;
+  }
+
+  /** Returns the last block that is known to exist. */
+  long getKnownPosition() {
+    return knownPosition;
+  }
+
+  @Nullable Entry find(long sequence) {
+    return entries.get(sequence);
+  }
+
+  boolean isMissing(long sequence) {
+    return !closed && sequence > heldPosition && !entries.containsKey(sequence);
+  }
+
+  /** Stores a missing block, and tells whether the held prefix grew. */
+  boolean store(Entry entry) {
+    long sequence = entry.block.getId().sequence();
+    entries.put(sequence, entry);
+    learn(sequence);
+    long previousPosition = heldPosition;
+    while (entries.containsKey(heldPosition + 1)) {
+      heldPosition++;
+    }
+    return heldPosition > previousPosition;
+  }
+
+  void learn(long sequence) {
+    if (!closed) {
+      knownPosition = Math.max(knownPosition, sequence);
+    }
+  }
+
+  void markOrdered(long sequence) {
+    orderedPosition = Math.max(orderedPosition, sequence);
+  }
+
+  /** Frees a block, and returns its size. */
+  int release(long sequence) {
+    Block block = requireNonNull(entries.remove(sequence)).block;
+    int byteCount = block.getByteCount();
+    block.release();
+    return byteCount;
+  }
+
+  /** Refuses further blocks, frees those after {@code lastRetained}, and returns their size. */
+  long close(long lastRetained) {
+    closed = true;
+    heldPosition = orderedPosition;
+    knownPosition = orderedPosition;
+    long byteCount = 0;
+    for (long sequence : List.copyOf(entries.keySet())) {
+      if (sequence > lastRetained) {
+        byteCount += release(sequence);
+      }
+    }
+    return byteCount;
+  }
+
+  boolean isClosedAndEmpty() {
+    return closed && entries.isEmpty();
+  }
+}

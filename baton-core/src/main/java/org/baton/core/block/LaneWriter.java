@@ -1,0 +1,82 @@
+package org.baton.core.block;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.core.system.BatchPacer;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
+
+/** Packs the runs that senders hand to this member into the blocks of its lane. */
+final class LaneWriter {
+  private static final int TARGET_BLOCK_BYTES = 128 << 10;
+
+  private final long selfId;
+  private final ByteBufAllocator allocator;
+  private final Clock clock;
+  private final Timer timer;
+  private final Consumer<Block> output;
+  private final BatchPacer pacer = new BatchPacer();
+  private final List<Block> pendingRuns = new ArrayList<>();
+  private int pendingBytes;
+  private long writtenPosition;
+  private boolean open;
+
+  LaneWriter(ModuleContext context, LocalMember local, Consumer<Block> output) {
+    this.selfId = local.self().id();
+    this.allocator = local.platform().getNetwork().getAllocator();
+    this.clock = context.require(Clock.SERVICE);
+    this.timer = new Timer(context, this::writeBlock);
+    this.output = output;
+  }
+
+  BatchPacer getPacer() {
+    return pacer;
+  }
+
+  long getWrittenPosition() {
+    return writtenPosition;
+  }
+
+  /** This member has become a voter. Senders may have learned that first. */
+  void open() {
+    open = true;
+    if (!pendingRuns.isEmpty()) {
+      writeBlock();
+    }
+  }
+
+  /** Takes ownership of {@code run}. Runs that arrive together share a block even when idle. */
+  void append(Block run) {
+    if (pendingBytes >= TARGET_BLOCK_BYTES) {
+      // The lane is not open yet. The sender repeats the run.
+      run.release();
+      return;
+    }
+    pendingRuns.add(run);
+    pendingBytes += run.getByteCount();
+    if (open && pendingBytes >= TARGET_BLOCK_BYTES) {
+      writeBlock();
+    } else if (open) {
+      timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
+    }
+  }
+
+  void discardPendingRuns() {
+    timer.cancel();
+    pendingRuns.forEach(Block::release);
+    pendingRuns.clear();
+    pendingBytes = 0;
+  }
+
+  private void writeBlock() {
+    Block block = Block.merge(new BlockId(selfId, ++writtenPosition), pendingRuns, allocator);
+    discardPendingRuns();
+    pacer.recordBatch(clock.getNanos());
+    output.accept(block);
+  }
+}

@@ -1,0 +1,65 @@
+package org.baton.core.block;
+
+import java.util.List;
+import java.util.Map;
+import org.baton.spi.Roster;
+import org.baton.spi.Service;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Cut;
+
+/** The side of the block store that only fixed modules use. */
+public interface Lanes {
+  Service<Lanes, Service.None, Events> SERVICE =
+      Service.of(Lanes.class, Service.None.class, Events.class);
+
+  /**
+   * Opens a lane for each voter that has none, and drops the unordered blocks of former voters.
+   *
+   * @param lanePositions the last ordered block of each lane, by writer id; 0 if absent
+   */
+  void enterEpoch(Roster roster, Map<Long, Long> lanePositions);
+
+  /** The roles changed within the epoch. */
+  void updateRoster(Roster roster);
+
+  /** Starts to repair the blocks of {@code cut}, unless their routes deliver them soon. */
+  void demand(Cut cut, long holderId);
+
+  /** The slot with this cut was executed. */
+  void markOrdered(Cut cut);
+
+  /** Frees ordered blocks that no member and no pending delivery needs. */
+  void release(List<BlockId> blocks);
+
+  /** Tells whether this member holds, or has already executed, every block of {@code cut}. */
+  boolean holds(Cut cut);
+
+  /** Returns the held blocks that are not yet ordered. */
+  Cut getHeldCut();
+
+  /** Returns a block that is held and not released. */
+  Block getBlock(BlockId id);
+
+  Statistics getStatistics();
+
+  /**
+   * Totals since this member started.
+   *
+   * @param writtenPosition the last block of this member's lane
+   * @param receivedCount the blocks of other writers that arrived by any means
+   * @param pushedCount those that a multicast module delivered, even if after a repair
+   * @param storedBytes the size of all blocks, including released ones
+   */
+  record Statistics(
+      long writtenPosition,
+      long receivedCount,
+      long pushedCount,
+      long storedBytes,
+      long retainedBytes) {}
+
+  /** The notifications. */
+  interface Events {
+    /** The held prefix of a lane grew. */
+    void onBlocksHeld();
+  }
+}

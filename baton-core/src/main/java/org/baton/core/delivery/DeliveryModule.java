@@ -1,0 +1,261 @@
+package org.baton.core.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.baton.api.Application;
+import org.baton.api.Peer;
+import org.baton.api.Roles;
+import org.baton.api.SwapRecord;
+import org.baton.api.View;
+import org.baton.core.block.Lanes;
+import org.baton.core.log.GroupLog;
+import org.baton.core.log.Position;
+import org.baton.core.log.Slot;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Transition;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Cut;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes decided slots in order. It is the only module that changes the replicated state. */
+public final class DeliveryModule implements ProtocolModule, Group {
+  private static final Logger LOG = LoggerFactory.getLogger(DeliveryModule.class);
+
+  /** A block that no slot after {@code slotIndex} refers to. */
+  private record ResolvedBlock(long slotIndex, BlockId id) {}
+
+  /** What changes together as commands are executed. */
+  private record Current(EpochStart epochStart, GroupState state, Roster roster) {}
+
+  private final Peer self;
+  private final ApplicationPort application;
+  private final GroupLog log;
+  private final Lanes lanes;
+  private final Events events;
+  private final DeliveryFilter filter;
+  private final Map<Long, Long> lanePositions = new HashMap<>();
+  private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
+  private @Nullable Current current;
+  private long executedSlot;
+  private long stableSlot;
+  private boolean removed;
+
+  public DeliveryModule(ModuleContext context, LocalMember local, ApplicationPort application) {
+    this.self = local.self();
+    this.application = application;
+    this.log = context.require(GroupLog.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
+    this.events = context.getNotifier(Group.SERVICE);
+    this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
+    context.subscribe(GroupLog.SERVICE, this::executeDecidedSlots);
+    context.provide(Group.SERVICE, this);
+  }
+
+  @Override
+  public void enter(EpochStart start) {
+    if (current == null) {
+      executedSlot = start.slotIndex();
+      enterEpoch(start);
+    }
+  }
+
+  @Override
+  public Optional<EpochStart> getEpochStart() {
+    return current == null ? Optional.empty() : Optional.of(current.epochStart());
+  }
+
+  @Override
+  public long getExecutedSlot() {
+    return executedSlot;
+  }
+
+  @Override
+  public long getOrderedIndex() {
+    return filter.getOrderedIndex();
+  }
+
+  /** Returns the current state, or null before this member has entered the group. */
+  public @Nullable GroupState getState() {
+    return current == null ? null : current.state();
+  }
+
+  private void executeDecidedSlots() {
+    long previousSequence = filter.getLastSequence(self.id());
+    while (!removed && current != null) {
+      Slot slot = log.findExecutableSlot(executedSlot + 1).orElse(null);
+      // The slots that follow the end of an epoch are void, even if they were decided.
+      if (slot == null || slot.round().epoch() != current.state().getEpoch()) {
+        break;
+      }
+      execute(slot, current);
+    }
+    long acceptedSequence = filter.getLastSequence(self.id());
+    if (acceptedSequence > previousSequence) {
+      application.onAccepted(acceptedSequence);
+      events.onAccepted(acceptedSequence);
+    }
+    releaseBlocks();
+  }
+
+  private void execute(Slot slot, Current before) {
+    executedSlot = slot.index();
+    long firstIndex = filter.getOrderedIndex() + 1;
+    List<Consumer<Application>> eventsBefore =
+        slot.index() == before.epochStart().slotIndex() + 1 ? establishEpoch(before) : List.of();
+    List<ExecutedSlot.DeliveredRun> runs = orderBlocks(slot.cut());
+    List<Consumer<Application>> eventsAfter =
+        slot.commands().isEmpty() ? List.of() : applyCommands(slot, before);
+    application.deliver(
+        new ExecutedSlot(
+            slot.index(), firstIndex, filter.getOrderedIndex(), eventsBefore, runs, eventsAfter));
+    if (!removed) {
+      log.markExecuted(slot.index(), requireNonNull(current).roster());
+      events.onExecuted(slot.index());
+    }
+  }
+
+  /**
+   * A view is announced with the first slot of its epoch. A majority of the new voters have voted
+   * for that slot, so the group no longer depends on the members that left.
+   */
+  private List<Consumer<Application>> establishEpoch(Current epoch) {
+    events.onEpochEstablished(epoch.state().getEpoch());
+    if (epoch.epochStart().viewId() != epoch.state().getEpoch()) {
+      return List.of();
+    }
+    View view = epoch.epochStart().getView();
+    Roles roles = epoch.state().membership().roles();
+    LOG.info("{}: view {} has {} members", self, view.id(), view.members().size());
+    return List.of(app -> app.onView(view), app -> app.onRoles(roles));
+  }
+
+  private List<ExecutedSlot.DeliveredRun> orderBlocks(Cut cut) {
+    if (cut.lastBlocks().isEmpty()) {
+      return List.of();
+    }
+    List<ExecutedSlot.DeliveredRun> runs = new ArrayList<>();
+    for (BlockId last : cut.lastBlocks()) {
+      long position = lanePositions.getOrDefault(last.writerId(), 0L);
+      while (position < last.sequence()) {
+        filter.accept(lanes.getBlock(new BlockId(last.writerId(), ++position)), runs);
+      }
+      lanePositions.put(last.writerId(), position);
+    }
+    lanes.markOrdered(cut);
+    return runs;
+  }
+
+  private List<Consumer<Application>> applyCommands(Slot slot, Current before) {
+    for (Command command : slot.commands()) {
+      if (command instanceof Command.Checkpoint checkpoint) {
+        stableSlot = Math.max(stableSlot, checkpoint.stableSlot());
+        log.discardBefore(stableSlot);
+        events.onCheckpoint(checkpoint);
+      }
+    }
+    Transition transition =
+        Transition.apply(
+            before.state(), slot.commands(), filter.getOrderedIndex(), filter::getLastSequence);
+    List<Consumer<Application>> applicationEvents = new ArrayList<>();
+    for (SwapRecord swap : transition.swapEvents()) {
+      LOG.info(
+          "{}: swap {} to {} is {} {}",
+          self,
+          swap.id(),
+          swap.modules(),
+          swap.state(),
+          swap.reason());
+      applicationEvents.add(app -> app.onSwap(swap));
+    }
+    GroupState state = transition.state();
+    Membership membership = state.membership();
+    if (membership.epoch() != before.state().getEpoch()) {
+      endEpoch(slot, before, state);
+    } else if (!membership.equals(before.state().membership())) {
+      Roles roles = membership.roles();
+      LOG.debug("{}: slot {} assigns {}", self, slot.index(), roles);
+      applicationEvents.add(app -> app.onRoles(roles));
+      Roster roster = membership.createRoster(self);
+      lanes.updateRoster(roster);
+      publish(new Current(before.epochStart(), state, roster));
+    } else if (!state.equals(before.state())) {
+      publish(new Current(before.epochStart(), state, before.roster()));
+    }
+    return applicationEvents;
+  }
+
+  private void endEpoch(Slot slot, Current before, GroupState state) {
+    Membership membership = state.membership();
+    if (!membership.voters().contains(self) && !membership.learners().contains(self)) {
+      removed = true;
+      events.onRemoved(state);
+      return;
+    }
+    Map<Long, Long> positions = new LinkedHashMap<>();
+    Map<Long, Long> sequences = new LinkedHashMap<>();
+    for (Peer voter : membership.voters()) {
+      positions.put(voter.id(), lanePositions.getOrDefault(voter.id(), 0L));
+      sequences.put(voter.id(), filter.getLastSequence(voter.id()));
+    }
+    boolean viewChanged = !membership.voters().equals(before.state().membership().voters());
+    boolean dropsOwnRuns = filter.hasHeldRuns(self.id());
+    enterEpoch(
+        new EpochStart(
+            slot.index(),
+            slot.round(),
+            filter.getOrderedIndex(),
+            state,
+            positions,
+            sequences,
+            viewChanged ? membership.epoch() : before.epochStart().viewId(),
+            viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex()));
+    if (dropsOwnRuns) {
+      events.onRunsDropped();
+    }
+  }
+
+  private void enterEpoch(EpochStart start) {
+    Roster roster = start.state().membership().createRoster(self);
+    long epoch = start.state().getEpoch();
+    LOG.debug("{}: epoch {} starts after slot {}", self, epoch, start.slotIndex());
+    filter.enterEpoch(start);
+    lanePositions.clear();
+    lanePositions.putAll(start.lanePositions());
+    lanes.enterEpoch(roster, start.lanePositions());
+    log.enterEpoch(epoch, new Position(start.slotRound(), start.slotIndex()), roster);
+    events.onEpoch(start);
+    publish(new Current(start, start.state(), roster));
+  }
+
+  private void publish(Current next) {
+    current = next;
+    events.onState(next.state(), next.roster());
+  }
+
+  private void releaseBlocks() {
+    long releasableSlot = Math.min(stableSlot, application.getConsumedSlot());
+    List<BlockId> blocks = new ArrayList<>();
+    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= releasableSlot) {
+      blocks.add(resolvedBlocks.remove().id());
+    }
+    if (!blocks.isEmpty()) {
+      lanes.release(blocks);
+    }
+  }
+}

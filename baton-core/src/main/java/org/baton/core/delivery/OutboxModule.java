@@ -1,0 +1,176 @@
+package org.baton.core.delivery;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.baton.api.Peer;
+import org.baton.core.block.SealedRun;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.BatchPacer;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockStore;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.ReliableMulticast;
+import org.baton.spi.service.Run;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands this member's messages to the multicast module in runs, and repeats them until they are
+ * ordered. The delivery filter removes the duplicates.
+ */
+public final class OutboxModule implements ProtocolModule, Group.Events {
+  private static final int MAX_RUN_BYTES = 128 << 10;
+  private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
+  private static final long MIN_TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(250);
+  private static final int LATENCY_TIMEOUT_FACTOR = 3;
+  private static final int MAX_BACKOFF_SHIFT = 3;
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
+
+  private record SentRun(SealedRun run, long sentNanos) {}
+
+  private final Peer self;
+  private final ApplicationPort application;
+  private final Clock clock;
+  private final ReliableMulticast multicast;
+  private final BlockStore store;
+  private final Timer timer;
+  private final Counters.Counter resentRuns;
+  private final BatchPacer pacer = new BatchPacer();
+  private final SendWindow window = new SendWindow();
+  private final ArrayDeque<SentRun> unacceptedRuns = new ArrayDeque<>();
+  private @Nullable Roster roster;
+  private boolean throttled;
+  private boolean windowExhausted;
+  private long minTimeoutNanos;
+  private long lastExecutionNanos;
+  private long waitedNanos;
+  private int resendCount;
+
+  public OutboxModule(ModuleContext context, LocalMember local, ApplicationPort application) {
+    this.self = local.self();
+    this.application = application;
+    this.clock = context.require(Clock.SERVICE);
+    this.multicast = context.require(ReliableMulticast.SERVICE);
+    this.store = context.require(BlockStore.SERVICE);
+    this.timer = new Timer(context, this::sendQueuedMessages);
+    this.resentRuns = local.counters().register("runs_resent");
+    context.subscribe(Group.SERVICE, this);
+  }
+
+  /** Sends what the application has queued, as soon as the pace allows. */
+  public void scheduleSend() {
+    timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
+  }
+
+  @Override
+  public void onState(GroupState state, Roster newRoster) {
+    Roster previous = roster;
+    roster = newRoster;
+    if (previous == newRoster) {
+      return;
+    }
+    int memberCount = newRoster.getMembers().size();
+    pacer.setMemberCount(memberCount);
+    window.setMemberCount(memberCount);
+    minTimeoutNanos = MIN_TIMEOUT_NANOS + memberCount * MIN_TIMEOUT_NANOS_PER_MEMBER;
+    if (previous != null && hasLostWriter(previous, newRoster) && !unacceptedRuns.isEmpty()) {
+      long ageNanos = clock.getNanos() - unacceptedRuns.element().sentNanos();
+      if (ageNanos > 2 * pacer.getLatencyNanos()) {
+        resend(multicast::multicast);
+      }
+    }
+    scheduleSend();
+  }
+
+  @Override
+  public void onRunsDropped() {
+    resend(multicast::multicast);
+  }
+
+  @Override
+  public void onCheckpoint(Command.Checkpoint checkpoint) {
+    if (throttled && !checkpoint.throttled()) {
+      scheduleSend();
+    }
+    throttled = checkpoint.throttled();
+  }
+
+  @Override
+  public void onAccepted(long sequence) {
+    long nowNanos = clock.getNanos();
+    while (!unacceptedRuns.isEmpty()
+        && unacceptedRuns.element().run().getLastSequence() <= sequence) {
+      SentRun accepted = unacceptedRuns.remove();
+      window.recordAccepted(accepted.run().getByteCount(), nowNanos);
+      pacer.recordLatency(nowNanos - accepted.sentNanos());
+    }
+    waitedNanos = 0;
+    resendCount = 0;
+    if (windowExhausted) {
+      windowExhausted = false;
+      scheduleSend();
+    }
+  }
+
+  /** The resend timeout runs only while slots are executed: a stalled log has lost nothing. */
+  @Override
+  public void onExecuted(long slotIndex) {
+    long nowNanos = clock.getNanos();
+    long previousNanos = lastExecutionNanos;
+    lastExecutionNanos = nowNanos;
+    if (unacceptedRuns.isEmpty()) {
+      return;
+    }
+    long timeoutNanos = Math.max(minTimeoutNanos, LATENCY_TIMEOUT_FACTOR * pacer.getLatencyNanos());
+    long sinceNanos = Math.max(previousNanos, unacceptedRuns.element().sentNanos());
+    waitedNanos += Math.min(nowNanos - sinceNanos, timeoutNanos / 2);
+    long backoffNanos = timeoutNanos << Math.min(resendCount, MAX_BACKOFF_SHIFT);
+    if (waitedNanos > Math.min(backoffNanos, MAX_WAIT_NANOS)) {
+      // After a second loss, use this member's own lane, which needs no working multicast module.
+      resend(resendCount++ % 2 == 0 ? multicast::multicast : run -> store.append(run, self));
+    }
+  }
+
+  private void sendQueuedMessages() {
+    if (throttled || roster == null || !roster.isVoter(self.id())) {
+      return;
+    }
+    long nowNanos = clock.getNanos();
+    while (window.getAvailableBytes(nowNanos) > 0) {
+      SealedRun run = application.pollRun(MAX_RUN_BYTES);
+      if (run == null) {
+        return;
+      }
+      unacceptedRuns.add(new SentRun(run, nowNanos));
+      window.recordSent(run.getByteCount());
+      pacer.recordBatch(nowNanos);
+      multicast.multicast(run);
+      if (run.getByteCount() < MAX_RUN_BYTES / 2) {
+        // Polling again later costs one wake-up. An empty poll now would cost two.
+        scheduleSend();
+        return;
+      }
+    }
+    windowExhausted = true;
+  }
+
+  private void resend(Consumer<Run> route) {
+    waitedNanos = 0;
+    resentRuns.add(unacceptedRuns.size());
+    unacceptedRuns.forEach(sent -> route.accept(sent.run()));
+  }
+
+  private static boolean hasLostWriter(Roster previous, Roster next) {
+    return previous.getVoters().stream()
+        .anyMatch(v -> previous.isEligible(v) && !next.isEligible(v));
+  }
+}

@@ -1,0 +1,371 @@
+package org.baton.core.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.baton.api.Peer;
+import org.baton.core.state.Command;
+import org.baton.core.system.AdaptiveTimeout;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens a round, for a forced recovery or for an order module, using direct links alone.
+ *
+ * <ol>
+ *   <li>The candidate collects the promises of a majority, each with the end of the promiser's log.
+ *   <li>It grants the round to the promiser with the highest log. That member holds every slot that
+ *       an earlier round can decide, with its blocks, so nothing has to be fetched first.
+ *   <li>The grantee appends the opening slot, which gives the candidate the next turn.
+ *   <li>The candidate sends that slot to everyone, collects the votes, and announces the decision.
+ * </ol>
+ */
+final class Election {
+  private static final Logger LOG = LoggerFactory.getLogger(Election.class);
+
+  /** A candidate that has missed a decision for this long is refused, so it cannot disrupt. */
+  private static final long STALE_CANDIDATE_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A candidacy without a majority ends this long after it was last requested. */
+  private static final long REQUEST_EXPIRY_NANOS = MILLISECONDS.toNanos(300);
+
+  /** The slots before the decided index that are sent along with the opening slot. */
+  private static final int OVERLAP_SLOTS = 16;
+
+  sealed interface Message {
+    Round round();
+  }
+
+  record Prepare(Round round, long decidedIndex) implements Message {}
+
+  record Promise(Round round, Position held) implements Message {}
+
+  record Refuse(Round round, Round promisedRound) implements Message {}
+
+  record Grant(Round round, Position held, long decidedIndex, List<Command> commands)
+      implements Message {}
+
+  private enum Phase {
+    PREPARING,
+    GRANTED,
+    DECIDING
+  }
+
+  private static final class Candidacy {
+    final Round round;
+    final Map<Peer, Position> promises = new LinkedHashMap<>();
+    Phase phase = Phase.PREPARING;
+    List<Command> commands = List.of();
+    long deadlineNanos;
+
+    Candidacy(Round round) {
+      this.round = round;
+    }
+  }
+
+  private final Peer self;
+  private final Clock clock;
+  private final Supplier<Replica> replica;
+  private final Channel<LogMessage> logChannel;
+  private final Channel<Message> channel;
+  private final Timer retryTimer;
+  private final AdaptiveTimeout retryInterval;
+  private final AdaptiveTimeout phaseTimeout;
+  private final Counters.Counter recoveries;
+  private final Counters.Counter elections;
+  private @Nullable Candidacy candidacy;
+  private long highestTerm;
+  private long highestAttempt;
+  private long backoffDeadlineNanos;
+  private long lastRecoveryNanos;
+
+  Election(
+      ModuleContext context,
+      LocalMember local,
+      Channel<LogMessage> logChannel,
+      Supplier<Replica> replica,
+      BooleanSupplier hasEntered) {
+    this.self = local.self();
+    this.clock = context.require(Clock.SERVICE);
+    this.replica = replica;
+    this.logChannel = logChannel;
+    this.channel =
+        new Channel<>(
+            context,
+            Message.class,
+            (source, message) -> {
+              if (hasEntered.getAsBoolean()) {
+                onMessage(source, message);
+              }
+            });
+    this.retryTimer = new Timer(context, this::retry);
+    this.retryInterval = new AdaptiveTimeout(clock, 30, 250, 250);
+    this.phaseTimeout = new AdaptiveTimeout(clock, 200, 2000, 4000);
+    this.recoveries = local.counters().register("recoveries_opened");
+    this.elections = local.counters().register("elections_opened");
+  }
+
+  void enterEpoch(Roster roster) {
+    candidacy = null;
+    highestTerm = 0;
+    highestAttempt = 0;
+    retryInterval.setMemberCount(roster.getMembers().size());
+    phaseTimeout.setMemberCount(roster.getMembers().size());
+  }
+
+  long getLastRecoveryNanos() {
+    return lastRecoveryNanos;
+  }
+
+  /** Starts a forced recovery, or keeps the current one alive with newer commands. */
+  void recover(List<Command> commands, long minimumTerm) {
+    long nowNanos = clock.getNanos();
+    Candidacy current = candidacy;
+    if (current != null && current.round.attempt() == 0) {
+      if (current.phase == Phase.PREPARING) {
+        current.commands = commands;
+        current.deadlineNanos = nowNanos + REQUEST_EXPIRY_NANOS;
+      }
+      if (nowNanos < current.deadlineNanos) {
+        return;
+      }
+      phaseTimeout.recordSpuriousExpiry();
+    }
+    if (nowNanos >= backoffDeadlineNanos) {
+      recordRound(replica.get().getPromisedRound());
+      long term = Math.max(highestTerm, minimumTerm) + 1;
+      begin(new Round(replica.get().getEpoch(), term, 0, self.id()), commands);
+    }
+  }
+
+  /** Starts a module's election, which never overrides a recovery. */
+  void elect() {
+    Round promised = replica.get().getPromisedRound();
+    boolean busy = candidacy != null && clock.getNanos() < candidacy.deadlineNanos;
+    if (!busy && promised.term() == replica.get().getDecidedRound().term()) {
+      recordRound(promised);
+      begin(new Round(promised.epoch(), promised.term(), highestAttempt + 1, self.id()), List.of());
+    }
+  }
+
+  /** Sends this member's vote for an opening slot to the round's owner. */
+  void reportVote() {
+    Replica state = replica.get();
+    Round round = state.getPromisedRound();
+    Peer owner = state.getRoster().findMember(round.ownerId());
+    int rank = state.getRoster().getRank(self.id());
+    long vote = state.getTally().getVote(rank);
+    if (state.isElectionPending() && owner != null && !owner.equals(self) && vote > 0) {
+      logChannel.send(owner, new LogMessage.Votes(round, List.of(new VoteTally.Vote(rank, vote))));
+    }
+  }
+
+  /** The owner of the promised round sent slots, so its election is alive and awaits a vote. */
+  void onOwnerChain() {
+    recordActivity(replica.get().getPromisedRound());
+    reportVote();
+  }
+
+  /** Advances the candidacy after the log has changed. */
+  void onLogChanged() {
+    Candidacy current = candidacy;
+    if (current == null || current.phase == Phase.PREPARING) {
+      return;
+    }
+    Replica state = replica.get();
+    if (!state.getPromisedRound().equals(current.round)) {
+      abandon();
+    } else if (!state.isElectionPending()) {
+      candidacy = null;
+      (current.round.attempt() == 0 ? recoveries : elections).increment();
+      logChannel.send(listOthers(), new LogMessage.Decision(state.getLog().getDecided()));
+    } else if (current.phase == Phase.GRANTED
+        && state.getLog().getLast().round().equals(current.round)) {
+      enterPhase(current, Phase.DECIDING);
+    }
+  }
+
+  private void begin(Round round, List<Command> commands) {
+    if (!replica.get().getRoster().isVoter(self.id())) {
+      return;
+    }
+    LOG.debug("{} is a candidate for {} with {}", self, round, commands);
+    Candidacy started = new Candidacy(round);
+    started.commands = commands;
+    started.deadlineNanos = clock.getNanos() + REQUEST_EXPIRY_NANOS;
+    candidacy = started;
+    recordRound(round);
+    transmit(started);
+    grantIfMajority(started);
+  }
+
+  private void enterPhase(Candidacy current, Phase phase) {
+    current.phase = phase;
+    current.deadlineNanos = clock.getNanos() + phaseTimeout.getNanos();
+    transmit(current);
+  }
+
+  private void retry() {
+    Candidacy current = candidacy;
+    if (current == null) {
+      return;
+    }
+    if (current.phase == Phase.PREPARING && clock.getNanos() >= current.deadlineNanos) {
+      candidacy = null;
+    } else {
+      retryInterval.recordSpuriousExpiry();
+      transmit(current);
+    }
+  }
+
+  /** Everyone is addressed on each retry, which also keeps other candidates waiting. */
+  private void transmit(Candidacy current) {
+    Replica state = replica.get();
+    long decidedIndex = state.getLog().getDecidedIndex();
+    switch (current.phase) {
+      case PREPARING -> channel.send(listOthers(), new Prepare(current.round, decidedIndex));
+      case GRANTED -> {
+        Map.Entry<Peer, Position> best = findHighestPromise(current);
+        channel.send(
+            best.getKey(),
+            new Grant(current.round, best.getValue(), decidedIndex, current.commands));
+      }
+      case DECIDING ->
+          logChannel.send(
+              listOthers(),
+              state.getLog().readChain(state.getEpoch(), decidedIndex - OVERLAP_SLOTS));
+    }
+    retryTimer.schedule(retryInterval.getNanos());
+  }
+
+  private void onMessage(Peer source, Message message) {
+    Replica state = replica.get();
+    if (message.round().epoch() != state.getEpoch()) {
+      if (message instanceof Prepare prepare && prepare.round().epoch() < state.getEpoch()) {
+        sendChain(source, prepare.round().epoch(), prepare.decidedIndex());
+      }
+      return;
+    }
+    if (!state.getRoster().isVoter(source.id()) || !state.getRoster().isVoter(self.id())) {
+      return;
+    }
+    switch (message) {
+      case Prepare prepare -> onPrepare(source, prepare);
+      case Promise promise -> onPromise(source, promise);
+      case Refuse refuse -> onRefuse(refuse);
+      case Grant grant -> onGrant(source, grant);
+    }
+  }
+
+  private void onPrepare(Peer candidate, Prepare prepare) {
+    Replica state = replica.get();
+    long staleBeforeNanos = clock.getNanos() - STALE_CANDIDATE_NANOS;
+    if (state.getLog().wasDecidedBefore(prepare.decidedIndex() + 1, staleBeforeNanos)) {
+      sendChain(candidate, state.getEpoch(), prepare.decidedIndex());
+    } else if (state.getPromisedRound().isAfter(prepare.round())) {
+      channel.send(candidate, new Refuse(prepare.round(), state.getPromisedRound()));
+    } else if (candidacy != null && candidacy.round.isAfter(prepare.round())) {
+      channel.send(candidate, new Refuse(prepare.round(), candidacy.round));
+    } else {
+      candidacy = null;
+      state.promise(prepare.round());
+      recordActivity(prepare.round());
+      channel.send(candidate, new Promise(prepare.round(), state.getLog().getHeld()));
+    }
+  }
+
+  private void onPromise(Peer voter, Promise promise) {
+    Candidacy current = candidacy;
+    if (current != null
+        && current.phase == Phase.PREPARING
+        && current.round.equals(promise.round())) {
+      current.promises.put(voter, promise.held());
+      grantIfMajority(current);
+    }
+  }
+
+  /** The candidate promises last, so an isolated member does not exclude itself from voting. */
+  private void grantIfMajority(Candidacy current) {
+    Replica state = replica.get();
+    if (current.promises.size() + 1 < state.getRoster().getMajority()) {
+      return;
+    }
+    if (state.getPromisedRound().isAfter(current.round)) {
+      abandon();
+      return;
+    }
+    state.promise(current.round);
+    current.promises.put(self, state.getLog().getHeld());
+    enterPhase(current, Phase.GRANTED);
+  }
+
+  private void onRefuse(Refuse refuse) {
+    recordRound(refuse.promisedRound());
+    if (candidacy != null && candidacy.round.equals(refuse.round())) {
+      abandon();
+    }
+  }
+
+  private void onGrant(Peer candidate, Grant grant) {
+    Replica state = replica.get();
+    SlotLog log = state.getLog();
+    if (!state.getPromisedRound().equals(grant.round())) {
+      return;
+    }
+    if (!log.getLast().round().equals(grant.round())) {
+      if (grant.held().isAfter(log.getHeld()) || log.getDecidedIndex() > log.getHeldIndex()) {
+        return;
+      }
+      log.truncateAfter(log.getHeldIndex());
+      state.propose(candidate.id(), Cut.EMPTY, grant.commands());
+      state.vote();
+    }
+    sendChain(candidate, state.getEpoch(), grant.decidedIndex());
+  }
+
+  private void sendChain(Peer destination, long epoch, long decidedIndex) {
+    logChannel.send(destination, replica.get().getLog().readChain(epoch, decidedIndex + 1));
+  }
+
+  private void abandon() {
+    candidacy = null;
+    backoffDeadlineNanos = clock.getNanos() + 2 * retryInterval.getNanos();
+  }
+
+  private void recordActivity(Round round) {
+    if (round.attempt() == 0 && round.ownerId() != self.id()) {
+      lastRecoveryNanos = clock.getNanos();
+    }
+  }
+
+  /** Prefers the candidate among equals, which is the last entry. */
+  private static Map.Entry<Peer, Position> findHighestPromise(Candidacy current) {
+    return current.promises.entrySet().stream()
+        .reduce((best, next) -> best.getValue().isAfter(next.getValue()) ? best : next)
+        .orElseThrow();
+  }
+
+  /** Each candidacy exceeds these, so this member never grants one round twice. */
+  private void recordRound(Round round) {
+    highestTerm = Math.max(highestTerm, round.term());
+    highestAttempt = Math.max(highestAttempt, round.attempt());
+  }
+
+  private List<Peer> listOthers() {
+    return replica.get().getRoster().getMembers().stream().filter(m -> !m.equals(self)).toList();
+  }
+}

@@ -1,0 +1,62 @@
+package org.baton.core.log;
+
+import java.util.Optional;
+import org.baton.core.state.Command;
+import org.baton.spi.Roster;
+import org.baton.spi.Service;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+
+/** The side of the replicated log that only fixed modules use. */
+public interface GroupLog {
+  Service<GroupLog, Service.None, Events> SERVICE =
+      Service.of(GroupLog.class, Service.None.class, Events.class);
+
+  /** Starts an epoch after the executed slot {@code boundary}, and discards any later slots. */
+  void enterEpoch(long epoch, Position boundary, Roster roster);
+
+  /** The slots up to {@code slotIndex} were executed, and {@code roster} is now in force. */
+  void markExecuted(long slotIndex, Roster roster);
+
+  /** Forgets the slots before {@code slotIndex}, which every member has executed. */
+  void discardBefore(long slotIndex);
+
+  /** Sends a command to the next proposer, once. */
+  void submit(Command command);
+
+  /**
+   * Opens a round, in a term above {@code minimumTerm}, whose first slot has {@code command}. No
+   * swappable module takes part. The caller repeats the request for as long as the log is stalled.
+   */
+  void recover(Command.Recover command, long minimumTerm);
+
+  /** Returns a slot if it is decided and this member holds its blocks. */
+  Optional<Slot> findExecutableSlot(long slotIndex);
+
+  /** Tells whether this member's slots, decided or not, include all blocks of {@code cut}. */
+  boolean covers(Cut cut);
+
+  Progress getProgress();
+
+  /**
+   * What this member knows of the log's liveness.
+   *
+   * @param promisedRound this member votes in no earlier round
+   * @param decidedRound the round of the last decided slot, or the first round of the epoch
+   * @param responsibleId who must act next: the holder of the turn, or the owner of an election
+   * @param lastProgressNanos the time of the last decision
+   * @param lastRecoveryNanos when another member's recovery was last seen to be active
+   */
+  record Progress(
+      Round promisedRound,
+      Round decidedRound,
+      long responsibleId,
+      long lastProgressNanos,
+      long lastRecoveryNanos) {}
+
+  /** The notifications. */
+  interface Events {
+    /** More slots may be executable. */
+    void onExecutable();
+  }
+}

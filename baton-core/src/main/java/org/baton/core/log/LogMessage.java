@@ -1,0 +1,51 @@
+package org.baton.core.log;
+
+import java.util.List;
+import org.baton.core.state.Command;
+import org.baton.spi.service.Round;
+
+/** The messages between the logs of members. */
+sealed interface LogMessage {
+  /** The epoch in which the receiver must be to handle the message. */
+  long getEpoch();
+
+  /** A slot on an order module's route, with the name of the module's listener. */
+  record Push(Slot slot, Position decision, long moduleId, int listenerIndex)
+      implements LogMessage {
+    @Override
+    public long getEpoch() {
+      return slot.round().epoch();
+    }
+  }
+
+  /** Consecutive slots of the sender's log, which is decided up to {@code decision}. */
+  record Chain(List<Slot> slots, Position decision, boolean truncated) implements LogMessage {
+    @Override
+    public long getEpoch() {
+      return slots.isEmpty() ? 0 : slots.getFirst().round().epoch();
+    }
+  }
+
+  /** The last slot that each listed voter has voted for in {@code round}. */
+  record Votes(Round round, List<VoteTally.Vote> votes) implements LogMessage {
+    @Override
+    public long getEpoch() {
+      return round.epoch();
+    }
+  }
+
+  record Decision(Position position) implements LogMessage {
+    @Override
+    public long getEpoch() {
+      return position.round().epoch();
+    }
+  }
+
+  /** Commands on their way to the holder of the turn. */
+  record Submit(long epoch, Command command, int hopCount) implements LogMessage {
+    @Override
+    public long getEpoch() {
+      return epoch;
+    }
+  }
+}

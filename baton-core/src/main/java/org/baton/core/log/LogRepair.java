@@ -1,0 +1,95 @@
+package org.baton.core.log;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.baton.api.Peer;
+import org.baton.core.system.AdaptiveTimeout;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.core.system.RepairSources;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Randomness;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+
+/** Pulls slots and decisions when this member's log stops advancing. */
+final class LogRepair {
+  /** Checkpoints arrive every 100 ms, so a longer silence is a loss even in an idle group. */
+  private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Asks for the slots of {@code epoch} from {@code firstIndex} on. */
+  record Request(long epoch, long firstIndex) {}
+
+  private final Randomness randomness;
+  private final Supplier<Replica> replica;
+  private final Channel<Request> channel;
+  private final Timer timer;
+  private final AdaptiveTimeout timeout;
+  private final Counters.Counter requests;
+  private @Nullable RepairSources sources;
+  private boolean expectingDecision;
+  private long holderId;
+  private int attempt;
+
+  LogRepair(
+      ModuleContext context,
+      LocalMember local,
+      Supplier<Replica> replica,
+      BiConsumer<Peer, Request> requestHandler) {
+    this.randomness = context.require(Randomness.SERVICE);
+    this.replica = replica;
+    this.channel = new Channel<>(context, Request.class, requestHandler);
+    this.timer = new Timer(context, this::onTimeout);
+    this.timeout = new AdaptiveTimeout(context.require(Clock.SERVICE), 25, 150, 250);
+    this.requests = local.counters().register("log_repair_requests");
+  }
+
+  void updateRoster(Roster roster) {
+    sources = new RepairSources(roster, randomness);
+    timeout.setMemberCount(roster.getMembers().size());
+    timer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
+  }
+
+  /** A decision arrived. {@code expectMore} tells whether slots or blocks remain undecided. */
+  void recordProgress(boolean expectMore) {
+    attempt = 0;
+    expectingDecision = expectMore;
+    timer.schedule(getDelayNanos());
+  }
+
+  /** There is something to decide, which {@code newHolderId} knows of, if it is not 0. */
+  void expectDecision(long newHolderId) {
+    if (newHolderId != 0) {
+      holderId = newHolderId;
+    }
+    if (!expectingDecision) {
+      expectingDecision = true;
+      timer.schedule(getDelayNanos());
+    }
+  }
+
+  void requestFrom(Peer source) {
+    Replica state = replica.get();
+    requests.increment();
+    channel.send(source, new Request(state.getEpoch(), state.getLog().getDecidedIndex() + 1));
+  }
+
+  private void onTimeout() {
+    if (attempt > 0) {
+      timeout.recordSpuriousExpiry();
+    }
+    long leaderId = replica.get().getRoster().getLeader().id();
+    requestFrom(requireNonNull(sources).select(attempt++, holderId, leaderId));
+    timer.schedule(attempt < RepairSources.CYCLE_LENGTH ? timeout.getNanos() : IDLE_TIMEOUT_NANOS);
+  }
+
+  private long getDelayNanos() {
+    return expectingDecision ? timeout.getNanos() : IDLE_TIMEOUT_NANOS;
+  }
+}

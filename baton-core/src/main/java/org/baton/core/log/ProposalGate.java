@@ -1,0 +1,88 @@
+package org.baton.core.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.block.Lanes;
+import org.baton.spi.ContractViolation;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+import org.baton.spi.service.TotalOrder;
+import org.baton.spi.service.Turn;
+import org.jspecify.annotations.Nullable;
+
+/** Offers this member's turns to the order module, and checks the proposals that it makes. */
+final class ProposalGate {
+  private final TotalOrder order;
+  private final Lanes lanes;
+  private final CommandPool commands;
+  private Turn offeredTurn = new Turn(Round.firstOf(0), 0);
+  private Turn usedTurn = offeredTurn;
+  private long usedByModuleId;
+
+  ProposalGate(ModuleContext context, Lanes lanes, CommandPool commands) {
+    this.order = context.require(TotalOrder.SERVICE);
+    this.lanes = lanes;
+    this.commands = commands;
+  }
+
+  /** An epoch needs a first slot even without traffic, because that slot announces its view. */
+  void offerTurn(Replica replica) {
+    Turn turn = replica.findTurn();
+    if (turn == null || turn.equals(offeredTurn)) {
+      return;
+    }
+    if (!commands.isEmpty()
+        || replica.getLog().getLast().round().epoch() < replica.getEpoch()
+        || !getAvailableCut(replica).lastBlocks().isEmpty()) {
+      offeredTurn = turn;
+      order.order(turn);
+    }
+  }
+
+  Cut getAvailableCut(Replica replica) {
+    List<BlockId> lastBlocks = new ArrayList<>();
+    for (BlockId last : lanes.getHeldCut().lastBlocks()) {
+      if (last.sequence() > replica.getLog().getCutPosition(last.writerId())) {
+        lastBlocks.add(last);
+      }
+    }
+    return new Cut(lastBlocks);
+  }
+
+  /** Tells whether a turn that was offered is still unused in the promised round. */
+  boolean isOpen(Replica replica, Turn turn) {
+    return turn.equals(offeredTurn) && turn.equals(replica.findTurn());
+  }
+
+  /** Returns the new slot, or null if the turn has lapsed. */
+  @Nullable Slot propose(Replica replica, Turn turn, Cut cut, Peer next, long moduleId) {
+    if (turn.equals(usedTurn) && moduleId == usedByModuleId) {
+      throw new ContractViolation("it proposed slot " + turn.slotIndex() + " twice");
+    }
+    if (new Position(turn.round(), turn.slotIndex())
+        .isAfter(new Position(offeredTurn.round(), offeredTurn.slotIndex()))) {
+      throw new ContractViolation("it proposed slot " + turn.slotIndex() + " without the turn");
+    }
+    if (!isOpen(replica, turn)) {
+      return null;
+    }
+    Roster roster = replica.getRoster();
+    if (!roster.isVoter(next.id())) {
+      throw new ContractViolation("it passed the turn to " + next + ", which is not a voter");
+    }
+    if (!lanes.holds(cut)
+        || cut.lastBlocks().size() > roster.getVoters().size()
+        || !cut.lastBlocks().stream().allMatch(last -> roster.isVoter(last.writerId()))) {
+      throw new ContractViolation("it cut blocks that this member does not hold");
+    }
+    usedTurn = turn;
+    usedByModuleId = moduleId;
+    // A retiring instance may not know that its choice has been demoted.
+    Peer successor = roster.isEligible(next) ? next : roster.getLeader();
+    return replica.propose(successor.id(), cut, commands.toList());
+  }
+}

@@ -1,0 +1,33 @@
+package org.baton.core.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.baton.core.state.Command;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
+
+/** Submits a command that its sender derives again and again, no more often than is useful. */
+public final class RepeatedCommand {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Clock clock;
+  private final GroupLog log;
+  private long nextSubmissionNanos;
+
+  public RepeatedCommand(ModuleContext context) {
+    this.clock = context.require(Clock.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
+  }
+
+  public void submit(Command command) {
+    if (clock.getNanos() >= nextSubmissionNanos) {
+      nextSubmissionNanos = clock.getNanos() + INTERVAL_NANOS;
+      log.submit(command);
+    }
+  }
+
+  /** The last command has taken effect, so the next one need not wait. */
+  public void reset() {
+    nextSubmissionNanos = 0;
+  }
+}

@@ -1,0 +1,212 @@
+package org.baton.core.log;
+
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.block.Lanes;
+import org.baton.core.state.Command;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+import org.baton.spi.service.Turn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The agreement state of one member: its log, its promise and the votes that it has collected.
+ * Every rule on which the safety of the order depends is here, in {@link SlotLog} or in {@link
+ * Election}; an order module only decides when they are applied.
+ */
+final class Replica {
+  /** Bounds the suffix that a recovery has to transfer. */
+  private static final int MAX_UNDECIDED_SLOTS = 128;
+
+  /** Learns of each change, synchronously. */
+  interface Observer {
+    void onAppended(Slot slot);
+
+    void onHeld();
+
+    void onVotes(boolean includesOwnVote);
+
+    void onDecided();
+  }
+
+  private final Peer self;
+  private final Clock clock;
+  private final Lanes lanes;
+  private final Observer observer;
+  private final SlotLog log;
+  private long epoch;
+  private long firstProposerId;
+  private Roster roster;
+  private VoteTally tally;
+  private Position highestDecision;
+  private long executedIndex;
+
+  Replica(Position base, long epoch, Roster roster, Clock clock, Lanes lanes, Observer observer) {
+    this.self = roster.getSelf();
+    this.clock = clock;
+    this.lanes = lanes;
+    this.observer = observer;
+    this.log = new SlotLog(base);
+    enterEpoch(epoch, base, roster);
+  }
+
+  /** Slots after {@code boundary} were proposed to the former voters, and are void. */
+  void enterEpoch(long newEpoch, Position boundary, Roster newRoster) {
+    log.truncateAfter(boundary.index());
+    epoch = newEpoch;
+    roster = newRoster;
+    firstProposerId = newRoster.getLeader().id();
+    tally = new VoteTally(Round.firstOf(newEpoch), newRoster);
+    highestDecision = boundary;
+    executedIndex = boundary.index();
+  }
+
+  void markExecuted(long slotIndex, Roster newRoster) {
+    executedIndex = slotIndex;
+    roster = newRoster;
+  }
+
+  SlotLog getLog() {
+    return log;
+  }
+
+  VoteTally getTally() {
+    return tally;
+  }
+
+  Roster getRoster() {
+    return roster;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  long getExecutedIndex() {
+    return executedIndex;
+  }
+
+  Round getPromisedRound() {
+    return tally.getRound();
+  }
+
+  /** Returns the round of the last decided slot, or the first round of an epoch without one. */
+  Round getDecidedRound() {
+    Round round = log.getDecided().round();
+    return round.epoch() < epoch ? Round.firstOf(epoch) : round;
+  }
+
+  /** Tells whether the promised round has yet to decide its opening slot. */
+  boolean isElectionPending() {
+    return getPromisedRound().isAfter(getDecidedRound());
+  }
+
+  /** Tells whether a slot is known to be decided that this log lacks. */
+  boolean isBehindDecision() {
+    return highestDecision.index() > log.getDecidedIndex();
+  }
+
+  /** Promises never to vote or propose in a round before {@code round}. */
+  void promise(Round round) {
+    if (round.isAfter(getPromisedRound())) {
+      tally = new VoteTally(round, roster);
+    }
+  }
+
+  long getNextProposerId() {
+    Slot last = log.find(log.getLastIndex());
+    return last == null || last.round().epoch() < epoch ? firstProposerId : last.nextProposerId();
+  }
+
+  /**
+   * Returns this member's turn, or null. Each slot names one successor, so each index of a round
+   * has at most one proposer. An opening slot must be executed first, because it may replace the
+   * order module.
+   */
+  @Nullable Turn findTurn() {
+    if (getNextProposerId() != self.id()
+        || log.getLastIndex() - log.getDecidedIndex() >= MAX_UNDECIDED_SLOTS) {
+      return null;
+    }
+    Slot last = log.find(log.getLastIndex());
+    boolean epochIsEmpty = last == null || last.round().epoch() < epoch;
+    if (last != null && !epochIsEmpty && last.isOpening() && executedIndex < last.index()) {
+      return null;
+    }
+    Round round = epochIsEmpty ? Round.firstOf(epoch) : log.getLast().round();
+    return round.equals(getPromisedRound()) ? new Turn(round, log.getLastIndex() + 1) : null;
+  }
+
+  /** Appends a slot of the promised round. The caller has the turn, or the round's grant. */
+  Slot propose(long nextProposerId, Cut cut, List<Command> commands) {
+    Position last = log.getLast();
+    Slot slot =
+        new Slot(
+            getPromisedRound(),
+            last.index() + 1,
+            last.round(),
+            self.id(),
+            nextProposerId,
+            cut,
+            commands);
+    log.append(slot);
+    observer.onAppended(slot);
+    return slot;
+  }
+
+  /** Merges slots of the current epoch from a log that is decided up to {@code decision}. */
+  void merge(List<Slot> chain, Position decision) {
+    promise(chain.getLast().round());
+    boolean decidedInEpoch = decision.round().epoch() == epoch;
+    log.merge(chain, decidedInEpoch ? decision.index() : 0).forEach(observer::onAppended);
+    learnDecision(decision);
+    learnDecision(highestDecision);
+    vote();
+  }
+
+  /** Votes for the last slot whose blocks are all held, if it belongs to the promised round. */
+  void vote() {
+    if (log.advanceHeld(lanes::holds)) {
+      observer.onHeld();
+    }
+    Position held = log.getHeld();
+    if (roster.isVoter(self.id())
+        && held.round().equals(getPromisedRound())
+        && tally.add(roster.getRank(self.id()), held.index())) {
+      countVotes(true);
+    }
+  }
+
+  void addVotes(Round round, List<VoteTally.Vote> votes) {
+    promise(round);
+    if (!round.equals(getPromisedRound())) {
+      return;
+    }
+    boolean changed = false;
+    for (VoteTally.Vote vote : votes) {
+      changed |= tally.add(vote.rank(), vote.slotIndex());
+    }
+    if (changed) {
+      countVotes(false);
+    }
+  }
+
+  void learnDecision(Position decision) {
+    if (decision.round().epoch() != epoch) {
+      return;
+    }
+    if (decision.index() > highestDecision.index()) {
+      highestDecision = decision;
+    }
+    if (log.decide(decision, clock.getNanos())) {
+      observer.onDecided();
+    }
+  }
+
+  private void countVotes(boolean includesOwnVote) {
+    learnDecision(new Position(getPromisedRound(), tally.getMajorityIndex()));
+    observer.onVotes(includesOwnVote);
+  }
+}

@@ -1,0 +1,36 @@
+package org.baton.core.log;
+
+import java.util.List;
+import org.baton.core.state.Command;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+
+/**
+ * One entry of the log. Executing it delivers the blocks of {@code cut}, then applies {@code
+ * commands}.
+ *
+ * @param previousRound the round of the slot before this one
+ * @param nextProposerId the member that may propose the next slot of this round
+ */
+public record Slot(
+    Round round,
+    long index,
+    Round previousRound,
+    long proposerId,
+    long nextProposerId,
+    Cut cut,
+    List<Command> commands) {
+
+  Position getPosition() {
+    return new Position(round, index);
+  }
+
+  Position getPreviousPosition() {
+    return new Position(previousRound, index - 1);
+  }
+
+  /** Tells whether an election appended this slot, as the first of its round. */
+  boolean isOpening() {
+    return round.ownerId() != 0 && !round.equals(previousRound);
+  }
+}

@@ -1,0 +1,212 @@
+package org.baton.core.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.baton.core.state.Command;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Cut;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's slots. The log follows the highest chain that the member has seen, ordered by the
+ * round and then the index of the last slot, and never changes a decided slot.
+ *
+ * <p>This is safe because a round starts from the highest log in a majority (see {@link Election}),
+ * so the chain of a later round contains every slot that an earlier round can decide.
+ */
+final class SlotLog {
+  private static final int MAX_CHAIN_WEIGHT = 8192;
+  private static final int COMMAND_WEIGHT = 8;
+
+  private static final class Entry {
+    final Slot slot;
+    long decidedNanos;
+    boolean relayed;
+
+    Entry(Slot slot) {
+      this.slot = slot;
+    }
+  }
+
+  private final LongObjectHashMap<Entry> entries = new LongObjectHashMap<>();
+  private final Map<Long, Long> cutPositions = new HashMap<>();
+  private Position base;
+  private long lastIndex;
+  private long heldIndex;
+  private long decidedIndex;
+
+  /** Creates a log whose slots up to {@code base} are executed and forgotten. */
+  SlotLog(Position base) {
+    this.base = base;
+    lastIndex = base.index();
+    heldIndex = lastIndex;
+    decidedIndex = lastIndex;
+  }
+
+  long getLastIndex() {
+    return lastIndex;
+  }
+
+  /** Returns the last slot up to which this member holds all blocks. */
+  long getHeldIndex() {
+    return heldIndex;
+  }
+
+  long getDecidedIndex() {
+    return decidedIndex;
+  }
+
+  Position getLast() {
+    return getPosition(lastIndex);
+  }
+
+  Position getHeld() {
+    return getPosition(heldIndex);
+  }
+
+  Position getDecided() {
+    return getPosition(decidedIndex);
+  }
+
+  @Nullable Slot find(long index) {
+    Entry entry = entries.get(index);
+    return entry == null ? null : entry.slot;
+  }
+
+  boolean contains(Position position) {
+    Slot slot = find(position.index());
+    return slot == null ? position.equals(base) : slot.round().equals(position.round());
+  }
+
+  /** Returns the last block of a lane that a slot has cut since the last truncation, or 0. */
+  long getCutPosition(long writerId) {
+    return cutPositions.getOrDefault(writerId, 0L);
+  }
+
+  /**
+   * Merges consecutive slots of another member's log, and returns those that were new.
+   *
+   * @param chainDecidedIndex the index up to which that member's log is decided
+   */
+  List<Slot> merge(List<Slot> chain, long chainDecidedIndex) {
+    List<Slot> appended = new ArrayList<>();
+    for (Slot slot : chain) {
+      if (slot.index() <= decidedIndex || contains(slot.getPosition())) {
+        continue;
+      }
+      if (!contains(slot.getPreviousPosition())) {
+        break;
+      }
+      if (slot.index() <= lastIndex) {
+        boolean chainIsHigher = chain.getLast().getPosition().isAfter(getLast());
+        if (!chainIsHigher && slot.index() > chainDecidedIndex) {
+          break;
+        }
+        truncateAfter(slot.index() - 1);
+      }
+      append(slot);
+      appended.add(slot);
+    }
+    return appended;
+  }
+
+  void append(Slot slot) {
+    entries.put(++lastIndex, new Entry(slot));
+    for (BlockId last : slot.cut().lastBlocks()) {
+      cutPositions.merge(last.writerId(), last.sequence(), Math::max);
+    }
+  }
+
+  void truncateAfter(long index) {
+    for (; lastIndex > index; lastIndex--) {
+      entries.remove(lastIndex);
+    }
+    heldIndex = Math.min(heldIndex, index);
+    decidedIndex = Math.min(decidedIndex, index);
+    cutPositions.clear();
+  }
+
+  void discardBefore(long index) {
+    while (base.index() + 1 < Math.min(index, decidedIndex)) {
+      base = requireNonNull(entries.remove(base.index() + 1)).slot.getPosition();
+    }
+  }
+
+  /** Advances the held index over slots whose cut is held, and tells whether it moved. */
+  boolean advanceHeld(Predicate<Cut> isHeld) {
+    long previousIndex = heldIndex;
+    while (heldIndex < lastIndex && isHeld.test(requireNonNull(find(heldIndex + 1)).cut())) {
+      heldIndex++;
+    }
+    return heldIndex > previousIndex;
+  }
+
+  /** Applies as much of a decision as this log shares with it, and tells whether any was new. */
+  boolean decide(Position decision, long nowNanos) {
+    boolean logIsPrefix =
+        decision.index() > lastIndex && decision.round().equals(getLast().round());
+    long index = logIsPrefix ? lastIndex : decision.index();
+    if (index <= decidedIndex || !(logIsPrefix || contains(decision))) {
+      return false;
+    }
+    while (decidedIndex < index) {
+      requireNonNull(entries.get(++decidedIndex)).decidedNanos = nowNanos;
+    }
+    return true;
+  }
+
+  /** Tells whether this member knew the decision of a slot before {@code timeNanos}. */
+  boolean wasDecidedBefore(long index, long timeNanos) {
+    Entry entry = entries.get(index);
+    return index <= decidedIndex && (entry == null || entry.decidedNanos < timeNanos);
+  }
+
+  /** Returns true the first time that it is called for a slot. */
+  boolean markRelayed(long index) {
+    Entry entry = requireNonNull(entries.get(index));
+    boolean first = !entry.relayed;
+    entry.relayed = true;
+    return first;
+  }
+
+  boolean containsCommandAfter(long index, Command command) {
+    for (long i = Math.max(index, base.index()) + 1; i <= lastIndex; i++) {
+      if (requireNonNull(find(i)).commands().contains(command)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns this log's slots of {@code epoch} from {@code firstIndex} on. Only decided slots are
+   * paged, because the receiver compares undecided ones by the end of the chain.
+   */
+  LogMessage.Chain readChain(long epoch, long firstIndex) {
+    List<Slot> slots = new ArrayList<>();
+    int weight = 0;
+    long index = Math.max(firstIndex, base.index() + 1);
+    for (; index <= lastIndex && (weight < MAX_CHAIN_WEIGHT || index > decidedIndex); index++) {
+      Slot slot = requireNonNull(find(index));
+      if (slot.round().epoch() > epoch) {
+        break;
+      }
+      if (slot.round().epoch() == epoch) {
+        slots.add(slot);
+        weight += 8 + slot.cut().lastBlocks().size() + COMMAND_WEIGHT * slot.commands().size();
+      }
+    }
+    Position decision = getPosition(Math.min(decidedIndex, index - 1));
+    return new LogMessage.Chain(slots, decision, index <= lastIndex);
+  }
+
+  private Position getPosition(long index) {
+    return index == base.index() ? base : requireNonNull(find(index)).getPosition();
+  }
+}

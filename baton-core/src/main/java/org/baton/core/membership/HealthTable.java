@@ -1,0 +1,242 @@
+package org.baton.core.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.baton.api.Peer;
+import org.baton.core.system.AdaptiveTimeout;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this member has observed of the others. On a coordinator it covers the whole group.
+ *
+ * <p>A suspicion, from any member's detector, is only a reason to ping. A member is
+ * <b>unresponsive</b> from an unanswered ping until it is heard again.
+ */
+final class HealthTable {
+  /** A silent member is pinged even if no detector suspects it. */
+  private static final long PING_SILENCE_NANOS = MILLISECONDS.toNanos(350);
+
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** An answer within this time shows a slow member or network, rather than a paused member. */
+  private static final long LATE_ANSWER_NANOS = MILLISECONDS.toNanos(700);
+
+  /** Longer than a tolerated pause, and shorter than any silence that evicts. */
+  private static final long CONTACT_NANOS = MILLISECONDS.toNanos(1500);
+
+  private static final long NONE = Long.MIN_VALUE / 2;
+
+  /** The observations of one member. */
+  static final class Entry {
+    final Peer peer;
+    @Nullable Status status;
+    long statusNanos;
+    long lastHeardNanos;
+    long observedSinceNanos;
+    long responsiveSinceNanos;
+    long firstUnansweredPingNanos = NONE;
+    long lastPingNanos = NONE;
+    boolean unresponsive;
+    boolean down;
+    final Set<Peer> accusers = new LinkedHashSet<>();
+
+    Entry(Peer peer, long nowNanos) {
+      this.peer = peer;
+      this.observedSinceNanos = nowNanos;
+      this.responsiveSinceNanos = nowNanos;
+    }
+
+    long getSilenceNanos(long nowNanos) {
+      return nowNanos - Math.max(lastHeardNanos, observedSinceNanos);
+    }
+
+    /** Returns the last status of a responsive member, if it is recent. */
+    @Nullable Status getFreshStatus(long nowNanos) {
+      return unresponsive || nowNanos - statusNanos > CONTACT_NANOS ? null : status;
+    }
+  }
+
+  private final Clock clock;
+  private final Transport transport;
+  private final Channel<HealthMessage> channel;
+  private final AdaptiveTimeout pingTimeout;
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private long observingSinceNanos;
+  private boolean hasMajorityContact;
+
+  HealthTable(ModuleContext context, Channel<HealthMessage> channel) {
+    this.clock = context.require(Clock.SERVICE);
+    this.transport = context.require(Transport.SERVICE);
+    this.channel = channel;
+    this.pingTimeout = new AdaptiveTimeout(clock, 40, 100, 600);
+  }
+
+  void updateMembers(Roster roster) {
+    entries.keySet().removeIf(memberId -> roster.getRank(memberId) < 0);
+    for (Peer member : roster.getMembers()) {
+      entries.computeIfAbsent(member.id(), _ -> new Entry(member, clock.getNanos()));
+    }
+    pingTimeout.setMemberCount(entries.size());
+  }
+
+  /** Members start to report to this one only now, so their earlier silence means nothing. */
+  void startObserving() {
+    restartSilences();
+    for (Entry entry : entries.values()) {
+      entry.firstUnansweredPingNanos = NONE;
+      entry.unresponsive = entry.down;
+      entry.responsiveSinceNanos = clock.getNanos();
+    }
+  }
+
+  Collection<Entry> getEntries() {
+    return entries.values();
+  }
+
+  @Nullable Entry find(long memberId) {
+    return entries.get(memberId);
+  }
+
+  boolean isUnresponsive(long memberId) {
+    Entry entry = entries.get(memberId);
+    return entry != null && entry.unresponsive;
+  }
+
+  boolean hasMajorityContact() {
+    return hasMajorityContact;
+  }
+
+  /** Returns the members that are silent, if this member has observed for long enough to tell. */
+  Optional<List<Long>> listSilentIds() {
+    long nowNanos = clock.getNanos();
+    if (nowNanos - observingSinceNanos < CONTACT_NANOS) {
+      return Optional.empty();
+    }
+    return Optional.of(listIds(entry -> entry.getSilenceNanos(nowNanos) >= CONTACT_NANOS));
+  }
+
+  /** Returns the members that refused a connection, and have not been heard from since. */
+  List<Long> listDownIds() {
+    return listIds(
+        entry -> entry.down && transport.getLastHeardNanos(entry.peer) <= entry.lastHeardNanos);
+  }
+
+  List<Long> listIds(Predicate<Entry> condition) {
+    List<Long> ids = new ArrayList<>();
+    for (Entry entry : entries.values()) {
+      if (condition.test(entry)) {
+        ids.add(entry.peer.id());
+      }
+    }
+    return ids;
+  }
+
+  void recordStatus(Peer source, Status status) {
+    Entry entry = entries.get(source.id());
+    if (entry != null
+        && (entry.status == null || entry.status.executedSlot() <= status.executedSlot())) {
+      entry.status = status;
+      entry.statusNanos = clock.getNanos();
+    }
+  }
+
+  /** Verifies a suspicion by ping. If the suspect answers, {@code accuser} is told. */
+  void recordSuspicion(long suspectId, Peer accuser) {
+    Entry entry = entries.get(suspectId);
+    if (entry != null && !entry.unresponsive) {
+      entry.accusers.add(accuser);
+      ping(entry);
+    }
+  }
+
+  /** Returns true if the member was not yet known to be down. */
+  boolean recordDown(long memberId) {
+    Entry entry = entries.get(memberId);
+    if (entry == null || entry.down) {
+      return false;
+    }
+    entry.lastHeardNanos = transport.getLastHeardNanos(entry.peer);
+    entry.down = true;
+    entry.unresponsive = true;
+    return true;
+  }
+
+  /** Updates every entry from the transport's last-heard times. Coordinators call this often. */
+  void refresh(Roster roster) {
+    long nowNanos = clock.getNanos();
+    int contactCount = 0;
+    for (Entry entry : entries.values()) {
+      refresh(entry, nowNanos);
+      if (nowNanos - entry.lastHeardNanos < CONTACT_NANOS && roster.isVoter(entry.peer.id())) {
+        contactCount++;
+      }
+    }
+    hasMajorityContact = contactCount >= roster.getMajority();
+    if (!hasMajorityContact) {
+      // Otherwise the first side of a partition to heal would evict the other.
+      restartSilences();
+    }
+  }
+
+  private void refresh(Entry entry, long nowNanos) {
+    long lastHeardNanos = transport.getLastHeardNanos(entry.peer);
+    boolean pinged = entry.firstUnansweredPingNanos != NONE;
+    if (lastHeardNanos > entry.lastHeardNanos && lastHeardNanos > entry.firstUnansweredPingNanos) {
+      recordAnswer(entry, lastHeardNanos);
+    } else if (pinged && nowNanos - entry.firstUnansweredPingNanos > pingTimeout.getNanos()) {
+      entry.unresponsive = true;
+      entry.accusers.clear();
+    }
+    entry.lastHeardNanos = lastHeardNanos;
+    if (entry.firstUnansweredPingNanos != NONE
+        || entry.getSilenceNanos(nowNanos) > PING_SILENCE_NANOS) {
+      ping(entry);
+    }
+  }
+
+  private void recordAnswer(Entry entry, long heardNanos) {
+    if (entry.unresponsive) {
+      entry.responsiveSinceNanos = heardNanos;
+      if (heardNanos - entry.firstUnansweredPingNanos < LATE_ANSWER_NANOS) {
+        pingTimeout.recordSpuriousExpiry();
+      }
+    }
+    entry.unresponsive = false;
+    entry.down = false;
+    entry.firstUnansweredPingNanos = NONE;
+    if (!entry.accusers.isEmpty()) {
+      channel.send(List.copyOf(entry.accusers), new HealthMessage.Refutation(entry.peer.id()));
+      entry.accusers.clear();
+    }
+  }
+
+  private void ping(Entry entry) {
+    long nowNanos = clock.getNanos();
+    if (nowNanos - entry.lastPingNanos >= PING_INTERVAL_NANOS) {
+      entry.lastPingNanos = nowNanos;
+      if (entry.firstUnansweredPingNanos == NONE) {
+        entry.firstUnansweredPingNanos = nowNanos;
+      }
+      channel.send(entry.peer, new HealthMessage.Ping());
+    }
+  }
+
+  private void restartSilences() {
+    observingSinceNanos = clock.getNanos();
+    entries.values().forEach(entry -> entry.observedSinceNanos = observingSinceNanos);
+  }
+}

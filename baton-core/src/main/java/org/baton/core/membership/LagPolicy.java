@@ -1,0 +1,116 @@
+package org.baton.core.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.baton.core.state.Removal;
+import org.baton.spi.Roster;
+
+/**
+ * Decides when senders wait for slow members, and when a slow member is evicted.
+ *
+ * <p>The slowest tenth of the voters may lag without slowing anyone, up to the retention limit.
+ * When more members lag, the group is overloaded, and evicting them would only shrink it: senders
+ * are throttled instead.
+ */
+final class LagPolicy {
+  /** Above the lag that a tolerated pause leaves behind. */
+  private static final long THROTTLE_LAG_NANOS = MILLISECONDS.toNanos(1300);
+
+  private static final long EVICTION_LAG_NANOS = SECONDS.toNanos(10);
+  private static final long BUDGET_PERIOD_NANOS = SECONDS.toNanos(30);
+  private static final long CAUGHT_UP_LAG_NANOS = MILLISECONDS.toNanos(500);
+  private static final int TOLERATED_FRACTION = 10;
+
+  /** When this member executed a slot, and how many block bytes it had stored by then. */
+  private record Sample(long nanos, long storedBytes) {}
+
+  record Assessment(long stableSlot, boolean throttled, List<Removal> removals) {}
+
+  private final HealthTable health;
+  private final long retentionBytes;
+  private final TreeMap<Long, Sample> samples = new TreeMap<>();
+  private final Map<Long, Long> evictionNanos = new HashMap<>();
+
+  LagPolicy(HealthTable health, long retentionBytes) {
+    this.health = health;
+    this.retentionBytes = retentionBytes;
+  }
+
+  /** Every member records samples, because any member may have to lead. */
+  void recordSample(long executedSlot, long nowNanos, long storedBytes) {
+    samples.putIfAbsent(executedSlot, new Sample(nowNanos, storedBytes));
+    while (nowNanos - samples.firstEntry().getValue().nanos() > 2 * EVICTION_LAG_NANOS
+        && samples.size() > 1) {
+      samples.pollFirstEntry();
+    }
+  }
+
+  boolean isCaughtUp(HealthTable.Entry entry) {
+    Status status = entry.status;
+    return status != null
+        && getLagNanos(status.consumedSlot(), entry.statusNanos) < CAUGHT_UP_LAG_NANOS;
+  }
+
+  Assessment assess(Roster roster, long nowNanos, long storedBytes) {
+    long stableSlot = Long.MAX_VALUE;
+    int laggingCount = 0;
+    boolean retentionExceeded = false;
+    List<Removal> removals = new ArrayList<>();
+    List<Removal> voterRemovals = new ArrayList<>();
+    for (HealthTable.Entry entry : health.getEntries()) {
+      Status status = entry.status;
+      stableSlot = Math.min(stableSlot, status == null ? 0 : status.executedSlot());
+      boolean isVoter = roster.isVoter(entry.peer.id());
+      if (status == null) {
+        if (!isVoter && nowNanos - entry.responsiveSinceNanos > EVICTION_LAG_NANOS) {
+          removals.add(
+              new Removal(entry.peer.id(), false, "it never reported after its admission"));
+        }
+        continue;
+      }
+      // A learner consumes nothing until its snapshot arrives, and bounds its own memory.
+      long position = isVoter ? status.consumedSlot() : status.executedSlot();
+      long lagNanos = getLagNanos(position, entry.statusNanos);
+      if (entry.getFreshStatus(nowNanos) == null || lagNanos <= THROTTLE_LAG_NANOS) {
+        continue;
+      }
+      long lagBytes = storedBytes - samples.higherEntry(position).getValue().storedBytes();
+      laggingCount += isVoter ? 1 : 0;
+      retentionExceeded |= lagBytes > retentionBytes;
+      if (lagNanos > EVICTION_LAG_NANOS || lagBytes > retentionBytes) {
+        String reason =
+            "it lags by " + NANOSECONDS.toMillis(lagNanos) + " ms and " + lagBytes + " bytes";
+        (isVoter ? voterRemovals : removals).add(new Removal(entry.peer.id(), false, reason));
+      }
+    }
+    int voterCount = roster.getVoters().size();
+    int toleratedCount = Math.max(voterCount / TOLERATED_FRACTION, 1);
+    if (2 * laggingCount <= voterCount) {
+      voterRemovals.stream()
+          .filter(r -> spendBudget(r, toleratedCount, nowNanos))
+          .forEach(removals::add);
+    }
+    boolean overloaded = laggingCount > toleratedCount || laggingCount == voterCount;
+    return new Assessment(stableSlot, overloaded || retentionExceeded, removals);
+  }
+
+  private boolean spendBudget(Removal removal, int budget, long nowNanos) {
+    evictionNanos.values().removeIf(nanos -> nowNanos - nanos > BUDGET_PERIOD_NANOS);
+    if (evictionNanos.size() < budget) {
+      evictionNanos.putIfAbsent(removal.memberId(), nowNanos);
+    }
+    return evictionNanos.containsKey(removal.memberId());
+  }
+
+  private long getLagNanos(long slotIndex, long reportNanos) {
+    Map.Entry<Long, Sample> next = samples.higherEntry(slotIndex);
+    return next == null ? 0 : reportNanos - next.getValue().nanos();
+  }
+}

@@ -1,0 +1,152 @@
+package org.baton.core.membership;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.block.Lanes;
+import org.baton.core.log.GroupLog;
+import org.baton.core.log.RepeatedCommand;
+import org.baton.core.state.Command;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Removal;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+
+/** The leader's duties: checkpoints, role changes and view changes, all as ordered commands. */
+final class Leadership {
+  private static final long CHECKPOINT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RESTORE_DELAY_NANOS = SECONDS.toNanos(3);
+  private static final long RESTORE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** Joins and leaves wait for this long after a view change, so that they share the next one. */
+  private static final long BATCH_NANOS_PER_MEMBER = MILLISECONDS.toNanos(2);
+
+  private final Peer self;
+  private final GroupLog log;
+  private final Lanes lanes;
+  private final HealthTable health;
+  private final LagPolicy lagPolicy;
+  private final EvictionPolicy evictionPolicy;
+  private final Admission admission;
+  private final RepeatedCommand viewChange;
+  private final RepeatedCommand roleChange;
+  private List<Removal> lagRemovals = List.of();
+  private long nextCheckpointNanos;
+  private long epochStartNanos;
+  private long rolesChangedNanos;
+
+  Leadership(
+      ModuleContext context,
+      Peer self,
+      HealthTable health,
+      LagPolicy lagPolicy,
+      Admission admission) {
+    this.self = self;
+    this.log = context.require(GroupLog.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
+    this.health = health;
+    this.lagPolicy = lagPolicy;
+    this.evictionPolicy = new EvictionPolicy(health, self);
+    this.admission = admission;
+    this.viewChange = new RepeatedCommand(context);
+    this.roleChange = new RepeatedCommand(context);
+  }
+
+  void onRosterChanged(boolean epochChanged, long nowNanos) {
+    rolesChangedNanos = nowNanos;
+    roleChange.reset();
+    lagRemovals = List.of();
+    if (epochChanged) {
+      epochStartNanos = nowNanos;
+      viewChange.reset();
+    }
+  }
+
+  /** Runs on the first responsive coordinator. A standby only demotes those ahead of it. */
+  void run(Membership membership, Roster roster, long nowNanos) {
+    changeRoles(membership, roster, nowNanos);
+    if (!roster.getLeader().equals(self)) {
+      return;
+    }
+    if (nowNanos >= nextCheckpointNanos) {
+      nextCheckpointNanos = nowNanos + CHECKPOINT_INTERVAL_NANOS;
+      LagPolicy.Assessment lag =
+          lagPolicy.assess(roster, nowNanos, lanes.getStatistics().storedBytes());
+      lagRemovals = lag.removals();
+      log.submit(new Command.Checkpoint(lag.stableSlot(), lag.throttled()));
+    }
+    if (health.hasMajorityContact() && !evictionPolicy.isOwnLinkFaulty(nowNanos)) {
+      changeView(membership.epoch(), roster, nowNanos);
+    }
+  }
+
+  private void changeRoles(Membership membership, Roster roster, long nowNanos) {
+    List<Long> demoted =
+        evictionPolicy.isOwnLinkFaulty(nowNanos)
+            ? List.of(self.id())
+            : health.listIds(entry -> entry.unresponsive && roster.isEligible(entry.peer));
+    List<Long> restored = new ArrayList<>();
+    for (Peer member : membership.roles().demoted()) {
+      HealthTable.Entry entry = requireNonNull(health.find(member.id()));
+      if (entry.getFreshStatus(nowNanos) != null
+          && nowNanos - entry.responsiveSinceNanos > RESTORE_DELAY_NANOS
+          && lagPolicy.isCaughtUp(entry)) {
+        restored.add(member.id());
+      }
+    }
+    if (!demoted.isEmpty()
+        || (!restored.isEmpty() && nowNanos - rolesChangedNanos > RESTORE_INTERVAL_NANOS)) {
+      roleChange.submit(new Command.ChangeRoles(membership.epoch(), self.id(), demoted, restored));
+    }
+  }
+
+  private void changeView(long epoch, Roster roster, long nowNanos) {
+    List<Removal> removals = new ArrayList<>(evictionPolicy.listFailedMembers(nowNanos));
+    removals.addAll(lagRemovals);
+    long batchNanos = roster.getMembers().size() * BATCH_NANOS_PER_MEMBER;
+    if (removals.isEmpty() && nowNanos - epochStartNanos < batchNanos) {
+      return;
+    }
+    List<Long> promoted = new ArrayList<>();
+    List<Peer> leavers = new ArrayList<>();
+    int responsiveCount = 0;
+    int voterCount = 0;
+    for (HealthTable.Entry entry : health.getEntries()) {
+      long memberId = entry.peer.id();
+      Status status = entry.getFreshStatus(nowNanos);
+      if (removals.stream().anyMatch(removal -> removal.memberId() == memberId)) {
+        continue;
+      }
+      if (roster.isVoter(memberId)) {
+        voterCount++;
+        responsiveCount += status != null ? 1 : 0;
+        if (status != null && status.leaving()) {
+          leavers.add(entry.peer);
+        }
+      } else if (status != null && status.ready() && lagPolicy.isCaughtUp(entry)) {
+        promoted.add(memberId);
+      }
+    }
+    if (2 * responsiveCount <= voterCount) {
+      return;
+    }
+    // The voters that stay must keep a responsive majority. The leader leaves last.
+    leavers.sort(Comparator.comparing(self::equals));
+    for (Peer leaver : leavers) {
+      if (2 * (responsiveCount - 1) > voterCount - 1) {
+        responsiveCount--;
+        voterCount--;
+        removals.add(new Removal(leaver.id(), true, "it left"));
+      }
+    }
+    List<Peer> admitted = admission.listApplicants(roster);
+    if (!removals.isEmpty() || !promoted.isEmpty() || !admitted.isEmpty()) {
+      viewChange.submit(new Command.ChangeView(epoch, admitted, promoted, removals));
+    }
+  }
+}

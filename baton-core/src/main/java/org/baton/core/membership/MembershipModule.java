@@ -1,0 +1,303 @@
+package org.baton.core.membership;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import org.baton.api.Departure;
+import org.baton.api.Peer;
+import org.baton.api.Termination;
+import org.baton.core.block.Lanes;
+import org.baton.core.delivery.ApplicationPort;
+import org.baton.core.delivery.Group;
+import org.baton.core.log.GroupLog;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.FailureDetector;
+import org.baton.spi.service.Timer;
+import org.baton.spi.service.Transport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this member's part in keeping the membership and the roles current. */
+public final class MembershipModule implements ProtocolModule, Group.Events {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipModule.class);
+  private static final long COORDINATOR_TICK_NANOS = MILLISECONDS.toNanos(20);
+
+  /** A slot needs a majority, and the leader proposes one every 100 ms. */
+  private static final long MAJORITY_TIMEOUT_NANOS = MILLISECONDS.toNanos(3500);
+
+  /** How long a removed member serves its log while it waits to be dismissed. */
+  private static final long DISMISSAL_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private final LocalMember local;
+  private final Peer self;
+  private final ApplicationPort application;
+  private final Clock clock;
+  private final Lanes lanes;
+  private final GroupLog log;
+  private final FailureDetector detector;
+  private final Channel<HealthMessage> channel;
+  private final HealthTable health;
+  private final StatusReporter reporter;
+  private final Admission admission;
+  private final LagPolicy lagPolicy;
+  private final Leadership leadership;
+  private final RecoveryTrigger recovery;
+  private final ModuleAudit audit;
+  private final Timer tickTimer;
+  private final Timer dismissalTimer;
+  private @Nullable GroupState state;
+  private @Nullable Roster roster;
+  private @Nullable Departure ownDeparture;
+  private long establishedEpoch;
+  private long executedSlot;
+  private boolean hasMajority = true;
+  private boolean leaving;
+  private boolean terminated;
+
+  public MembershipModule(ModuleContext context, LocalMember local, ApplicationPort application) {
+    this.local = local;
+    this.self = local.self();
+    this.application = application;
+    this.clock = context.require(Clock.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
+    this.detector = context.require(FailureDetector.SERVICE);
+    this.channel = new Channel<>(context, HealthMessage.class, this::onMessage);
+    this.health = new HealthTable(context, channel);
+    this.reporter = new StatusReporter(context, application, channel, health);
+    this.admission = new Admission(context, local, this::terminate);
+    this.lagPolicy = new LagPolicy(health, local.config().retentionBytes());
+    this.leadership = new Leadership(context, self, health, lagPolicy, admission);
+    this.recovery = new RecoveryTrigger(context, self, health);
+    this.audit = new ModuleAudit(context, health);
+    this.tickTimer = new Timer(context, this::tick);
+    this.dismissalTimer = new Timer(context, this::leaveUndismissed);
+    context.subscribe(Group.SERVICE, this);
+    context.subscribe(Transport.SERVICE, this::onPeerDown);
+  }
+
+  public void join() {
+    admission.apply();
+  }
+
+  public void leave() {
+    leaving = true;
+    reporter.startLeaving();
+    leaveIfUnneeded();
+  }
+
+  public boolean hasMajority() {
+    return hasMajority && state != null && !terminated;
+  }
+
+  public void onHandshakeRefused(Peer peer, String reason) {
+    admission.onHandshakeRefused(peer, reason);
+  }
+
+  /** Ends this member's life. Only the first call has an effect. */
+  public void terminate(Termination termination) {
+    if (!terminated) {
+      terminated = true;
+      LOG.info("{} terminates as {}: {}", self, termination.cause(), termination.detail());
+      application.onTerminated(termination);
+    }
+  }
+
+  @Override
+  public void onState(GroupState newState, Roster newRoster) {
+    GroupState previousState = state;
+    Roster previous = roster;
+    state = newState;
+    roster = newRoster;
+    reporter.update(newState, newRoster);
+    if (previous == newRoster) {
+      return;
+    }
+    long nowNanos = clock.getNanos();
+    health.updateMembers(newRoster);
+    if (isCoordinator(newRoster) && (previous == null || !isCoordinator(previous))) {
+      health.startObserving();
+    }
+    admission.updateMembership(newState.membership());
+    leadership.onRosterChanged(
+        previousState == null || previousState.getEpoch() != newState.getEpoch(), nowNanos);
+    recovery.onRosterChanged(nowNanos);
+    if (previous != null) {
+      logDepartures(previous, newRoster, newState.membership());
+    }
+    tickTimer.schedule(0);
+  }
+
+  @Override
+  public void onEpochEstablished(long epoch) {
+    establishedEpoch = epoch;
+    leaveIfUnneeded();
+  }
+
+  @Override
+  public void onExecuted(long slotIndex) {
+    executedSlot = slotIndex;
+    setMajority(true);
+  }
+
+  @Override
+  public void onCheckpoint(Command.Checkpoint checkpoint) {
+    long nowNanos = clock.getNanos();
+    Lanes.Statistics statistics = lanes.getStatistics();
+    lagPolicy.recordSample(executedSlot + 1, nowNanos, statistics.storedBytes());
+    if (state != null && roster != null && roster.getLeader().equals(self)) {
+      audit.run(state.deployment(), roster, nowNanos);
+    }
+    if (statistics.retainedBytes() / 2 > local.config().retentionBytes()) {
+      String reason = "it retains " + statistics.retainedBytes() + " bytes, twice retentionBytes";
+      terminate(new Termination(Termination.Cause.FAILED, reason));
+    }
+  }
+
+  /**
+   * The new voters may still need this member's log, so it stays until one of them dismisses it.
+   */
+  @Override
+  public void onRemoved(GroupState finalState) {
+    ownDeparture = finalState.membership().findDeparture(self.id()).orElseThrow();
+    reporter.redirect(finalState.membership());
+    reporter.reportSoon();
+    dismissalTimer.schedule(DISMISSAL_TIMEOUT_NANOS);
+  }
+
+  private void tick() {
+    if (state == null || roster == null || ownDeparture != null || terminated) {
+      return;
+    }
+    long nowNanos = clock.getNanos();
+    setMajority(nowNanos - log.getProgress().lastProgressNanos() < MAJORITY_TIMEOUT_NANOS);
+    if (isCoordinator(roster)) {
+      health.refresh(roster);
+      int standbyIndex = countResponsiveCoordinatorsAhead(roster);
+      recovery.runAsCoordinator(roster, standbyIndex, nowNanos);
+      if (standbyIndex == 0) {
+        leadership.run(state.membership(), roster, nowNanos);
+      }
+      tickTimer.schedule(COORDINATOR_TICK_NANOS);
+    } else {
+      if (roster.isVoter(self.id())) {
+        recovery.runAsVoter(roster, nowNanos);
+      }
+      tickTimer.schedule(reporter.getNanosUntilReport());
+    }
+  }
+
+  private void onMessage(Peer source, HealthMessage message) {
+    if (state == null || roster == null) {
+      return;
+    }
+    switch (message) {
+      case HealthMessage.Report report -> onReport(source, report.status(), state, roster);
+      case HealthMessage.Ping _ -> reporter.reportTo(source);
+      case HealthMessage.Beacon _ -> {}
+      case HealthMessage.Refutation refutation -> {
+        Peer suspect = roster.findMember(refutation.suspectId());
+        if (suspect != null && reporter.suspects(suspect.id())) {
+          detector.refute(suspect);
+        }
+      }
+      case HealthMessage.Dismissal dismissal -> depart(dismissal.voluntary(), dismissal.reason());
+    }
+  }
+
+  private void onReport(Peer source, Status status, GroupState current, Roster members) {
+    if (members.getRank(source.id()) < 0) {
+      if (status.epoch() < current.getEpoch() && establishedEpoch == current.getEpoch()) {
+        channel.send(
+            source,
+            current
+                .membership()
+                .findDeparture(source.id())
+                .map(known -> new HealthMessage.Dismissal(known.voluntary(), known.reason()))
+                .orElse(new HealthMessage.Dismissal(false, "it is not in the view")));
+      }
+      return;
+    }
+    health.recordStatus(source, status);
+    if (!isCoordinator(members) || ownDeparture != null) {
+      return;
+    }
+    status.suspectIds().forEach(suspectId -> health.recordSuspicion(suspectId, source));
+    status.downIds().forEach(downId -> health.recordSuspicion(downId, source));
+    if (status.writtenPosition() > 0) {
+      // This is how blocks get ordered even if no multicast module works.
+      lanes.demand(
+          new Cut(List.of(new BlockId(source.id(), status.writtenPosition()))), source.id());
+    }
+    if (status.stalled()) {
+      channel.send(source, new HealthMessage.Beacon());
+    }
+  }
+
+  private void onPeerDown(Peer peer) {
+    if (health.recordDown(peer.id())) {
+      reporter.reportSoon();
+      tickTimer.schedule(0);
+    }
+  }
+
+  /** A learner has no vote and no messages, and the only voter has nobody to hand over to. */
+  private void leaveIfUnneeded() {
+    if (leaving
+        && (roster == null || !roster.isVoter(self.id()) || roster.getVoters().size() == 1)) {
+      depart(true, "it left");
+    }
+  }
+
+  private void leaveUndismissed() {
+    Departure departure = requireNonNull(ownDeparture);
+    depart(departure.voluntary(), departure.reason());
+  }
+
+  private void depart(boolean voluntary, String reason) {
+    terminate(
+        new Termination(voluntary ? Termination.Cause.LEFT : Termination.Cause.EVICTED, reason));
+  }
+
+  private void setMajority(boolean value) {
+    if (hasMajority != value) {
+      hasMajority = value;
+      LOG.warn("{} has {} contact with a majority", self, value ? "regained" : "lost");
+      application.onMajorityChanged(value);
+    }
+  }
+
+  private void logDepartures(Roster previous, Roster next, Membership membership) {
+    for (Peer member : previous.getMembers()) {
+      if (next.getRank(member.id()) < 0) {
+        String reason = membership.findDeparture(member.id()).map(Departure::reason).orElse("");
+        LOG.info("{}: {} was removed: {}", self, member, reason);
+      }
+    }
+  }
+
+  private int countResponsiveCoordinatorsAhead(Roster members) {
+    return (int)
+        members.getCoordinators().stream()
+            .takeWhile(coordinator -> !coordinator.equals(self))
+            .filter(coordinator -> !health.isUnresponsive(coordinator.id()))
+            .count();
+  }
+
+  private boolean isCoordinator(Roster members) {
+    return members.getCoordinators().contains(self);
+  }
+}

@@ -1,0 +1,106 @@
+package org.baton.core.membership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.baton.api.ModuleKind;
+import org.baton.core.block.Lanes;
+import org.baton.core.log.GroupLog;
+import org.baton.core.log.RepeatedCommand;
+import org.baton.core.state.Command;
+import org.baton.core.state.Deployment;
+import org.baton.core.state.Installation;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Cut;
+
+/**
+ * The leader's check for modules that fail without throwing. The stack masks such faults by repair
+ * and verification, so they cost time and never a promise; a lasting one is rolled back.
+ */
+final class ModuleAudit {
+  private static final long FAULT_DURATION_NANOS = SECONDS.toNanos(2);
+
+  private final GroupLog log;
+  private final Lanes lanes;
+  private final HealthTable health;
+  private final RepeatedCommand report;
+  private final Map<ModuleKind, Long> healthyNanos = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Long> auditedModuleIds = new EnumMap<>(ModuleKind.class);
+  private Cut awaitedCut = Cut.EMPTY;
+
+  ModuleAudit(ModuleContext context, HealthTable health) {
+    this.log = context.require(GroupLog.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
+    this.health = health;
+    this.report = new RepeatedCommand(context);
+  }
+
+  /** Runs after each checkpoint, so only while the log is live. */
+  void run(Deployment deployment, Roster roster, long nowNanos) {
+    List<Status> statuses =
+        health.getEntries().stream()
+            .filter(entry -> roster.isVoter(entry.peer.id()))
+            .flatMap(entry -> Stream.ofNullable(entry.getFreshStatus(nowNanos)))
+            .toList();
+    int voterCount = roster.getVoters().size();
+    audit(
+        deployment.getInstallation(ModuleKind.FAILURE_DETECTOR),
+        accusesMostMembers(statuses, voterCount),
+        "it suspects most members, although they respond",
+        nowNanos);
+    audit(
+        deployment.getInstallation(ModuleKind.RELIABLE_MULTICAST),
+        2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount,
+        "most members receive their blocks only by repair",
+        nowNanos);
+    boolean cutIsOrdered = isOrdered(awaitedCut);
+    if (cutIsOrdered) {
+      awaitedCut = lanes.getHeldCut();
+    }
+    audit(
+        deployment.getInstallation(ModuleKind.TOTAL_ORDER),
+        !cutIsOrdered,
+        "its slots do not cut the available blocks",
+        nowNanos);
+  }
+
+  /** A block is no longer awaited once its lane has advanced past it, or has been closed. */
+  private boolean isOrdered(Cut cut) {
+    Set<Long> unorderedLanes =
+        lanes.getHeldCut().lastBlocks().stream().map(BlockId::writerId).collect(Collectors.toSet());
+    return log.covers(
+        new Cut(
+            cut.lastBlocks().stream().filter(b -> unorderedLanes.contains(b.writerId())).toList()));
+  }
+
+  private boolean accusesMostMembers(List<Status> statuses, int voterCount) {
+    Set<Long> accusedIds = new HashSet<>();
+    int accuserCount = 0;
+    for (Status status : statuses) {
+      List<Long> responsiveIds =
+          status.suspectIds().stream().filter(id -> !health.isUnresponsive(id)).toList();
+      accusedIds.addAll(responsiveIds);
+      accuserCount += responsiveIds.isEmpty() ? 0 : 1;
+    }
+    return 4 * Math.min(accusedIds.size(), accuserCount) >= 3 * voterCount;
+  }
+
+  private void audit(Installation module, boolean failing, String reason, long nowNanos) {
+    ModuleKind kind = module.spec().kind();
+    Long auditedId = auditedModuleIds.put(kind, module.moduleId());
+    if (!failing || auditedId == null || auditedId != module.moduleId()) {
+      healthyNanos.put(kind, nowNanos);
+    } else if (nowNanos - healthyNanos.getOrDefault(kind, nowNanos) > FAULT_DURATION_NANOS
+        && module.hasFallback()) {
+      report.submit(new Command.ReportFault(kind, module.moduleId(), reason));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.baton.core.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.log.GroupLog;
+import org.baton.core.state.Command;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Round;
+import org.baton.spi.service.Transport;
+
+/**
+ * Decides when this member forces a recovery. Coordinators go first, in order, because their links
+ * are warm; any voter follows if they are all gone.
+ */
+final class RecoveryTrigger {
+  /** Lets an order module with its own elections go first. */
+  private static final long VERIFIED_FAILURE_NANOS = MILLISECONDS.toNanos(30);
+
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(600);
+  private static final long STALL_NANOS_PER_MEMBER = MILLISECONDS.toNanos(1);
+  private static final long STANDBY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long ORPHAN_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long LAST_RESORT_NANOS = SECONDS.toNanos(3);
+
+  private final Peer self;
+  private final GroupLog log;
+  private final Transport transport;
+  private final HealthTable health;
+  private long coordinatorsChangedNanos;
+  private long noMemberSealedNanos;
+
+  RecoveryTrigger(ModuleContext context, Peer self, HealthTable health) {
+    this.self = self;
+    this.log = context.require(GroupLog.SERVICE);
+    this.transport = context.require(Transport.SERVICE);
+    this.health = health;
+  }
+
+  void onRosterChanged(long nowNanos) {
+    coordinatorsChangedNanos = nowNanos;
+  }
+
+  /** {@code standbyIndex} counts the responsive coordinators ahead of this one. */
+  void runAsCoordinator(Roster roster, int standbyIndex, long nowNanos) {
+    GroupLog.Progress progress = log.getProgress();
+    long stallNanos = getStallNanos(progress, nowNanos) - standbyIndex * STANDBY_DELAY_NANOS;
+    boolean turnIsLost = health.isUnresponsive(progress.responsibleId());
+    long sealedTerm = findSealedTerm(progress, nowNanos);
+    if (sealedTerm < 0) {
+      noMemberSealedNanos = nowNanos;
+    }
+    boolean stalled =
+        stallNanos > (turnIsLost ? VERIFIED_FAILURE_NANOS : getStallTimeoutNanos(roster));
+    boolean mustUnseal = standbyIndex == 0 && nowNanos - noMemberSealedNanos > STALL_NANOS;
+    if (stalled || mustUnseal) {
+      List<Long> demoted = health.listIds(e -> e.unresponsive && roster.isEligible(e.peer));
+      boolean orderStalled =
+          stalled
+              && standbyIndex == 0
+              && demoted.isEmpty()
+              && !turnIsLost
+              && stallNanos < 2 * getStallTimeoutNanos(roster);
+      log.recover(new Command.Recover(self.id(), demoted, orderStalled), Math.max(sealedTerm, 0));
+    }
+  }
+
+  /** Ranks start in tiers of doubling size, so few compete however many members have failed. */
+  void runAsVoter(Roster roster, long nowNanos) {
+    long stallNanos = getStallNanos(log.getProgress(), nowNanos);
+    int rank = roster.getRank(self.id());
+    int tier = Integer.SIZE - Integer.numberOfLeadingZeros(rank);
+    long timeoutNanos = STALL_NANOS + tier * ORPHAN_DELAY_NANOS;
+    if (stallNanos <= timeoutNanos) {
+      return;
+    }
+    List<Long> silentIds = new ArrayList<>();
+    for (Peer coordinator : roster.getCoordinators()) {
+      long heardNanos =
+          Math.max(transport.getLastHeardNanos(coordinator), coordinatorsChangedNanos);
+      if (nowNanos - heardNanos > timeoutNanos) {
+        silentIds.add(coordinator.id());
+      }
+    }
+    if (silentIds.size() == roster.getCoordinators().size()
+        || stallNanos > LAST_RESORT_NANOS + rank * ORPHAN_DELAY_NANOS) {
+      log.recover(new Command.Recover(self.id(), silentIds, false), 0);
+    }
+  }
+
+  /**
+   * Returns the highest term of a member that has promised a round which never opened, or -1. Such
+   * a member cannot vote until a later round opens.
+   */
+  private long findSealedTerm(GroupLog.Progress progress, long nowNanos) {
+    Round decided = progress.decidedRound();
+    long term = -1;
+    for (HealthTable.Entry entry : health.getEntries()) {
+      Status status = entry.getFreshStatus(nowNanos);
+      if (status != null
+          && status.promisedRound().epoch() == decided.epoch()
+          && status.promisedRound().isAfter(decided)) {
+        term = Math.max(term, status.promisedRound().term());
+      }
+    }
+    return term;
+  }
+
+  private static long getStallTimeoutNanos(Roster roster) {
+    return STALL_NANOS + roster.getMembers().size() * STALL_NANOS_PER_MEMBER;
+  }
+
+  private static long getStallNanos(GroupLog.Progress progress, long nowNanos) {
+    return nowNanos - Math.max(progress.lastProgressNanos(), progress.lastRecoveryNanos());
+  }
+}

@@ -1,0 +1,29 @@
+package org.baton.core.membership;
+
+import java.util.List;
+import java.util.Optional;
+import org.baton.spi.service.Round;
+
+/**
+ * What each member tells the coordinators every 100 ms.
+ *
+ * @param writtenPosition the last block of the member's own lane
+ * @param ready the member has its application state and its modules
+ * @param multicastFailing most blocks have lately reached the member by repair alone
+ * @param suspectIds members that its failure detector suspects
+ * @param downIds members whose address has refused it a connection
+ * @param silentIds from a coordinator that has observed long enough: the members silent to it
+ */
+record Status(
+    long epoch,
+    Round promisedRound,
+    long executedSlot,
+    long consumedSlot,
+    long writtenPosition,
+    boolean ready,
+    boolean leaving,
+    boolean stalled,
+    boolean multicastFailing,
+    List<Long> suspectIds,
+    List<Long> downIds,
+    Optional<List<Long>> silentIds) {}

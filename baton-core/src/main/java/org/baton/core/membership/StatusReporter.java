@@ -1,0 +1,180 @@
+package org.baton.core.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.baton.api.ModuleKind;
+import org.baton.api.Peer;
+import org.baton.core.block.Lanes;
+import org.baton.core.delivery.ApplicationPort;
+import org.baton.core.delivery.Group;
+import org.baton.core.log.GroupLog;
+import org.baton.core.replacement.Replacement;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.FailureDetector;
+import org.baton.spi.service.Randomness;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+
+/** Reports this member's progress and suspicions to the coordinators. */
+final class StatusReporter implements FailureDetector.Events {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Without a decision for this long, the member also looks beyond its coordinators. */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final int MAX_SUSPECT_IDS = 64;
+
+  private final ApplicationPort application;
+  private final Clock clock;
+  private final Randomness randomness;
+  private final Group group;
+  private final GroupLog log;
+  private final Lanes lanes;
+  private final Replacement replacement;
+  private final Channel<HealthMessage> channel;
+  private final HealthTable health;
+  private final Timer timer;
+  private final MulticastGauge multicastGauge = new MulticastGauge();
+  private final Set<Long> suspectIds = new LinkedHashSet<>();
+  private @Nullable Roster roster;
+  private List<Peer> recipients = List.of();
+  private List<Peer> searchCandidates = List.of();
+  private long epoch;
+  private long multicastModuleId;
+  private long lastReportNanos;
+  private long lastSearchNanos;
+  private boolean leaving;
+
+  StatusReporter(
+      ModuleContext context,
+      ApplicationPort application,
+      Channel<HealthMessage> channel,
+      HealthTable health) {
+    this.application = application;
+    this.clock = context.require(Clock.SERVICE);
+    this.randomness = context.require(Randomness.SERVICE);
+    this.group = context.require(Group.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
+    this.replacement = context.require(Replacement.SERVICE);
+    this.channel = channel;
+    this.health = health;
+    this.timer = new Timer(context, this::report);
+    context.subscribe(FailureDetector.SERVICE, this);
+  }
+
+  void update(GroupState state, Roster newRoster) {
+    roster = newRoster;
+    epoch = state.getEpoch();
+    long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).moduleId();
+    if (moduleId != multicastModuleId) {
+      multicastModuleId = moduleId;
+      multicastGauge.reset(lanes.getStatistics(), clock.getNanos());
+    }
+    redirect(state.membership());
+  }
+
+  /** Reports to the coordinators of {@code membership}, which need not contain this member. */
+  void redirect(Membership membership) {
+    searchCandidates = membership.voters();
+    if (!recipients.equals(membership.roles().coordinators())) {
+      recipients = membership.roles().coordinators();
+      reportSoon();
+    }
+  }
+
+  void startLeaving() {
+    leaving = true;
+    reportSoon();
+  }
+
+  @Override
+  public void onSuspect(Peer member) {
+    if (suspectIds.add(member.id())) {
+      reportSoon();
+    }
+  }
+
+  @Override
+  public void onTrust(Peer member) {
+    suspectIds.remove(member.id());
+  }
+
+  boolean suspects(long memberId) {
+    return suspectIds.contains(memberId);
+  }
+
+  /** News is sent at once, but at most every 10 ms whatever a detector does. */
+  void reportSoon() {
+    timer.schedule(lastReportNanos + INTERVAL_NANOS / 10 - clock.getNanos());
+  }
+
+  /** Lets other periodic work share the wake-up of the next report. */
+  long getNanosUntilReport() {
+    long remainingNanos = lastReportNanos + INTERVAL_NANOS - clock.getNanos();
+    return remainingNanos > 0 ? remainingNanos : INTERVAL_NANOS;
+  }
+
+  void reportTo(Peer destination) {
+    if (roster != null) {
+      channel.send(destination, new HealthMessage.Report(createStatus(roster)));
+    }
+  }
+
+  private void report() {
+    if (roster == null) {
+      return;
+    }
+    lastReportNanos = clock.getNanos();
+    Status status = createStatus(roster);
+    channel.send(recipients, new HealthMessage.Report(status));
+    if (lastReportNanos - Math.max(log.getProgress().lastProgressNanos(), lastSearchNanos)
+        > 3 * STALL_NANOS) {
+      // The group may have moved on without this member. Any member can tell it so.
+      lastSearchNanos = lastReportNanos - 2 * STALL_NANOS;
+      reportTo(searchCandidates.get((int) randomness.nextLong(searchCandidates.size())));
+    }
+    timer.schedule(INTERVAL_NANOS);
+  }
+
+  private Status createStatus(Roster current) {
+    long nowNanos = clock.getNanos();
+    GroupLog.Progress progress = log.getProgress();
+    Lanes.Statistics statistics = lanes.getStatistics();
+    multicastGauge.update(statistics, nowNanos);
+    return new Status(
+        epoch,
+        progress.promisedRound(),
+        group.getExecutedSlot(),
+        application.getConsumedSlot(),
+        statistics.writtenPosition(),
+        application.isRestored() && replacement.isRunningCurrentModules(),
+        leaving,
+        nowNanos - progress.lastProgressNanos() > STALL_NANOS,
+        multicastGauge.isFailing(),
+        listSuspectIds(current),
+        health.listDownIds(),
+        current.getCoordinators().contains(current.getSelf())
+            ? health.listSilentIds()
+            : Optional.empty());
+  }
+
+  /**
+   * Lists the newest suspicions, which are the ones that the coordinators may not have verified.
+   */
+  private List<Long> listSuspectIds(Roster current) {
+    List<Long> ids = new ArrayList<>(suspectIds);
+    ids.removeIf(id -> current.getRank(id) < 0 || id == current.getSelf().id());
+    return ids.subList(Math.max(ids.size() - MAX_SUSPECT_IDS, 0), ids.size());
+  }
+}

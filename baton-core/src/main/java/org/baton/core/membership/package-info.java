@@ -1,0 +1,5 @@
+/** Who belongs to the group: joining, liveness, roles, eviction, and when to force a recovery. */
+@NullMarked
+package org.baton.core.membership;
+
+import org.jspecify.annotations.NullMarked;

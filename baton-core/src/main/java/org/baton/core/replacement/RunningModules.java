@@ -1,0 +1,180 @@
+package org.baton.core.replacement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.core.delivery.Group;
+import org.baton.core.stack.FixedModuleContext;
+import org.baton.core.stack.ModuleIdentity;
+import org.baton.core.stack.ServiceStack;
+import org.baton.core.state.Command;
+import org.baton.core.state.Deployment;
+import org.baton.core.state.Installation;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Roster;
+import org.baton.spi.Service;
+import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this member's instances equal to the group's installations.
+ *
+ * <p>A replaced instance gets no more requests, but keeps relaying for a while: members switch at
+ * slightly different times, and blocks and slots on its routes must still arrive.
+ */
+final class RunningModules {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningModules.class);
+
+  /** An instance retires after this long even if a member lags, because repair serves that one. */
+  private static final long MAX_OVERLAP_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Spaces out the restarts of a module that keeps failing and has no fallback. */
+  private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(1);
+
+  private record Retiring(long moduleId, long slotIndex, long sinceNanos) {}
+
+  private record Fault(Command.ReportFault report, long nanos) {}
+
+  private final Peer self;
+  private final ServiceStack stack;
+  private final Clock clock;
+  private final Group group;
+  private final LoadedModules loaded;
+  private final Switchover switchover;
+  private final Runnable onFault;
+  private final Counters.Counter faultCount;
+  private final Map<ModuleKind, Long> runningIds = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Fault> faults = new EnumMap<>(ModuleKind.class);
+  private final ArrayDeque<Retiring> retiring = new ArrayDeque<>();
+  private @Nullable String loadFailure;
+
+  RunningModules(
+      FixedModuleContext context,
+      LocalMember local,
+      ServiceStack stack,
+      LoadedModules loaded,
+      Runnable onFault) {
+    this.self = local.self();
+    this.stack = stack;
+    this.clock = context.require(Clock.SERVICE);
+    this.group = context.require(Group.SERVICE);
+    this.loaded = loaded;
+    this.switchover = new Switchover(context);
+    this.onFault = onFault;
+    this.faultCount = local.counters().register("module_faults");
+  }
+
+  /** Module ids must be registered in increasing order, so that early replies can wait. */
+  void reconcile(Deployment deployment, Roster roster) {
+    deployment.installations().stream()
+        .sorted(Comparator.comparingLong(Installation::moduleId))
+        .forEach(installation -> reconcile(installation, roster));
+  }
+
+  boolean isRunning(Deployment deployment) {
+    return deployment.installations().stream().allMatch(this::isRunning);
+  }
+
+  /** Returns why an installed module could not be loaded here, or null. */
+  @Nullable String getLoadFailure() {
+    return loadFailure;
+  }
+
+  boolean hasFaults() {
+    return !faults.isEmpty();
+  }
+
+  /** Returns the fault reports that the group has yet to act on. */
+  List<Command> listFaultReports(Deployment deployment) {
+    List<Command> reports = new ArrayList<>();
+    faults.forEach(
+        (kind, fault) -> {
+          if (deployment.getInstallation(kind).hasFallback()
+              || clock.getNanos() - fault.nanos() > RESTART_DELAY_NANOS) {
+            reports.add(fault.report());
+          }
+        });
+    return reports;
+  }
+
+  /** Removes the replaced instances that every member has left behind. */
+  void retire(long stableSlot) {
+    while (!retiring.isEmpty()
+        && (retiring.element().slotIndex() < stableSlot
+            || clock.getNanos() - retiring.element().sinceNanos() > MAX_OVERLAP_NANOS)) {
+      stack.remove(retiring.remove().moduleId());
+    }
+  }
+
+  private void reconcile(Installation installation, Roster roster) {
+    ModuleSpec spec = installation.spec();
+    ModuleKind kind = spec.kind();
+    Fault fault = faults.get(kind);
+    if (fault != null && fault.report().moduleId() < installation.firstModuleId()) {
+      faults.remove(kind);
+    }
+    // Loading the fallback now makes a rollback immediate.
+    loaded.findFactory(installation.fallback());
+    if (isRunning(installation)) {
+      return;
+    }
+    Long replacedId = runningIds.remove(kind);
+    if (replacedId != null) {
+      retiring.add(new Retiring(replacedId, group.getExecutedSlot(), clock.getNanos()));
+    }
+    Service<?, ?, ?> service = SwappableServices.getService(kind);
+    String failure = loaded.takeFailure(spec);
+    if (failure != null) {
+      loadFailure = "cannot load " + spec + ": " + failure;
+      recordFault(installation, SwappableServices.describeFault(self, failure));
+    }
+    ModuleFactory factory = faults.containsKey(kind) ? null : loaded.findFactory(spec);
+    if (factory == null) {
+      // The fixed modules repair whatever the service loses until then.
+      stack.bindNullProvider(service);
+      return;
+    }
+    runningIds.put(kind, installation.moduleId());
+    stack.launch(
+        new ModuleIdentity(installation.moduleId(), spec.name()),
+        service,
+        SwappableServices.bindConstructor(factory, spec, roster),
+        cause -> onModuleFault(installation, cause));
+    switchover.onProviderReplaced(kind);
+  }
+
+  private boolean isRunning(Installation installation) {
+    return runningIds.getOrDefault(installation.spec().kind(), 0L) == installation.moduleId();
+  }
+
+  private void onModuleFault(Installation installation, Throwable cause) {
+    LOG.error("{}: the module {} failed", self, installation.spec(), cause);
+    faultCount.increment();
+    if (isRunning(installation)) {
+      ModuleKind kind = installation.spec().kind();
+      stack.bindNullProvider(SwappableServices.getService(kind));
+      switchover.onProviderReplaced(kind);
+      recordFault(installation, SwappableServices.describeFault(self, cause));
+      onFault.run();
+    }
+  }
+
+  private void recordFault(Installation installation, String reason) {
+    ModuleKind kind = installation.spec().kind();
+    Command.ReportFault report = new Command.ReportFault(kind, installation.moduleId(), reason);
+    faults.putIfAbsent(kind, new Fault(report, clock.getNanos()));
+  }
+}

@@ -1,0 +1,135 @@
+package org.baton.core.replacement;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.core.block.BlockStoreModule;
+import org.baton.core.block.Lanes;
+import org.baton.core.log.GroupLog;
+import org.baton.core.log.ReplicatedLog;
+import org.baton.core.stack.FixedModuleContext;
+import org.baton.core.stack.ModuleIdentity;
+import org.baton.core.stack.Scope;
+import org.baton.core.stack.ServiceStack;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.Service;
+import org.baton.spi.service.BlockStore;
+import org.baton.spi.service.FailureDetector;
+import org.baton.spi.service.ReliableMulticast;
+import org.baton.spi.service.TotalOrder;
+import org.baton.spi.service.VoteLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs throwaway instances of a swap's modules beside the live ones. Each gets a private copy of
+ * the fixed module that it drives, so its output is observed and never used. The trial also warms
+ * the new code and its links.
+ */
+final class Trial {
+  private static final Logger LOG = LoggerFactory.getLogger(Trial.class);
+
+  private static final Scope ORDER_SCOPE =
+      new Scope("trial", Set.of(TotalOrder.SERVICE, VoteLog.SERVICE, GroupLog.SERVICE));
+  private static final Scope MULTICAST_SCOPE =
+      new Scope("trial", Set.of(ReliableMulticast.SERVICE, BlockStore.SERVICE, Lanes.SERVICE));
+  private static final Scope DETECTOR_SCOPE = new Scope("trial", Set.of(FailureDetector.SERVICE));
+
+  private final ServiceStack stack;
+  private final LocalMember local;
+  private final Roster roster;
+  private final long firstModuleId;
+  private final Consumer<String> failureHandler;
+  private final Map<ModuleSpec, TrialDriver> drivers = new LinkedHashMap<>();
+  private @Nullable BlockStoreModule store;
+  private long nextModuleId;
+
+  Trial(
+      ServiceStack stack,
+      LocalMember local,
+      Roster roster,
+      long firstModuleId,
+      Consumer<String> failureHandler) {
+    this.stack = stack;
+    this.local = local;
+    this.roster = roster;
+    this.firstModuleId = firstModuleId;
+    this.nextModuleId = firstModuleId;
+    this.failureHandler = failureHandler;
+  }
+
+  long getId() {
+    return firstModuleId;
+  }
+
+  /** Every member must start the same modules in the same order. */
+  void start(ModuleSpec spec, ModuleFactory factory) {
+    Scope scope =
+        switch (spec.kind()) {
+          case TOTAL_ORDER -> ORDER_SCOPE;
+          case RELIABLE_MULTICAST -> MULTICAST_SCOPE;
+          case FAILURE_DETECTOR -> DETECTOR_SCOPE;
+        };
+    Service<?, ?, ?> service = SwappableServices.getService(spec.kind());
+    stack.declareSwappable(scope.resolve(service));
+    drivers.put(spec, installDriver(spec.kind(), scope));
+    stack.start();
+    stack.launch(
+        new ModuleIdentity(nextModuleId++, spec.name(), scope),
+        service,
+        SwappableServices.bindConstructor(factory, spec, roster),
+        cause -> {
+          LOG.warn("{}: the trial of {} failed", local.self(), spec, cause);
+          stack.bindNullProvider(scope.resolve(service));
+          failureHandler.accept(
+              spec + " failed " + SwappableServices.describeFault(local.self(), cause));
+        });
+  }
+
+  /** Returns what a module has yet to show, or null if all have passed. */
+  @Nullable String findShortfall() {
+    for (Map.Entry<ModuleSpec, TrialDriver> entry : drivers.entrySet()) {
+      String shortfall = entry.getValue().findShortfall();
+      if (shortfall != null) {
+        return entry.getKey() + " " + shortfall;
+      }
+    }
+    return null;
+  }
+
+  void close() {
+    for (long moduleId = firstModuleId; moduleId < nextModuleId; moduleId++) {
+      stack.remove(moduleId);
+    }
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  private TrialDriver installDriver(ModuleKind kind, Scope scope) {
+    return switch (kind) {
+      case TOTAL_ORDER -> {
+        install(scope, context -> new ReplicatedLog(context, local, false));
+        yield install(scope, context -> new TrialDriver.Order(context, roster));
+      }
+      case RELIABLE_MULTICAST -> {
+        store = install(scope, context -> new BlockStoreModule(context, local, false));
+        yield install(scope, context -> new TrialDriver.Multicast(context, roster));
+      }
+      case FAILURE_DETECTOR -> install(scope, context -> new TrialDriver.Detector(context, roster));
+    };
+  }
+
+  private <M extends ProtocolModule> M install(
+      Scope scope, Function<FixedModuleContext, M> constructor) {
+    return stack.install(new ModuleIdentity(nextModuleId++, "trial", scope), constructor);
+  }
+}

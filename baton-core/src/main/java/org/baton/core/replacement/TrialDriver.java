@@ -1,0 +1,170 @@
+package org.baton.core.replacement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.core.block.Lanes;
+import org.baton.core.block.SealedRun;
+import org.baton.core.log.GroupLog;
+import org.baton.core.log.Position;
+import org.baton.core.log.Slot;
+import org.baton.core.state.Command;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.FailureDetector;
+import org.baton.spi.service.ReliableMulticast;
+import org.baton.spi.service.Round;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a module on trial its work, and judges the result on this member. */
+sealed interface TrialDriver extends ProtocolModule {
+  long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Returns what the module has yet to show, or null if it has passed. */
+  @Nullable String findShortfall();
+
+  /** An order module decides cuts of the live blocks in a private log. */
+  final class Order implements TrialDriver {
+    private static final int REQUIRED_SLOTS = 5;
+
+    private final Roster roster;
+    private final GroupLog log;
+    private final Lanes lanes;
+    private final Timer timer;
+    private long executedSlot;
+    private long probeCount;
+    private long startBytes;
+    private boolean hasCutBlocks;
+
+    Order(ModuleContext context, Roster roster) {
+      this.roster = roster;
+      this.log = context.require(GroupLog.SERVICE);
+      this.lanes = context.require(Lanes.SERVICE);
+      this.timer = new Timer(context, this::submitProbe);
+      context.subscribe(GroupLog.SERVICE, this::skipDecidedSlots);
+      log.enterEpoch(1, new Position(Round.firstOf(0), 0), roster);
+    }
+
+    @Override
+    public void start() {
+      startBytes = lanes.getStatistics().storedBytes();
+      if (roster.getLeader().equals(roster.getSelf())) {
+        submitProbe();
+      }
+    }
+
+    @Override
+    public @Nullable String findShortfall() {
+      if (executedSlot < REQUIRED_SLOTS) {
+        return "decided " + executedSlot + " of " + REQUIRED_SLOTS + " slots";
+      }
+      boolean hasTraffic = lanes.getStatistics().storedBytes() > startBytes;
+      boolean hasUnorderedBlocks = hasTraffic && !lanes.getHeldCut().lastBlocks().isEmpty();
+      return hasUnorderedBlocks && !hasCutBlocks ? "cut none of the available blocks" : null;
+    }
+
+    private void submitProbe() {
+      log.submit(new Command.Checkpoint(++probeCount, false));
+      timer.schedule(PROBE_INTERVAL_NANOS);
+    }
+
+    private void skipDecidedSlots() {
+      Optional<Slot> slot;
+      while ((slot = log.findExecutableSlot(executedSlot + 1)).isPresent()) {
+        hasCutBlocks |= !slot.get().cut().lastBlocks().isEmpty();
+        log.markExecuted(++executedSlot, roster);
+      }
+    }
+  }
+
+  /** A multicast module carries the coordinators' probe runs in private lanes. */
+  final class Multicast implements TrialDriver {
+    private static final int REQUIRED_BLOCKS = 5;
+    private static final int PROBE_BYTES = 256;
+
+    private final Roster roster;
+    private final ReliableMulticast multicast;
+    private final Lanes lanes;
+    private final Timer timer;
+    private long probeCount;
+
+    Multicast(ModuleContext context, Roster roster) {
+      this.roster = roster;
+      this.multicast = context.require(ReliableMulticast.SERVICE);
+      this.lanes = context.require(Lanes.SERVICE);
+      this.timer = new Timer(context, this::sendProbe);
+      lanes.enterEpoch(roster, Map.of());
+    }
+
+    @Override
+    public void start() {
+      if (roster.getCoordinators().contains(roster.getSelf())) {
+        sendProbe();
+      }
+    }
+
+    @Override
+    public @Nullable String findShortfall() {
+      Lanes.Statistics statistics = lanes.getStatistics();
+      long blockCount = statistics.receivedCount() + statistics.writtenPosition();
+      return blockCount < REQUIRED_BLOCKS
+          ? "delivered " + blockCount + " of " + REQUIRED_BLOCKS + " probe blocks"
+          : null;
+    }
+
+    private void sendProbe() {
+      ByteBuffer message =
+          ByteBuffer.allocate(PROBE_BYTES).putInt(PROBE_BYTES - SealedRun.LENGTH_BYTES);
+      multicast.multicast(new SealedRun(++probeCount, 1, message.array()));
+      timer.schedule(PROBE_INTERVAL_NANOS);
+    }
+  }
+
+  /** A detector runs for long enough to time out once, and its suspicions are counted. */
+  final class Detector implements TrialDriver, FailureDetector.Events {
+    private static final long OBSERVATION_NANOS = MILLISECONDS.toNanos(250);
+
+    private final Roster roster;
+    private final Clock clock;
+    private final Set<Peer> suspects = new HashSet<>();
+    private final long startNanos;
+
+    Detector(ModuleContext context, Roster roster) {
+      this.roster = roster;
+      this.clock = context.require(Clock.SERVICE);
+      this.startNanos = clock.getNanos();
+      context.subscribe(FailureDetector.SERVICE, this);
+    }
+
+    @Override
+    public @Nullable String findShortfall() {
+      if (clock.getNanos() - startNanos < OBSERVATION_NANOS) {
+        return "is still under observation";
+      }
+      // The log is live, so a majority of the voters is running.
+      return suspects.size() > roster.getVoters().size() - roster.getMajority()
+          ? "suspects " + suspects.size() + " of " + roster.getVoters().size() + " voters"
+          : null;
+    }
+
+    @Override
+    public void onSuspect(Peer member) {
+      if (roster.isVoter(member.id())) {
+        suspects.add(member);
+      }
+    }
+
+    @Override
+    public void onTrust(Peer member) {
+      suspects.remove(member);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package org.baton.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.jspecify.annotations.Nullable;
+
+/** How commands change the {@link Deployment}: a mutable copy, and the rules of a swap. */
+final class DeploymentEditor {
+  /** The order module is rolled back when it stalls this often without a long healthy period. */
+  private static final int MAX_STALLS = 3;
+
+  private static final int STALL_EXPIRY_CHECKPOINTS = 100;
+
+  private final long orderedIndex;
+  private final Consumer<SwapRecord> events;
+  private final List<ModuleSpec> foundingModules;
+  private final Map<ModuleKind, Installation> installations = new EnumMap<>(ModuleKind.class);
+  private List<SwapRecord> history;
+  private List<ModuleSpec> rollbackModules;
+  private @Nullable PendingSwap swap;
+  private long lastModuleId;
+  private int stallCount;
+  private int stallExpiry;
+
+  DeploymentEditor(Deployment current, long orderedIndex, Consumer<SwapRecord> events) {
+    this.orderedIndex = orderedIndex;
+    this.events = events;
+    foundingModules = current.foundingModules();
+    current.installations().forEach(it -> installations.put(it.spec().kind(), it));
+    history = current.history();
+    rollbackModules = current.rollbackModules();
+    swap = current.pendingSwap().orElse(null);
+    lastModuleId = current.lastModuleId();
+    stallCount = current.stallCount();
+    stallExpiry = current.stallExpiry();
+  }
+
+  Deployment build() {
+    return new Deployment(
+        lastModuleId,
+        List.copyOf(installations.values()),
+        foundingModules,
+        rollbackModules,
+        Optional.ofNullable(swap),
+        history,
+        stallCount,
+        stallExpiry);
+  }
+
+  /** Gives a module a new instance, because its roster has changed. */
+  void restart(ModuleKind kind) {
+    Installation current = getInstallation(kind);
+    installations.put(
+        kind,
+        new Installation(
+            current.spec(), current.fallback(), current.firstModuleId(), ++lastModuleId));
+  }
+
+  /** Gives a running trial new instances. Its approvals stand. */
+  void restartTrial() {
+    if (swap != null && swap.isInTrial()) {
+      swap = new PendingSwap(swap.proposal(), swap.modules(), swap.approvals(), reserveTrialIds());
+    }
+  }
+
+  void startSwap(SwapProposal proposal) {
+    if (history.stream().anyMatch(record -> record.id().equals(proposal.id()))
+        || isPending(proposal.id())) {
+      return;
+    }
+    List<ModuleSpec> modules =
+        proposal.mode() == SwapRequest.Mode.ROLLBACK ? rollbackModules : proposal.modules();
+    PendingSwap requested = new PendingSwap(proposal, modules, List.of(), 0);
+    if (swap != null) {
+      record(requested, SwapRecord.State.REJECTED, "swap " + swap.getId() + " is in progress");
+    } else if (modules.isEmpty()) {
+      record(requested, SwapRecord.State.REJECTED, "there is no swap to roll back");
+    } else {
+      swap = requested;
+      record(requested, SwapRecord.State.PREPARING, "");
+    }
+  }
+
+  void approveSwap(Command.ApproveSwap approval) {
+    if (swap != null
+        && isPending(approval.swapId())
+        && swap.isInTrial() == approval.trial()
+        && !swap.approvals().contains(approval.voterId())) {
+      List<Long> approvals = new ArrayList<>(swap.approvals());
+      approvals.add(approval.voterId());
+      swap = new PendingSwap(swap.proposal(), swap.modules(), approvals, swap.trialId());
+    }
+  }
+
+  void abortSwap(Command.AbortSwap abort) {
+    if (swap != null && isPending(abort.swapId())) {
+      record(swap, SwapRecord.State.ABORTED, abort.reason());
+      swap = null;
+    }
+  }
+
+  /** Starts the trial, or commits the swap, once every voter has approved the current phase. */
+  void advanceSwap(List<Peer> voters) {
+    PendingSwap pending = swap;
+    if (pending == null
+        || pending.approvals().size() < voters.size()
+        || !pending.listMissingVoters(voters).isEmpty()) {
+      return;
+    }
+    if (!pending.isInTrial()) {
+      swap = new PendingSwap(pending.proposal(), pending.modules(), List.of(), reserveTrialIds());
+      return;
+    }
+    swap = null;
+    if (pending.proposal().mode() == SwapRequest.Mode.DRY_RUN) {
+      record(pending, SwapRecord.State.VALIDATED, "");
+      return;
+    }
+    rollbackModules =
+        pending.modules().stream().map(m -> getInstallation(m.kind()).spec()).toList();
+    pending.modules().forEach(module -> install(module, getInstallation(module.kind()).spec()));
+    record(pending, SwapRecord.State.COMPLETED, "");
+  }
+
+  /** Installs the fallback of a failed module. Reports about an earlier module are ignored. */
+  void rollBack(Command.ReportFault fault) {
+    Installation failed = getInstallation(fault.kind());
+    if (fault.moduleId() < failed.firstModuleId()) {
+      return;
+    }
+    ModuleSpec lastResort =
+        foundingModules.stream().filter(m -> m.kind() == fault.kind()).findAny().orElseThrow();
+    install(failed.fallback(), lastResort);
+    rollbackModules = rollbackModules.stream().filter(m -> m.kind() != fault.kind()).toList();
+    record(
+        new SwapRecord(
+            "automatic-" + lastModuleId,
+            "group",
+            List.of(failed.fallback()),
+            SwapRecord.State.ROLLED_BACK,
+            orderedIndex,
+            failed.spec() + " failed: " + fault.reason()));
+  }
+
+  void recordOrderStall() {
+    stallExpiry = STALL_EXPIRY_CHECKPOINTS;
+    Installation order = getInstallation(ModuleKind.TOTAL_ORDER);
+    if (++stallCount >= MAX_STALLS && order.hasFallback()) {
+      String reason = "it stalled " + stallCount + " times although all members were responsive";
+      rollBack(new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.moduleId(), reason));
+    }
+  }
+
+  void recordCheckpoint() {
+    if (stallExpiry > 0 && --stallExpiry == 0) {
+      stallCount = 0;
+    }
+  }
+
+  private void install(ModuleSpec spec, ModuleSpec fallback) {
+    lastModuleId++;
+    installations.put(spec.kind(), new Installation(spec, fallback, lastModuleId, lastModuleId));
+    if (spec.kind() == ModuleKind.TOTAL_ORDER) {
+      stallCount = 0;
+    }
+  }
+
+  private long reserveTrialIds() {
+    lastModuleId += PendingSwap.TRIAL_MODULE_IDS;
+    return lastModuleId - PendingSwap.TRIAL_MODULE_IDS + 1;
+  }
+
+  private boolean isPending(String swapId) {
+    return swap != null && swap.getId().equals(swapId);
+  }
+
+  private Installation getInstallation(ModuleKind kind) {
+    return requireNonNull(installations.get(kind));
+  }
+
+  private void record(PendingSwap subject, SwapRecord.State state, String reason) {
+    String requester = subject.proposal().requester();
+    record(
+        new SwapRecord(subject.getId(), requester, subject.modules(), state, orderedIndex, reason));
+  }
+
+  private void record(SwapRecord record) {
+    List<SwapRecord> records = new ArrayList<>(history);
+    records.removeIf(earlier -> earlier.id().equals(record.id()));
+    records.add(record);
+    int forgottenCount = Math.max(records.size() - Deployment.MAX_HISTORY, 0);
+    history = List.copyOf(records.subList(forgottenCount, records.size()));
+    events.accept(record);
+  }
+}

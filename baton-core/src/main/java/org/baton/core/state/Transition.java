@@ -1,0 +1,63 @@
+package org.baton.core.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.baton.api.ModuleKind;
+import org.baton.api.SwapRecord;
+
+/** The effect of one slot's commands: the next state, and the swap records that it adds. */
+public record Transition(GroupState state, List<SwapRecord> swapEvents) {
+  /**
+   * Applies {@code commands} in order.
+   *
+   * @param orderedIndex the index of the last message before the commands
+   * @param lastSequences gives the last delivered message of a member id
+   */
+  public static Transition apply(
+      GroupState current,
+      List<Command> commands,
+      long orderedIndex,
+      LongUnaryOperator lastSequences) {
+    List<SwapRecord> swapEvents = new ArrayList<>();
+    DeploymentEditor editor =
+        new DeploymentEditor(current.deployment(), orderedIndex, swapEvents::add);
+    Membership membership = current.membership();
+    boolean recovered = false;
+    for (Command command : commands) {
+      switch (command) {
+        case Command.Checkpoint _ -> editor.recordCheckpoint();
+        case Command.ChangeView change -> {
+          // One slot ends at most one epoch.
+          if (membership.epoch() == current.getEpoch()) {
+            membership = MembershipRules.changeView(membership, change, lastSequences);
+          }
+        }
+        case Command.ChangeRoles change ->
+            membership = MembershipRules.changeRoles(membership, change);
+        case Command.Recover recovery -> {
+          membership = MembershipRules.recover(membership, recovery);
+          recovered = true;
+          if (recovery.orderStalled()) {
+            editor.recordOrderStall();
+          }
+        }
+        case Command.StartSwap start -> editor.startSwap(start.proposal());
+        case Command.ApproveSwap approval -> editor.approveSwap(approval);
+        case Command.AbortSwap abort -> editor.abortSwap(abort);
+        case Command.ReportFault fault -> editor.rollBack(fault);
+      }
+    }
+    if (membership.epoch() != current.getEpoch()) {
+      editor.restart(ModuleKind.FAILURE_DETECTOR);
+    }
+    if (recovered || !membership.equals(current.membership())) {
+      editor.restart(ModuleKind.RELIABLE_MULTICAST);
+      editor.restart(ModuleKind.TOTAL_ORDER);
+      editor.restartTrial();
+    }
+    editor.advanceSwap(membership.voters());
+    GroupState next = new GroupState(membership, editor.build());
+    return new Transition(next.equals(current) ? current : next, swapEvents);
+  }
+}

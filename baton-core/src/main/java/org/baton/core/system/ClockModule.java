@@ -1,0 +1,78 @@
+package org.baton.core.system;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import org.baton.core.platform.Platform;
+import org.baton.spi.Listener;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Randomness;
+
+/**
+ * Provides running time, alarms and randomness.
+ *
+ * <p>Running time follows the platform's clock, except when the protocol thread wakes much later
+ * than it had planned. That excess was a pause of this member, and is left out, so that no module
+ * mistakes its own pause for another member's silence.
+ */
+public final class ClockModule implements ProtocolModule, Clock {
+  private static final long MAX_OVERSLEEP_NANOS = MILLISECONDS.toNanos(20);
+  private static final long MAX_SLEEP_NANOS = SECONDS.toNanos(1);
+
+  private record PendingAlarm(long deadlineNanos, long serial, Listener<Alarm> listener) {}
+
+  private final ModuleContext context;
+  private final Platform platform;
+  private final PriorityQueue<PendingAlarm> alarms =
+      new PriorityQueue<>(
+          Comparator.comparingLong(PendingAlarm::deadlineNanos)
+              .thenComparingLong(PendingAlarm::serial));
+  private long platformNanos;
+  private long runningNanos;
+  private long alarmCount;
+
+  public ClockModule(ModuleContext context, Platform platform) {
+    this.context = context;
+    this.platform = platform;
+    this.platformNanos = platform.nanoTime();
+    context.provide(Clock.SERVICE, this);
+    context.provide(Randomness.SERVICE, bound -> platform.getRandom().nextLong(bound));
+  }
+
+  @Override
+  public long getNanos() {
+    return runningNanos;
+  }
+
+  @Override
+  public void schedule(long deadlineNanos, Listener<Alarm> listener) {
+    alarms.add(new PendingAlarm(deadlineNanos, alarmCount++, listener));
+  }
+
+  /** Reads the platform's clock. Called between handlers. */
+  public void advance() {
+    long nowNanos = platform.nanoTime();
+    runningNanos += Math.min(nowNanos - platformNanos, getSleepNanos() + MAX_OVERSLEEP_NANOS);
+    platformNanos = nowNanos;
+  }
+
+  /** Queues the reply of each alarm that is due. */
+  public void fireDueAlarms() {
+    while (!alarms.isEmpty() && alarms.element().deadlineNanos() <= runningNanos) {
+      context.getReplier(Clock.SERVICE, alarms.remove().listener()).onAlarm();
+    }
+  }
+
+  /** Returns the time until the next alarm. */
+  public long getSleepNanos() {
+    if (alarms.isEmpty()) {
+      return MAX_SLEEP_NANOS;
+    }
+    long deadlineNanos = Math.max(alarms.element().deadlineNanos(), runningNanos);
+    return Math.min(deadlineNanos - runningNanos, MAX_SLEEP_NANOS);
+  }
+}
