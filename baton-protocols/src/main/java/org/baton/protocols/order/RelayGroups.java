@@ -48,7 +48,7 @@ final class RelayGroups {
       List<Peer> members = row.stream().filter(member -> !coordinators.contains(member)).toList();
       // High ranks are preferred, because the multicast modules take writers from the low ranks.
       List<Peer> relays = members.reversed().stream().filter(roster::isEligible).toList();
-      if (isSmall || relays.isEmpty()) {
+      if (isSmall || relays.isEmpty() || members.size() == 1) {
         directMembers.addAll(members);
       } else {
         groups.add(new Group(relays, members));

@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.protocols.Rosters;
@@ -16,8 +18,9 @@ import org.baton.spi.service.Timer;
 import org.baton.spi.service.VoteLog;
 
 /**
- * Tells a proposer which groups to bypass: those whose relay has not voted for a slot in time. The
- * timeout follows the usual time to a decision, so general slowness does not bypass every group.
+ * Tells a proposer which groups to bypass: those whose relay has neither voted for a slot nor
+ * acknowledged it in time. The timeout follows the usual time to a decision, so general slowness
+ * does not bypass every group.
  */
 final class RelayMonitor {
   private static final long MAX_LATENCY_SAMPLE_NANOS = MILLISECONDS.toNanos(100);
@@ -37,6 +40,7 @@ final class RelayMonitor {
   private final Timer timer;
   private final Deque<Proposal> uncheckedProposals = new ArrayDeque<>();
   private final Set<Peer> lateRelays = new HashSet<>();
+  private final Map<Peer, Long> acknowledgedIndexes = new HashMap<>();
   private List<Peer> bypassedMembers = List.of();
   private long latencyNanos;
 
@@ -60,6 +64,10 @@ final class RelayMonitor {
       uncheckedProposals.add(new Proposal(slotIndex, clock.getNanos()));
       timer.scheduleIfIdle(getTimeoutNanos());
     }
+  }
+
+  void recordAcknowledgement(Peer relay, long slotIndex) {
+    acknowledgedIndexes.merge(relay, slotIndex, Math::max);
   }
 
   void recordDecision(long slotIndex) {
@@ -88,7 +96,7 @@ final class RelayMonitor {
     List<Peer> newMembers = new ArrayList<>();
     for (RelayGroups.Group group : groups.getGroups()) {
       Peer relay = group.getRelay(0);
-      if (log.getVote(relay) >= slotIndex) {
+      if (Math.max(log.getVote(relay), acknowledgedIndexes.getOrDefault(relay, 0L)) >= slotIndex) {
         lateRelays.remove(relay);
         continue;
       }

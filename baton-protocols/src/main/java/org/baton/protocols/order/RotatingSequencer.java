@@ -3,7 +3,9 @@ package org.baton.protocols.order;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -13,6 +15,7 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
 import org.baton.spi.service.Timer;
 import org.baton.spi.service.VoteLog;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * it if the group stays silent. A voter that sees no decision votes directly.
  */
 public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
+  /** Tells the other coordinators that the sender could take the turn after this slot. */
+  record Ready(long slotIndex) {}
+
   private final Peer self;
   private final List<Peer> coordinators;
   private final RelayGroups groups;
@@ -39,12 +45,13 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   private final DecisionSender decisionSender;
   private final Timer backupSlotTimer;
   private final Timer directVoteTimer;
+  private final Channel<Ready> channel;
+  private final Map<Peer, Long> readyIndexes = new HashMap<>();
 
   /** Slots that this member forwards if the proposer's relay does not. */
   private final Deque<Long> backupSlotIndexes = new ArrayDeque<>();
 
   private long lastSlotIndex;
-  private long sharedVoteIndex;
 
   private RotatingSequencer(ModuleContext context, Roster roster, Parameters parameters) {
     this.self = roster.getSelf();
@@ -63,16 +70,21 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
     this.decisionSender = new DecisionSender(context);
     this.backupSlotTimer = new Timer(context, this::forwardBackupSlots);
     this.directVoteTimer = new Timer(context, this::voteDirectly);
+    this.channel =
+        new Channel<>(
+            context,
+            Ready.class,
+            (source, ready) -> readyIndexes.merge(source, ready.slotIndex(), Math::max));
     context.subscribe(VoteLog.SERVICE, this);
   }
 
-  /** Skips a coordinator that is not known to have voted recently, since it might lose the turn. */
+  /** Skips a coordinator that has fallen behind the decisions, since it might lose the turn. */
   private Peer chooseNextProposer() {
     int ownIndex = coordinators.indexOf(self);
-    long recentIndex = Math.min(log.getDecidedIndex(), log.getLastIndex() - 1);
+
     return IntStream.rangeClosed(1, coordinators.size())
         .mapToObj(distance -> coordinators.get((ownIndex + distance) % coordinators.size()))
-        .filter(candidate -> log.getVote(candidate) >= Math.max(recentIndex, 1))
+        .filter(candidate -> readyIndexes.getOrDefault(candidate, -1L) >= log.getDecidedIndex())
         .findFirst()
         .orElse(self);
   }
@@ -90,6 +102,9 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
     Peer collector = log.getNextProposer();
     if (source.equals(self)) {
       sendSlot(slotIndex, getFirstHops(getRelayIndex(self), getRelayIndex(collector)));
+    }
+    if (coordinators.contains(self)) {
+      channel.send(Rosters.exclude(coordinators, self.id()), new Ready(slotIndex));
     }
     if (group == null) {
       ownVoteReporter.expectVotes(slotIndex, collector);
@@ -147,12 +162,6 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   public void onVotes() {
     ownVoteReporter.onVotes();
     groupVoteReporter.onVotes();
-    if (coordinators.contains(self)
-        && log.getVote(self) > sharedVoteIndex
-        && sharedVoteIndex < lastSlotIndex) {
-      sharedVoteIndex = log.getVote(self);
-      log.sendVotes(Rosters.exclude(coordinators, self.id()));
-    }
   }
 
   @Override
@@ -169,7 +178,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   @Override
   public void onRoundOpened(Peer owner) {
     lastSlotIndex = 0;
-    sharedVoteIndex = 0;
+
     backupSlotIndexes.clear();
     ownVoteReporter.reset();
     groupVoteReporter.reset();

@@ -21,8 +21,13 @@ import org.baton.spi.service.VoteLog;
  * as long as the relay is late. Any set of paused relays therefore costs one timeout.
  */
 public final class Sequencer implements ProtocolModule, VoteLog.Events {
+  sealed interface Message {}
+
   /** Asks a member that may have voted through a late relay to vote directly. */
-  record VoteRequest(long slotIndex) {}
+  record VoteRequest(long slotIndex) implements Message {}
+
+  /** A relay's sign of life for a slot that was decided without its vote. */
+  record Acknowledgement(long slotIndex) implements Message {}
 
   private final Peer self;
   private final List<Peer> firstHops;
@@ -35,14 +40,18 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
   private final VoteReporter voteReporter;
   private final DecisionSender decisionSender;
   private final RelayMonitor relayMonitor;
-  private final Channel<VoteRequest> channel;
+  private final Channel<Message> channel;
   private Peer sequencer;
   private long lastProposedIndex;
+  private Peer lastProposer;
+  private long lastRelayedIndex;
+  private long acknowledgedIndex;
 
   /** This member passes its turns to {@code initialSequencer}, until a new round has an owner. */
   Sequencer(ModuleContext context, Roster roster, Parameters parameters, Peer initialSequencer) {
     this.self = roster.getSelf();
     this.sequencer = initialSequencer;
+    this.lastProposer = initialSequencer;
     RelayGroups groups = new RelayGroups(roster, parameters);
     RelayGroups.Group group = groups.getOwnGroup();
     List<Peer> subtree =
@@ -57,11 +66,7 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
     this.relayMonitor =
         new RelayMonitor(
             context, groups, RelayGroups.getRelayTimeoutNanos(parameters), this::bypassRelays);
-    this.channel =
-        new Channel<>(
-            context,
-            VoteRequest.class,
-            (source, request) -> voteReporter.expectVotes(request.slotIndex(), source));
+    this.channel = new Channel<>(context, Message.class, this::onMessage);
     context.subscribe(VoteLog.SERVICE, this);
   }
 
@@ -69,6 +74,9 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
     if (!source.equals(self)) {
       sendSlot(slotIndex, children);
       voteReporter.expectVotes(slotIndex, source);
+      lastProposer = proposer;
+      lastRelayedIndex = children.isEmpty() ? 0 : slotIndex;
+      acknowledgeIfUnreported();
       return;
     }
     lastProposedIndex = slotIndex;
@@ -102,6 +110,21 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
     decisionSender.coverSlot(lastProposedIndex, getProposalDestinations());
   }
 
+  private void acknowledgeIfUnreported() {
+    long slotIndex = Math.min(lastRelayedIndex, log.getDecidedIndex());
+    if (slotIndex > Math.max(acknowledgedIndex, voteReporter.getReportedOwnIndex())) {
+      acknowledgedIndex = slotIndex;
+      channel.send(lastProposer, new Acknowledgement(slotIndex));
+    }
+  }
+
+  private void onMessage(Peer source, Message message) {
+    switch (message) {
+      case VoteRequest(long slotIndex) -> voteReporter.expectVotes(slotIndex, source);
+      case Acknowledgement(long slotIndex) -> relayMonitor.recordAcknowledgement(source, slotIndex);
+    }
+  }
+
   @Override
   public void onVotes() {
     voteReporter.onVotes();
@@ -112,6 +135,7 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
     relayMonitor.recordDecision(slotIndex);
     pacer.proposeIfDue();
     decisionSender.onDecided();
+    acknowledgeIfUnreported();
   }
 
   /** The owner keeps the turn, because the previous sequencer may be the reason for the round. */

@@ -66,6 +66,11 @@ final class VoteReporter {
     }
   }
 
+  /** Returns the last vote of this member that was sent. Votes for decided slots are not sent. */
+  long getReportedOwnIndex() {
+    return reportedOwnIndex;
+  }
+
   /** Forgets the indexes of an earlier round. */
   void reset() {
     expectedIndex = 0;
@@ -77,9 +82,8 @@ final class VoteReporter {
     return reportedQuorumIndex < expectedIndex && getQuorumIndex() > reportedQuorumIndex;
   }
 
-  /** A relay's own vote is needed even for a decided slot, as its sign of life. */
   private boolean areVotesNeeded() {
-    return Math.min(log.getDecidedIndex(), reportedOwnIndex) < expectedIndex;
+    return log.getDecidedIndex() < expectedIndex;
   }
 
   private long getQuorumIndex() {
@@ -97,7 +101,9 @@ final class VoteReporter {
   private void reportVotes() {
     log.sendVotes(collector);
     reportedQuorumIndex = getQuorumIndex();
-    reportedOwnIndex = log.getVote(self);
+    if (log.getVote(self) > log.getDecidedIndex()) {
+      reportedOwnIndex = log.getVote(self);
+    }
     delayNanos = Math.min(2 * delayNanos, MAX_DELAY_NANOS);
     timer.cancel();
   }

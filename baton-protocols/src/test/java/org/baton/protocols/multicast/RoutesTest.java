@@ -1,0 +1,125 @@
+package org.baton.protocols.multicast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+import org.baton.api.Peer;
+import org.baton.protocols.Rosters;
+import org.baton.protocols.TestGroup;
+import org.baton.protocols.multicast.Overlay.Hop;
+import org.baton.spi.Roster;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RoutesTest {
+  private static Overlay createOverlay(String name, TestGroup group) {
+    return new Overlay(
+        group,
+        roster ->
+            switch (name) {
+              case "striped-tree" -> new StripedTreeRoutes(roster, 8);
+              case "grid" -> new GridRoutes(roster, 8);
+              default -> new DirectRoutes(roster);
+            });
+  }
+
+  @Provide
+  Arbitrary<TestGroup> groups() {
+    return TestGroup.generateGroups(160);
+  }
+
+  @Provide
+  Arbitrary<String> names() {
+    return Arbitraries.of("striped-tree", "grid", "direct");
+  }
+
+  @Property(tries = 150)
+  void blockOfAnyVoterReachesEachMemberOnceThroughEligibleRelays(
+      @ForAll("names") String name,
+      @ForAll("groups") TestGroup group,
+      @ForAll @IntRange(min = 1, max = 64) int sequence) {
+    Overlay overlay = createOverlay(name, group);
+    Roster roster = group.createRoster(group.roles().leader());
+
+    for (Peer writer : group.voters()) {
+      List<Hop> hops = overlay.traceBlock(writer, sequence);
+      assertThat(hops.stream().map(hop -> roster.getRank(hop.destination().id())).sorted())
+          .isEqualTo(
+              Rosters.exclude(group.getMembers(), writer.id()).stream()
+                  .map(member -> roster.getRank(member.id()))
+                  .toList());
+      assertThat(hops)
+          .allMatch(hop -> hop.source().equals(writer) || roster.isEligible(hop.source()));
+    }
+  }
+
+  @Property(tries = 100)
+  void stripesHaveDisjointInteriorMembers(@ForAll("groups") TestGroup group) {
+    Overlay overlay = createOverlay("striped-tree", group);
+
+    assertThat(
+            overlay.getWriters().stream()
+                .flatMap(
+                    writer -> overlay.traceBlock(writer, 1).stream().map(Hop::source).distinct()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Property(tries = 50)
+  void writersAreEligibleAndPreferThemselves(@ForAll("groups") TestGroup group) {
+    Roster roster = group.createRoster(group.roles().leader());
+    for (String name : List.of("striped-tree", "grid")) {
+      Overlay overlay = createOverlay(name, group);
+
+      assertThat(overlay.getWriters())
+          .isNotEmpty()
+          .doesNotHaveDuplicates()
+          .allMatch(roster::isEligible)
+          .allMatch(writer -> overlay.getRoutes(writer).getWriters().getFirst().equals(writer));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "striped-tree, 32, 0, 18, 2, 1.2",
+    "striped-tree, 400, 0, 18, 4, 1.3",
+    "striped-tree, 400, 30, 24, 4, 2.0",
+    "striped-tree, 1000, 0, 18, 4, 1.3",
+    "grid, 400, 0, 38, 3, 1.5",
+    "grid, 1000, 0, 62, 3, 1.25",
+  })
+  void boundsLinksDepthAndUpload(
+      String name,
+      int voterCount,
+      int demotedPercent,
+      int maxLinkCount,
+      int maxDepth,
+      double maxUploadRatio) {
+    TestGroup group = TestGroup.create(voterCount, 0, demotedPercent, 1);
+    Overlay overlay = createOverlay(name, group);
+
+    assertThat(overlay.getWriters())
+        .hasSize(8)
+        .doesNotContainAnyElementsOf(group.roles().coordinators());
+    assertThat(overlay.getMaxLinkCount()).isLessThanOrEqualTo(maxLinkCount);
+    assertThat(overlay.traceAllLanes()).allMatch(hop -> hop.depth() <= maxDepth);
+    assertThat(overlay.getMaxUploadRatio()).isLessThanOrEqualTo(maxUploadRatio);
+  }
+
+  @Property(tries = 12)
+  void demotionOrDepartureReplacesFewLinks(
+      @ForAll("names") String name, @ForAll @IntRange(min = 3, max = 399) int rank) {
+    TestGroup group = TestGroup.create(400);
+    Overlay overlay = createOverlay(name, group);
+
+    for (TestGroup changed :
+        List.of(group.demote(group.voters().get(rank)), group.removeVoter(rank))) {
+      assertThat(createOverlay(name, changed).countNewLinks(overlay)).isLessThan(120);
+    }
+  }
+}
