@@ -1,0 +1,34 @@
+package org.baton.checker;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.baton.checker.history.History;
+
+/** Checks every {@link Invariant}, from nothing but the histories and the fault log. */
+public final class Checker {
+  private Checker() {}
+
+  /** Checks a run that has drained. {@code histories} has one entry per incarnation. */
+  public static Map<Invariant, InvariantResult> check(List<History> histories, FaultLog faultLog) {
+    return check(new Timeline(histories, faultLog));
+  }
+
+  public static Map<Invariant, InvariantResult> check(Timeline timeline) {
+    Map<Invariant, Findings> collected = new EnumMap<>(Invariant.class);
+    Function<Invariant, Findings> findings =
+        key -> collected.computeIfAbsent(key, _ -> new Findings());
+    new OrderCheck(timeline, findings).run();
+    new SendCheck(timeline, findings).run();
+    ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
+    new SwapCheck(timeline, findings.apply(Invariant.SWAP_ATOMICITY)).run();
+    new MajorityCheck(timeline, findings.apply(Invariant.MAJORITY_REQUIRED)).run();
+    new RemovalCheck(timeline, findings.apply(Invariant.CRASH_REMOVAL_WITHIN_5_S)).run();
+    new RejoinCheck(timeline, findings.apply(Invariant.REJOIN_AS_NEW_MEMBER)).run();
+    new ProgressCheck(timeline, findings.apply(Invariant.NO_DEADLOCK)).run();
+    Map<Invariant, InvariantResult> results = new EnumMap<>(Invariant.class);
+    collected.forEach((invariant, value) -> results.put(invariant, value.toResult()));
+    return results;
+  }
+}

@@ -1,0 +1,10 @@
+package org.baton.checker;
+
+import java.util.Set;
+
+/** A view, with the member that installed it first and the time at which it did. */
+public record GroupView(long id, Set<Long> memberIds, long timeNanos, Incarnation installer) {
+  public boolean contains(Incarnation member) {
+    return memberIds.contains(member.getId());
+  }
+}

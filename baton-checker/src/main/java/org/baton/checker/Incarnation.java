@@ -1,0 +1,155 @@
+package org.baton.checker;
+
+import static org.baton.checker.TimeSpan.NEVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.api.Termination;
+import org.baton.checker.history.History;
+import org.baton.checker.history.HistoryEvent;
+import org.baton.checker.history.HistoryEvent.Terminated;
+import org.baton.checker.history.HistoryEvent.ViewInstalled;
+
+/** One history, joined with the faults that were aimed at it. */
+public final class Incarnation {
+  private final History history;
+  private final List<ViewInstalled> views;
+  private final Optional<Terminated> termination;
+  private final long killNanos;
+  private final long stopNanos;
+  private final long leaveNanos;
+  private final List<TimeSpan> pauses;
+  private final List<TimeSpan> slowSpans;
+  private final List<TimeSpan> degradedSpans;
+
+  /** {@code successorNanos} is when the member's next incarnation started. */
+  Incarnation(History history, long successorNanos, FaultLog log) {
+    this.history = history;
+    List<Fault> faults =
+        log.faults().stream().filter(f -> f.members().contains(history.getMemberIndex())).toList();
+    TimeSpan tenure = new TimeSpan(history.getStartNanos(), successorNanos);
+    views = history.getEvents(ViewInstalled.class);
+    termination = history.findFirst(Terminated.class).filter(e -> e.timeNanos() < log.endNanos());
+    killNanos = findFirstTime(faults, Fault.Kind.KILL, tenure);
+    stopNanos =
+        Math.min(
+            Math.min(killNanos, successorNanos),
+            termination.map(Terminated::timeNanos).orElse(NEVER));
+    leaveNanos =
+        Math.min(
+            findFirstTime(faults, Fault.Kind.LEAVE, tenure),
+            history
+                .findFirst(HistoryEvent.LeaveRequested.class)
+                .map(HistoryEvent::timeNanos)
+                .orElse(NEVER));
+    List<Fault> ownFaults = faults.stream().filter(f -> tenure.contains(f.timeNanos())).toList();
+    pauses = collectSpans(ownFaults, Fault.Kind.PAUSE, Fault.Kind.RESUME);
+    slowSpans = collectSpans(ownFaults, Fault.Kind.SLOW_CONSUMER, Fault.Kind.SLOW_CONSUMER_END);
+    // Network conditions belong to the address, so they outlive a restart.
+    degradedSpans = collectSpans(faults, Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END);
+  }
+
+  private static long findFirstTime(List<Fault> faults, Fault.Kind kind, TimeSpan tenure) {
+    return faults.stream()
+        .filter(f -> f.kind() == kind)
+        .mapToLong(Fault::timeNanos)
+        .filter(tenure::contains)
+        .min()
+        .orElse(NEVER);
+  }
+
+  private static List<TimeSpan> collectSpans(List<Fault> faults, Fault.Kind start, Fault.Kind end) {
+    List<TimeSpan> spans = new ArrayList<>();
+    long startNanos = NEVER;
+    for (Fault fault : faults) {
+      if (fault.kind() == start) {
+        startNanos = Math.min(startNanos, fault.timeNanos());
+      } else if (fault.kind() == end && startNanos != NEVER) {
+        spans.add(new TimeSpan(startNanos, fault.timeNanos()));
+        startNanos = NEVER;
+      }
+    }
+    if (startNanos != NEVER) {
+      spans.add(new TimeSpan(startNanos, NEVER));
+    }
+    return spans;
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  public long getId() {
+    return history.getId();
+  }
+
+  public int getMemberIndex() {
+    return history.getMemberIndex();
+  }
+
+  public long getLastIndex() {
+    return history.getDeliveries().getLastIndex();
+  }
+
+  public List<ViewInstalled> getViews() {
+    return views;
+  }
+
+  /** Returns the id of the last view that it had installed at {@code timeNanos}, or -1. */
+  long getViewIdAt(long timeNanos) {
+    for (ViewInstalled view : views.reversed()) {
+      if (view.timeNanos() <= timeNanos) {
+        return view.viewId();
+      }
+    }
+    return -1;
+  }
+
+  /** Returns its termination, unless that was part of the shutdown after the run. */
+  public Optional<Terminated> getTermination() {
+    return termination;
+  }
+
+  public boolean terminatedWith(Termination.Cause cause) {
+    return termination.filter(e -> e.termination().cause() == cause).isPresent();
+  }
+
+  public long getKillNanos() {
+    return killNanos;
+  }
+
+  /** Returns when it was killed, terminated or replaced, or {@link TimeSpan#NEVER}. */
+  public long getStopNanos() {
+    return stopNanos;
+  }
+
+  public long getLeaveNanos() {
+    return leaveNanos;
+  }
+
+  public List<TimeSpan> getPauses() {
+    return pauses;
+  }
+
+  /** Returns the spans in which its callbacks were slowed or blocked. */
+  public List<TimeSpan> getSlowSpans() {
+    return slowSpans;
+  }
+
+  /** Returns the spans in which its links were degraded. */
+  public List<TimeSpan> getDegradedSpans() {
+    return degradedSpans;
+  }
+
+  /** Returns the spans in which it was paused, slowed or on degraded links. */
+  public List<TimeSpan> getImpairments() {
+    return Stream.of(pauses, slowSpans, degradedSpans).flatMap(List::stream).toList();
+  }
+
+  @Override
+  public String toString() {
+    return history.toString();
+  }
+}

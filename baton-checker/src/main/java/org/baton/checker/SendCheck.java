@@ -1,0 +1,179 @@
+package org.baton.checker;
+
+import java.util.function.Function;
+import org.baton.checker.history.DeliveryLog;
+import org.baton.checker.history.DeliveryLog.SenderProgress;
+import org.baton.checker.history.HistoryEvent;
+import org.baton.checker.history.SendLog;
+
+/** Checks what every member delivered from a sender against that sender's sends and results. */
+final class SendCheck {
+  private final Timeline timeline;
+  private final Findings integrity;
+  private final Findings fifo;
+  private final Findings accepted;
+  private final Findings refused;
+
+  SendCheck(Timeline timeline, Function<Invariant, Findings> findings) {
+    this.timeline = timeline;
+    integrity = findings.apply(Invariant.PAYLOAD_INTEGRITY);
+    fifo = findings.apply(Invariant.SENDER_FIFO);
+    accepted = findings.apply(Invariant.ACCEPTED_DELIVERED);
+    refused = findings.apply(Invariant.REFUSED_NEVER_DELIVERED);
+  }
+
+  void run() {
+    for (Incarnation member : timeline.getMembers()) {
+      SentMessages sent = new SentMessages(member, fifo);
+      refused.addChecked(sent.getRefusedCount());
+      checkPayloads(member, sent);
+      checkAccepted(member);
+      checkUnknown(member, sent);
+      member
+          .getHistory()
+          .getEvents(HistoryEvent.Resolved.class)
+          .forEach(e -> checkResolution(member, e));
+      DeliveryLog deliveries = member.getHistory().getDeliveries();
+      integrity.addChecked(deliveries.getDeliveryCount());
+      for (long senderId : deliveries.getSenders().keySet()) {
+        if (timeline.findMember(senderId).isEmpty()) {
+          integrity.addViolation(
+              member,
+              "delivered messages from",
+              timeline.formatMember(senderId),
+              "which has no history");
+        }
+      }
+    }
+  }
+
+  private void checkPayloads(Incarnation sender, SentMessages sent) {
+    long firstUnsent = sent.findFirstUnsentSequence();
+    for (Incarnation receiver : timeline.getMembers()) {
+      SenderProgress progress =
+          receiver.getHistory().getDeliveries().getSenders().get(sender.getId());
+      if (progress == null) {
+        continue;
+      }
+      if (progress.sequence() >= firstUnsent) {
+        reportForeignPayload(
+            sent,
+            receiver
+                + " delivered sequence "
+                + firstUnsent
+                + " of "
+                + sender
+                + ", which no send returned");
+      } else if (sent.getInterruptedCount() > SentMessages.MAX_INTERRUPTED_SENDS) {
+        integrity.addNote(
+            sender,
+            "crashed during",
+            sent.getInterruptedCount(),
+            "sends, so its payloads are compared only between receivers");
+      } else if (!sent.matches(progress)) {
+        reportForeignPayload(
+            sent,
+            "the messages that "
+                + receiver
+                + " delivered from "
+                + sender
+                + " up to sequence "
+                + progress.sequence()
+                + " differ from those sent");
+      }
+    }
+  }
+
+  private void reportForeignPayload(SentMessages sent, String message) {
+    integrity.addViolation(message);
+    if (sent.getRefusedCount() > 0) {
+      refused.addViolation(message + "; the sender had", sent.getRefusedCount(), "refused sends");
+    }
+  }
+
+  private void checkAccepted(Incarnation sender) {
+    SendLog sends = sender.getHistory().getSends();
+    for (Incarnation survivor : timeline.getSurvivors()) {
+      accepted.addChecked(sends.getAcceptedSequence());
+      long missing = getLastSequence(survivor, sender.getId()) + 1;
+      if (missing <= sends.getAcceptedSequence()) {
+        accepted.addViolation(
+            "surviving",
+            survivor,
+            "never delivered sequence",
+            missing,
+            "of",
+            sender,
+            "which was accepted at",
+            timeline.formatTime(sends.findAcceptanceTime(missing)));
+      }
+    }
+  }
+
+  /** A message whose result is unknown is delivered by all survivors, or by no member at all. */
+  private void checkUnknown(Incarnation sender, SentMessages sent) {
+    long acceptedSequence = sender.getHistory().getSends().getAcceptedSequence();
+    long unknownCount = sent.getHighestSequence() + sent.getInterruptedCount() - acceptedSequence;
+    if (sender.getStopNanos() == TimeSpan.NEVER || unknownCount <= 0) {
+      return;
+    }
+    refused.addChecked(unknownCount);
+    long highest = findHighestDelivered(sender.getId());
+    for (Incarnation survivor : timeline.getSurvivors()) {
+      if (highest > acceptedSequence && getLastSequence(survivor, sender.getId()) < highest) {
+        refused.addViolation(
+            "sequence",
+            highest,
+            "of",
+            sender,
+            "has an unknown result and was delivered, but not by surviving",
+            survivor);
+      }
+    }
+  }
+
+  private void checkResolution(Incarnation resolver, HistoryEvent.Resolved event) {
+    refused.addChecked(1);
+    long senderId = event.id().senderId();
+    boolean isDelivered = event.id().sequence() <= findHighestDelivered(senderId);
+    boolean knowsRemoval =
+        timeline
+            .findMember(senderId)
+            .flatMap(timeline::findRemoval)
+            .filter(
+                removal ->
+                    resolver.getViewIdAt(event.timeNanos() - TimeSpan.MILLISECOND) >= removal.id())
+            .isPresent();
+    boolean isWrong =
+        switch (event.resolution()) {
+          case DELIVERED -> !isDelivered && !timeline.getSurvivors().isEmpty();
+          case NEVER_DELIVERED -> isDelivered;
+          case PENDING, SENDER_UNKNOWN -> knowsRemoval;
+        };
+    if (isWrong) {
+      refused.addViolation(
+          resolver,
+          "resolved sequence",
+          event.id().sequence(),
+          "of",
+          timeline.formatMember(senderId),
+          "as",
+          event.resolution(),
+          "at",
+          timeline.formatTime(event.timeNanos()),
+          "but it was",
+          isDelivered ? "delivered" : "never delivered");
+    }
+  }
+
+  private long findHighestDelivered(long senderId) {
+    return timeline.getMembers().stream()
+        .mapToLong(member -> getLastSequence(member, senderId))
+        .max()
+        .orElse(0);
+  }
+
+  private static long getLastSequence(Incarnation receiver, long senderId) {
+    return receiver.getHistory().getDeliveries().getLastSequence(senderId);
+  }
+}

@@ -1,0 +1,242 @@
+package org.baton.checker;
+
+import static org.baton.checker.TimeSpan.NEVER;
+import static org.baton.checker.TimeSpan.SECOND;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import org.baton.api.Termination;
+import org.baton.checker.history.History;
+import org.baton.checker.history.HistoryEvent.ViewInstalled;
+
+/** The course of a run, derived from its histories and its fault log. */
+public final class Timeline {
+  /** A view is in force this long before any application is told of it, at most. */
+  private static final long VIEW_DELIVERY_NANOS = SECOND;
+
+  private final FaultLog log;
+  private final List<Incarnation> members = new ArrayList<>();
+  private final Map<Long, Incarnation> membersById = new HashMap<>();
+  private final NavigableMap<Long, GroupView> views = new TreeMap<>();
+  private final NavigableMap<Long, GroupView> viewsByTime = new TreeMap<>();
+  private final Map<Long, GroupView> admissions = new HashMap<>();
+  private final Map<Long, GroupView> removals = new HashMap<>();
+  private final Map<Incarnation, List<TimeSpan>> outages = new ConcurrentHashMap<>();
+  private final Connectivity connectivity;
+  private final Set<Incarnation> survivors = new LinkedHashSet<>();
+
+  public Timeline(List<History> histories, FaultLog log) {
+    this.log = log;
+    List<History> ordered =
+        histories.stream()
+            .sorted(
+                Comparator.comparingInt(History::getMemberIndex)
+                    .thenComparingLong(History::getStartNanos))
+            .toList();
+    for (int i = 0; i < ordered.size(); i++) {
+      History history = ordered.get(i);
+      boolean isReplaced =
+          i + 1 < ordered.size() && ordered.get(i + 1).getMemberIndex() == history.getMemberIndex();
+      members.add(
+          new Incarnation(history, isReplaced ? ordered.get(i + 1).getStartNanos() : NEVER, log));
+      membersById.putIfAbsent(history.getId(), members.getLast());
+    }
+    collectViews();
+    connectivity = new Connectivity(log, membersById);
+    members.stream().filter(this::survives).forEach(survivors::add);
+  }
+
+  private void collectViews() {
+    Map<Long, Map.Entry<Incarnation, ViewInstalled>> firstInstallations = new TreeMap<>();
+    for (Incarnation member : members) {
+      for (ViewInstalled view : member.getViews()) {
+        if (view.timeNanos() <= log.endNanos()) {
+          firstInstallations.merge(
+              view.viewId(),
+              Map.entry(member, view),
+              (a, b) -> a.getValue().timeNanos() <= b.getValue().timeNanos() ? a : b);
+        }
+      }
+    }
+    Set<Long> previousIds = Set.of();
+    for (var first : firstInstallations.values()) {
+      ViewInstalled event = first.getValue();
+      GroupView view =
+          new GroupView(
+              event.viewId(), Set.copyOf(event.memberIds()), event.timeNanos(), first.getKey());
+      views.put(view.id(), view);
+      viewsByTime.put(view.timeNanos(), view);
+      view.memberIds().forEach(id -> admissions.putIfAbsent(id, view));
+      previousIds.stream()
+          .filter(id -> !view.memberIds().contains(id))
+          .forEach(id -> removals.putIfAbsent(id, view));
+      previousIds = view.memberIds();
+    }
+  }
+
+  private boolean survives(Incarnation member) {
+    long lastNanos = log.endNanos();
+    return member.getStopNanos() > lastNanos
+        && findAdmission(member).isPresent()
+        && findRemoval(member).isEmpty()
+        && !TimeSpan.anyContains(member.getPauses(), lastNanos)
+        && !TimeSpan.anyContains(member.getSlowSpans(), lastNanos)
+        && !TimeSpan.anyContains(getOutages(member), lastNanos);
+  }
+
+  public FaultLog getFaultLog() {
+    return log;
+  }
+
+  public List<Incarnation> getMembers() {
+    return Collections.unmodifiableList(members);
+  }
+
+  /** Returns the members that end the run in the view, running, and with a majority. */
+  public Set<Incarnation> getSurvivors() {
+    return Collections.unmodifiableSet(survivors);
+  }
+
+  public Optional<Incarnation> findMember(long id) {
+    return Optional.ofNullable(membersById.get(id));
+  }
+
+  /** Returns the last incarnation of {@code memberIndex} that started by {@code timeNanos}. */
+  public Optional<Incarnation> findMemberAt(int memberIndex, long timeNanos) {
+    return members.reversed().stream()
+        .filter(
+            m -> m.getMemberIndex() == memberIndex && m.getHistory().getStartNanos() <= timeNanos)
+        .findFirst();
+  }
+
+  /** Returns all views by id. */
+  public NavigableMap<Long, GroupView> getViews() {
+    return Collections.unmodifiableNavigableMap(views);
+  }
+
+  public Optional<GroupView> findViewAt(long timeNanos) {
+    return Optional.ofNullable(viewsByTime.floorEntry(timeNanos)).map(Map.Entry::getValue);
+  }
+
+  /** Returns the first view that contains {@code member}. */
+  public Optional<GroupView> findAdmission(Incarnation member) {
+    return Optional.ofNullable(admissions.get(member.getId()));
+  }
+
+  /** Returns the view that removed {@code member}. */
+  public Optional<GroupView> findRemoval(Incarnation member) {
+    return Optional.ofNullable(removals.get(member.getId()));
+  }
+
+  /** Returns the view that removed {@code member} while it ran and had not asked to leave. */
+  public Optional<GroupView> findEviction(Incarnation member) {
+    // An evicted member can learn of the view before any application does.
+    long endNanos =
+        member.terminatedWith(Termination.Cause.EVICTED)
+                && member.getStopNanos() < member.getKillNanos()
+            ? NEVER
+            : member.getStopNanos();
+    return findRemoval(member)
+        .filter(view -> view.timeNanos() < Math.min(endNanos, member.getLeaveNanos()));
+  }
+
+  public List<TimeSpan> getPartitionSpans() {
+    return connectivity.getPartitionSpans();
+  }
+
+  /** Returns the spans in which {@code member} had no two-way links to a majority of the view. */
+  public List<TimeSpan> getOutages(Incarnation member) {
+    return outages.computeIfAbsent(
+        member,
+        _ ->
+            collectSpans(
+                member,
+                timeNanos ->
+                    findViewAt(timeNanos)
+                        .filter(view -> connectivity.lacksMajority(member, view, timeNanos, false))
+                        .isPresent()));
+  }
+
+  /**
+   * Returns the spans in which {@code member} could not hear from a majority of any view that it
+   * may have been in: the last one that it installed, or a later one that contains it.
+   */
+  public List<TimeSpan> findCertainOutages(Incarnation member) {
+    if (getOutages(member).isEmpty()) {
+      return List.of();
+    }
+    return collectSpans(
+        member,
+        timeNanos -> {
+          long ownId = member.getViewIdAt(timeNanos);
+          long latestId =
+              findViewAt(timeNanos + VIEW_DELIVERY_NANOS).map(GroupView::id).orElse(ownId);
+          List<GroupView> candidates =
+              views.subMap(ownId, true, Math.max(ownId, latestId), true).values().stream()
+                  .filter(view -> view.contains(member))
+                  .toList();
+          return !candidates.isEmpty()
+              && candidates.stream()
+                  .allMatch(view -> connectivity.lacksMajority(member, view, timeNanos, true));
+        });
+  }
+
+  /**
+   * Returns since when {@code member} has certainly lacked a majority of {@code view}, if it does.
+   */
+  OptionalLong findOutageStart(Incarnation member, GroupView view, long timeNanos) {
+    return connectivity.getChangeTimes().headSet(timeNanos, true).descendingSet().stream()
+        .mapToLong(Long::longValue)
+        .takeWhile(changeNanos -> connectivity.lacksMajority(member, view, changeNanos, true))
+        .min();
+  }
+
+  private List<TimeSpan> collectSpans(Incarnation member, LongPredicate condition) {
+    NavigableSet<Long> times = new TreeSet<>(connectivity.getChangeTimes());
+    if (times.isEmpty()) {
+      return List.of();
+    }
+    for (long viewNanos : viewsByTime.tailMap(times.first()).keySet()) {
+      times.addAll(List.of(viewNanos - VIEW_DELIVERY_NANOS, viewNanos));
+    }
+    long startNanos = member.getHistory().getStartNanos();
+    times.addAll(List.of(startNanos, NEVER));
+    List<TimeSpan> spans = new ArrayList<>();
+    for (long timeNanos : times.subSet(startNanos, Math.max(startNanos, member.getStopNanos()))) {
+      if (condition.test(timeNanos)) {
+        long nextNanos = Objects.requireNonNull(times.higher(timeNanos));
+        spans.add(new TimeSpan(timeNanos, Math.min(nextNanos, member.getStopNanos())));
+      }
+    }
+    return TimeSpan.merge(spans, 0);
+  }
+
+  /** Formats a time as seconds from the start of the run. */
+  public String formatTime(long timeNanos) {
+    return timeNanos >= NEVER
+        ? "never"
+        : String.format(Locale.ROOT, "%.3f s", (timeNanos - log.startNanos()) / 1e9);
+  }
+
+  String formatMember(long id) {
+    return findMember(id)
+        .map(Incarnation::toString)
+        .orElse("the member with id " + Long.toHexString(id));
+  }
+}
