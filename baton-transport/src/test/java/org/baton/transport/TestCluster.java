@@ -48,10 +48,11 @@ final class TestCluster implements AutoCloseable {
             config.build(),
             new TransportSettings(
                 backend, allocator, resolver, idleTimeout, controlLimits, bulkLimits));
-    int id = nodes.size() + 1;
+    long id = ProcessHandle.current().pid() << 16 | nodes.size();
     String host = bindAddress.substring(0, bindAddress.lastIndexOf(':'));
     nodes.add(
-        new TestNode(network, new Peer(id, "node" + id, host, host + ":" + network.getPort())));
+        new TestNode(
+            network, new Peer(id, "node" + nodes.size(), host, host + ":" + network.getPort())));
     return nodes.getLast();
   }
 

@@ -1,0 +1,72 @@
+package org.baton.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import org.baton.transport.Handshake.Purpose;
+import org.baton.transport.Handshake.RefusedException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class HandshakeTest {
+  private static final int VERSION_OFFSET = 8;
+
+  @AutoClose private final TestCluster cluster = new TestCluster();
+  private final TestNode server = cluster.addNode();
+
+  @Test
+  void refusesAnotherGroupWithOneLineReason() {
+    cluster.group = "other\ngroup";
+    TestNode client = cluster.addNode();
+    client.sendText(server.getSeedPeer(), "join");
+    cluster.pollUntil(() -> !client.refusals.isEmpty());
+
+    assertThat(client.refusals)
+        .containsExactly("group 'other group' differs from the member's group, 'orders'");
+    assertThat(client.downPeers).isEmpty();
+    assertThat(server.frames).isEmpty();
+    assertThat(server.getCounter("handshakes_refused")).isOne();
+  }
+
+  @Test
+  void refusesAnotherWireVersion() throws IOException {
+    assertRefused(
+        RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 2),
+        "wire version 2 differs from the member's, 1");
+  }
+
+  @Test
+  void refusesAnotherProtocol() throws IOException {
+    assertRefused(
+        Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", US_ASCII), "no plaintext Baton handshake");
+  }
+
+  @Test
+  void refusesTruncatedHello() throws IOException {
+    assertRefused(
+        RawClient.createHello(Purpose.CONTROL).setInt(0, 10).writerIndex(14),
+        "the handshake is malformed");
+  }
+
+  @Test
+  void ignoresFrameThatFollowsRefusedHello() throws IOException {
+    ByteBuf hello = RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 2);
+    assertRefused(hello.writeBytes(RawClient.createHello(Purpose.CONTROL)), "wire version 2");
+    assertThat(server.getCounter("connections_established")).isZero();
+  }
+
+  private void assertRefused(ByteBuf hello, String reason) throws IOException {
+    try (RawClient client = RawClient.connect(server)) {
+      assertThatThrownBy(() -> cluster.pollDuring(() -> client.exchangeHandshake(hello)))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining(reason);
+      assertThat(client.socket().getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(server.getCounter("handshakes_refused")).isOne();
+    assertThat(server.frames).isEmpty();
+  }
+}
