@@ -98,7 +98,7 @@ class StateTransferTest {
     TestMember joiner = new TestMember();
     GroupState state = createState(joiner, donors);
     EpochStart start =
-        new EpochStart(entrySlot, Round.firstOf(0), 0, state, Map.of(), Map.of(), List.of());
+        new EpochStart(entrySlot, Round.firstOf(0), 0, state, Map.of(), Map.of(), 0, 0);
     joiner.member.notifyGroup(events -> events.onEpoch(start));
     joiner.member.notifyState(state);
     return joiner;

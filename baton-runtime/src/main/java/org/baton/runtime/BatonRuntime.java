@@ -1,0 +1,86 @@
+package org.baton.runtime;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.baton.api.Application;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.api.SwapRequest;
+import org.baton.core.member.StackMember;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.core.stack.ModuleIdentity;
+import org.baton.core.stack.ServiceStack;
+import org.baton.core.state.GroupState;
+import org.baton.runtime.loader.JarModuleLoader;
+import org.baton.runtime.loader.SwapSigner;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Parameters;
+import org.baton.spi.Roster;
+import org.baton.transport.security.CredentialGenerator;
+
+/** The implementation behind {@link Baton}, found through the {@link ServiceLoader}. */
+public final class BatonRuntime implements Baton.Implementation {
+  private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
+
+  @Override
+  public Member found(MemberConfig config, Application application) {
+    ModuleLoader loader = new JarModuleLoader(config);
+    config.modules().forEach(spec -> validateFoundingModule(config, spec, loader));
+    return RuntimeMember.start(
+        config, loader, (self, platform) -> StackMember.found(self, config, application, platform));
+  }
+
+  @Override
+  public Member join(MemberConfig config, Application application) {
+    if (config.seeds().isEmpty()) {
+      throw new IllegalArgumentException("seeds is empty; a member joins through at least one");
+    }
+    return RuntimeMember.start(
+        config,
+        new JarModuleLoader(config),
+        (self, platform) -> StackMember.join(self, config, application, platform));
+  }
+
+  @Override
+  public List<ModuleDescription> listModules() {
+    return JarModuleLoader.listModules();
+  }
+
+  @Override
+  public SwapRequest sign(Credentials operator, String group, SwapRequest request) {
+    return SwapSigner.sign(operator, group, request);
+  }
+
+  @Override
+  public void createCredentials(Path directory, String group) {
+    CredentialGenerator.generateAll(directory, group, CREDENTIAL_VALIDITY);
+  }
+
+  /** Constructs the module in a stack that never starts, which also validates its parameters. */
+  private static void validateFoundingModule(
+      MemberConfig config, ModuleSpec spec, ModuleLoader loader) {
+    String prefix = "cannot found a group with the " + spec.kind() + " module " + spec + ": ";
+    if (spec.hasArtifact()) {
+      throw new IllegalArgumentException(prefix + "a founding module must be on the class path");
+    }
+    Peer founder = new Peer(1, config.name(), config.host(), config.advertisedAddress());
+    Roster roster = GroupState.found(founder, config.modules()).membership().createRoster(founder);
+    Parameters parameters = new Parameters(spec.parameters());
+    try {
+      ModuleFactory factory = loader.load(spec, null);
+      new ServiceStack(() -> 0)
+          .install(
+              new ModuleIdentity(1, spec.name()),
+              context -> factory.create(context, roster, parameters));
+      parameters.requireAllRead();
+    } catch (ModuleLoader.Refused | IllegalArgumentException e) {
+      throw new IllegalArgumentException(prefix + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package org.baton.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BiFunction;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.MemberStatus;
+import org.baton.api.MessageId;
+import org.baton.api.Peer;
+import org.baton.api.Resolution;
+import org.baton.api.SendResult;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.api.View;
+import org.baton.core.member.StackMember;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.core.platform.Platform;
+import org.baton.transport.TcpNetwork;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link StackMember} with its threads and its network. */
+final class RuntimeMember implements Member {
+  private static final Logger LOG = LoggerFactory.getLogger(RuntimeMember.class);
+  private static final SecureRandom ID_GENERATOR = new SecureRandom();
+
+  /** Leaves the watchdog time to replace a protocol thread that is stuck. */
+  private static final Duration NETWORK_CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(1);
+
+  private final StackMember member;
+  private final TcpNetwork network;
+  private final RuntimePlatform platform;
+  private final Watchdog watchdog;
+  private final Thread watchdogThread;
+
+  private RuntimeMember(
+      StackMember member, TcpNetwork network, ProtocolLoop loop, RuntimePlatform platform) {
+    this.member = member;
+    this.network = network;
+    this.platform = platform;
+    Peer self = member.getSelf();
+    watchdog =
+        new Watchdog(
+            member.getGuard(),
+            RuntimePlatform.createThreadBuilder("protocol", self),
+            () -> loop.run(member));
+    // This thread keeps the JVM alive while the member runs.
+    watchdogThread =
+        RuntimePlatform.createThreadBuilder("watchdog", self).daemon(false).unstarted(watchdog);
+  }
+
+  /** Binds the address, and runs the member that {@code createMember} returns. */
+  static RuntimeMember start(
+      MemberConfig config,
+      ModuleLoader loader,
+      BiFunction<Peer, Platform, StackMember> createMember) {
+    if (config.advertisedAddress().matches("(0\\.0\\.0\\.0|\\[[0:]+]):\\d+")) {
+      throw new IllegalArgumentException(
+          "advertisedAddress '%s' is a wildcard; set an address that other members can connect to"
+              .formatted(config.advertisedAddress()));
+    }
+    TcpNetwork network = TcpNetwork.bind(config);
+    try {
+      Peer self = createIdentity(config, network.getPort());
+      ProtocolLoop loop = new ProtocolLoop(network);
+      RuntimePlatform platform = new RuntimePlatform(self, network, loader, loop);
+      StackMember stackMember = createMember.apply(self, platform);
+      RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
+      network.start(self, stackMember.getReceiver());
+      member.watchdogThread.start();
+      return member;
+    } catch (RuntimeException | Error e) {
+      network.close();
+      throw e;
+    }
+  }
+
+  private static Peer createIdentity(MemberConfig config, int boundPort) {
+    String address = config.advertisedAddress().replaceFirst(":0+$", ":" + boundPort);
+    String name = config.name().equals(config.advertisedAddress()) ? address : config.name();
+    return new Peer(ID_GENERATOR.nextLong(1, Long.MAX_VALUE), name, config.host(), address);
+  }
+
+  @Override
+  public Peer getSelf() {
+    return member.getSelf();
+  }
+
+  @Override
+  public CompletableFuture<View> whenJoined() {
+    return member.whenJoined();
+  }
+
+  @Override
+  public CompletableFuture<SendResult> multicast(ByteBuffer payload) {
+    return member.multicast(payload);
+  }
+
+  @Override
+  public long offer(ByteBuffer payload) {
+    return member.offer(payload);
+  }
+
+  @Override
+  public long getAcceptedSequence() {
+    return member.getAcceptedSequence();
+  }
+
+  @Override
+  public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
+    return member.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public Resolution resolve(MessageId id) {
+    return member.resolve(id);
+  }
+
+  @Override
+  public CompletableFuture<SwapRecord> swap(SwapRequest request) {
+    return member.swap(request);
+  }
+
+  @Override
+  public MemberStatus getStatus() {
+    MemberStatus status = member.getStatus();
+    Map<String, Long> counters = new TreeMap<>(status.counters());
+    counters.putAll(network.getCounters());
+    counters.put("threads_abandoned", watchdog.getAbandonedThreadCount());
+    return new MemberStatus(
+        status.view(),
+        status.roles(),
+        status.modules(),
+        status.hasMajority(),
+        status.orderedIndex(),
+        status.swaps(),
+        status.departures(),
+        Collections.unmodifiableMap(counters));
+  }
+
+  @Override
+  public CompletableFuture<Void> leave() {
+    return member.leave();
+  }
+
+  /** Waits until the address is free, and briefly for {@link Application#onTerminated}. */
+  @Override
+  public void close() {
+    member.close();
+    try {
+      if (!watchdogThread.join(NETWORK_CLOSE_TIMEOUT)) {
+        LOG.warn("{} is still closing after {}", getSelf(), NETWORK_CLOSE_TIMEOUT);
+      } else if (!platform.isDeliveryThread() && !awaitCallbacks()) {
+        LOG.warn("{} is closed, but one of its callbacks is still running", getSelf());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean awaitCallbacks() throws InterruptedException {
+    CountDownLatch idle = new CountDownLatch(1);
+    platform.getDeliveryExecutor().execute(idle::countDown);
+    return idle.await(CALLBACK_TIMEOUT.toNanos(), NANOSECONDS);
+  }
+}

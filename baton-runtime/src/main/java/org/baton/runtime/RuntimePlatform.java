@@ -1,0 +1,131 @@
+package org.baton.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.random.RandomGenerator;
+import org.baton.api.Peer;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.core.platform.Network;
+import org.baton.core.platform.Platform;
+import org.baton.transport.TcpNetwork;
+
+/** The real threads, clock, network and temporary files of one member. */
+final class RuntimePlatform implements Platform {
+  private static final long IDLE_THREAD_TIMEOUT_SECONDS = 10;
+  private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
+
+  private final TcpNetwork network;
+  private final ModuleLoader moduleLoader;
+  private final ProtocolLoop protocolLoop;
+  private final RandomGenerator random;
+  private final ThreadPoolExecutor deliveryExecutor;
+  private final ThreadPoolExecutor resultExecutor;
+  private final ThreadPoolExecutor backgroundExecutor;
+
+  RuntimePlatform(Peer self, TcpNetwork network, ModuleLoader moduleLoader, ProtocolLoop loop) {
+    this.network = network;
+    this.moduleLoader = moduleLoader;
+    this.protocolLoop = loop;
+    random = new SplittableRandom(self.id());
+    ThreadFactory deliveryThreads = createThreadBuilder("delivery", self).daemon(false).factory();
+    deliveryExecutor =
+        createSerialExecutor(
+            task -> deliveryThreads.newThread(() -> ScopedValue.where(DELIVERING, this).run(task)));
+    resultExecutor =
+        createSerialExecutor(createThreadBuilder("result", self).daemon(false).factory());
+    // Unbounded, because a snapshot or a class initializer that blocks must not delay other work.
+    backgroundExecutor =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            SECONDS,
+            new SynchronousQueue<>(),
+            createThreadBuilder("background", self).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  static Thread.Builder.OfPlatform createThreadBuilder(String role, Peer self) {
+    return Thread.ofPlatform().name("baton-" + role + "-" + self);
+  }
+
+  /** With a core size of 0, every task passes through the queue, so none can overtake another. */
+  private static ThreadPoolExecutor createSerialExecutor(ThreadFactory threads) {
+    return new ThreadPoolExecutor(
+        0, 1, IDLE_THREAD_TIMEOUT_SECONDS, SECONDS, new LinkedBlockingQueue<>(), threads);
+  }
+
+  boolean isDeliveryThread() {
+    return DELIVERING.isBound() && DELIVERING.get() == this;
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public Network getNetwork() {
+    return network;
+  }
+
+  @Override
+  public ModuleLoader getModuleLoader() {
+    return moduleLoader;
+  }
+
+  @Override
+  public Executor getProtocolExecutor() {
+    return protocolLoop;
+  }
+
+  @Override
+  public Executor getDeliveryExecutor() {
+    return deliveryExecutor;
+  }
+
+  @Override
+  public Executor getResultExecutor() {
+    return resultExecutor;
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return backgroundExecutor;
+  }
+
+  /** On POSIX systems the file is unlinked at once, so even a crash leaves nothing behind. */
+  @Override
+  public SeekableByteChannel createSpoolFile() throws IOException {
+    return Files.newByteChannel(
+        Files.createTempFile("baton-", ".spool"),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  @Override
+  public void shutDown() {
+    protocolLoop.stop();
+    backgroundExecutor.shutdownNow();
+    deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
+    resultExecutor.setKeepAliveTime(1, MILLISECONDS);
+    network.close();
+  }
+}

@@ -1,0 +1,89 @@
+package org.baton.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.baton.core.stack.AbandonedThreadError;
+import org.baton.core.stack.HandlerGuard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the protocol thread, and replaces it when a supervised handler does not return.
+ *
+ * <p>The watchdog counts its own ticks and never reads a clock. A stopped process or a long garbage
+ * collection suspends both threads, and counts as one tick.
+ */
+final class Watchdog implements Runnable {
+  static final Duration TICK = Duration.ofMillis(100);
+  static final int TIMEOUT_TICKS = 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+
+  /** A handler cannot be abandoned during a call into the stack, but those calls are short. */
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(1);
+
+  private final HandlerGuard guard;
+  private final Thread.Builder protocolThreads;
+  private final Runnable protocolLoop;
+  private final AtomicLong abandonedThreadCount = new AtomicLong();
+
+  /** {@code protocolLoop} runs on each new protocol thread. */
+  Watchdog(HandlerGuard guard, Thread.Builder.OfPlatform protocolThreads, Runnable protocolLoop) {
+    this.guard = guard;
+    // An abandoned thread may never end, and must not keep the JVM alive.
+    this.protocolThreads = protocolThreads.daemon();
+    this.protocolLoop = protocolLoop;
+  }
+
+  long getAbandonedThreadCount() {
+    return abandonedThreadCount.get();
+  }
+
+  /** Returns when a protocol thread that was not abandoned has ended. */
+  @Override
+  public void run() {
+    while (true) {
+      Thread thread = protocolThreads.start(this::runProtocolLoop);
+      if (!watchThread(thread)) {
+        return;
+      }
+      abandonedThreadCount.incrementAndGet();
+      thread.interrupt();
+    }
+  }
+
+  private void runProtocolLoop() {
+    try {
+      protocolLoop.run();
+    } catch (AbandonedThreadError e) {
+      LOG.debug("an abandoned thread has ended", e);
+    }
+  }
+
+  /** Returns true if it has abandoned {@code thread}, and false if the thread has ended. */
+  private boolean watchThread(Thread thread) {
+    HandlerGuard.Execution observed = null;
+    int tickCount = 0;
+    while (!joinThread(thread, tickCount < TIMEOUT_TICKS ? TICK : RETRY_INTERVAL)) {
+      HandlerGuard.Execution current = guard.getCurrentExecution();
+      tickCount = current != null && current == observed ? tickCount + 1 : 0;
+      observed = current;
+      if (current != null && tickCount >= TIMEOUT_TICKS && current.tryAbandon()) {
+        Throwable location = new Throwable("the stack of " + thread.getName());
+        location.setStackTrace(thread.getStackTrace());
+        LOG.error("a handler of {} did not return; abandoning its thread", current, location);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean joinThread(Thread thread, Duration timeout) {
+    try {
+      return thread.join(timeout);
+    } catch (InterruptedException e) {
+      LOG.debug("the watchdog ignores an interrupt while its member is running", e);
+      return false;
+    }
+  }
+}
