@@ -23,6 +23,7 @@ import picocli.CommandLine.ParseResult;
     description = "Group communication whose protocols are replaced under traffic.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      SimulateCommand.class,
       CommandLine.HelpCommand.class,
     },
     exitCodeListHeading = "%nExit codes:%n",

@@ -1,0 +1,80 @@
+package org.baton.cli;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.baton.simulator.SeedRange;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.Totals;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** The options and the report that the simulator's subcommands share. */
+final class SeedOptions {
+  private static final int MAX_PRINTED_VIOLATIONS = 3;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "FIRST..LAST",
+      description = "The seeds to run, or one seed. Default: ${DEFAULT-VALUE}.")
+  private String seeds = "1..100";
+
+  @Option(
+      names = "--threads",
+      paramLabel = "T",
+      description = "How many seeds run in parallel. Default: one per core.")
+  private int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--trace",
+      description = "Print the schedule, the events and the members' logs, one seed at a time.")
+  private boolean trace;
+
+  /** Returns the receiver of trace lines, or null without {@code --trace}. */
+  @Nullable Consumer<String> getTraceOutput(PrintWriter output) {
+    return trace ? output::println : null;
+  }
+
+  /** Runs the seeds, prints each failure and the totals, and returns the exit code. */
+  int runSeeds(LongFunction<Outcome> run, String replayCommand, PrintWriter output) {
+    SeedRange range = SeedRange.parse(seeds);
+    if (threadCount < 1) {
+      throw new IllegalArgumentException("--threads " + threadCount + " is below 1");
+    }
+    Totals totals = new Totals();
+    List<Long> failedSeeds = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    range.runAll(
+        trace ? 1 : threadCount,
+        run,
+        outcome -> {
+          totals.addAll(outcome.totals());
+          if (range.getCount() == 1) {
+            output.printf("trace hash: %016x%n", outcome.traceHash());
+          }
+          if (!outcome.passed()) {
+            failedSeeds.add(outcome.seed());
+            printFailure(outcome, replayCommand, output);
+          }
+        });
+    output.print(totals);
+    output.printf(
+        Locale.ROOT,
+        "%d of %d seeds passed in %.1f s%n",
+        range.getCount() - failedSeeds.size(),
+        range.getCount(),
+        (System.nanoTime() - startNanos) / 1e9);
+    return failedSeeds.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static void printFailure(Outcome outcome, String replayCommand, PrintWriter output) {
+    outcome.violations().stream()
+        .limit(MAX_PRINTED_VIOLATIONS)
+        .forEach(violation -> output.println("seed " + outcome.seed() + " FAILED " + violation));
+    output.println("  replay: " + replayCommand + " --seeds " + outcome.seed() + " --trace");
+  }
+}

@@ -1,0 +1,50 @@
+package org.baton.simulator;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.baton.simulator.cluster.Outcome;
+
+/** The seeds from {@code first} to {@code last}, inclusive. */
+public record SeedRange(long first, long last) {
+  public SeedRange {
+    if (first < 0 || last < first) {
+      throw new IllegalArgumentException(
+          "seeds " + first + ".." + last + " must satisfy 0 <= FIRST <= LAST");
+    }
+  }
+
+  /** Parses {@code FIRST..LAST}, or a single seed. */
+  public static SeedRange parse(String text) {
+    if (!text.strip().matches("\\d{1,18}(\\.\\.\\d{1,18})?")) {
+      throw new IllegalArgumentException("seeds '" + text + "' is not FIRST..LAST or one number");
+    }
+    String[] bounds = text.strip().split("\\.\\.", -1);
+    return new SeedRange(Long.parseLong(bounds[0]), Long.parseLong(bounds[bounds.length - 1]));
+  }
+
+  public long getCount() {
+    return last - first + 1;
+  }
+
+  /** Runs each seed on one of {@code threadCount} threads, and reports in the order of seeds. */
+  public void runAll(int threadCount, LongFunction<Outcome> run, Consumer<Outcome> report) {
+    // The window bounds memory, and is wide enough that one slow seed leaves no thread idle.
+    int windowSize = 64 * threadCount;
+    Queue<CompletableFuture<Outcome>> window = new ArrayDeque<>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+      for (long next = first; next <= last; next++) {
+        long seed = next;
+        window.add(CompletableFuture.supplyAsync(() -> run.apply(seed), threads));
+        if (window.size() >= windowSize) {
+          report.accept(window.remove().join());
+        }
+      }
+      window.forEach(outcome -> report.accept(outcome.join()));
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package org.baton.simulator.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.baton.api.Artifact;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.api.SwapRequest;
+import org.baton.api.Termination;
+import org.baton.checker.Invariant;
+import org.baton.simulator.platform.EventQueue;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SeededRandom;
+import org.baton.simulator.platform.SimulatedNetwork;
+import org.baton.simulator.platform.Trace;
+import org.baton.simulator.platform.World;
+
+/** A simulated group. A script drives it by acting on its members and advancing virtual time. */
+public final class Cluster {
+  /** Ends a run that cannot continue. Its violation is already reported. */
+  static final class Abort extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_EVENTS_PER_MEMBER = 1_000_000;
+  private static final int MAX_VIOLATIONS = 100;
+
+  private final World world;
+  private final ClusterSettings settings;
+  private final SeededRandom random;
+  private final ModuleCatalog catalog;
+  private final Workload workload;
+  private final FaultInjector faults;
+  private final List<SimulatedMember> members = new ArrayList<>();
+  private final List<SimulatedMember> incarnations = new ArrayList<>();
+  private final List<Violation> violations = new ArrayList<>();
+  private final Totals totals = new Totals();
+  private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
+  private boolean evictionForbidden;
+  private int pendingRejoinCount;
+  private int swapCount;
+
+  Cluster(World world, ClusterSettings settings) {
+    this.world = world;
+    this.settings = settings;
+    random = world.splitRandom();
+    catalog = new ModuleCatalog(world.splitRandom());
+    workload = new Workload(this);
+    faults = new FaultInjector(this);
+  }
+
+  public World getWorld() {
+    return world;
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public ModuleCatalog getCatalog() {
+    return catalog;
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public FaultInjector getFaults() {
+    return faults;
+  }
+
+  public Totals getTotals() {
+    return totals;
+  }
+
+  /** Returns the latest incarnation at each node, by node index. */
+  public List<SimulatedMember> getMembers() {
+    return Collections.unmodifiableList(members);
+  }
+
+  /** Returns every incarnation, in the order in which they started. */
+  public List<SimulatedMember> getIncarnations() {
+    return Collections.unmodifiableList(incarnations);
+  }
+
+  public List<SimulatedMember> listRunning() {
+    return members.stream().filter(SimulatedMember::isRunning).toList();
+  }
+
+  public List<SimulatedMember> listActive() {
+    return members.stream().filter(SimulatedMember::isActive).toList();
+  }
+
+  /** Returns the running coordinators, leader first, as the most advanced member knows them. */
+  public List<SimulatedMember> listCoordinators() {
+    List<Peer> coordinators =
+        listActive().stream()
+            .map(SimulatedMember::getApplication)
+            .max(Comparator.comparingLong(SimulatedApplication::getLastIndex))
+            .map(SimulatedApplication::getCoordinators)
+            .orElse(List.of());
+    return coordinators.stream()
+        .flatMap(peer -> listRunning().stream().filter(member -> member.getSelf().equals(peer)))
+        .toList();
+  }
+
+  /** Returns the sum of one status counter over all incarnations. */
+  public long sumCounter(String name) {
+    return incarnations.stream()
+        .mapToLong(member -> member.getStatus().counters().getOrDefault(name, 0L))
+        .sum();
+  }
+
+  /** Returns a request with an id that is equal in every replay. */
+  public SwapRequest createSwap(SwapRequest.Mode mode, List<ModuleSpec> modules, Artifact... jars) {
+    swapCount++;
+    return new SwapRequest("swap-" + swapCount, mode, modules, List.of(jars), "");
+  }
+
+  /** {@code newObserver} runs inside callbacks, so it must {@link #schedule} any fault. */
+  public void setObserver(BiConsumer<Milestone, SimulatedMember> newObserver) {
+    observer = newObserver;
+  }
+
+  /** Makes any eviction of a running member a violation. */
+  public void forbidEvictions() {
+    evictionForbidden = true;
+  }
+
+  public void schedule(long delayNanos, Runnable action) {
+    world.getEvents().schedule(delayNanos, action);
+  }
+
+  public void runFor(Duration duration) {
+    runEvents(Long.MAX_VALUE, duration);
+  }
+
+  /** Runs {@code count} events, or fewer if {@code timeout} elapses first. */
+  public void runEvents(long count, Duration timeout) {
+    EventQueue events = world.getEvents();
+    long deadlineNanos = events.getNanos() + timeout.toNanos();
+    for (long remaining = count; remaining > 0 && events.runNext(deadlineNanos); remaining--) {
+      if (events.getExecutedCount() > MAX_EVENTS_PER_MEMBER * members.size()) {
+        throw abort("livelock", "the run exceeded " + MAX_EVENTS_PER_MEMBER + " events per member");
+      }
+    }
+  }
+
+  /** Tests {@code condition} every 10 ms. Returns false if {@code timeout} elapses first. */
+  public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = world.getNanos() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (world.getNanos() >= deadlineNanos) {
+        return false;
+      }
+      runFor(Duration.ofNanos(POLL_INTERVAL_NANOS));
+    }
+    return true;
+  }
+
+  /** Runs until {@code result} is complete, and ends the run if that takes over a minute. */
+  public <T> T await(CompletableFuture<T> result) {
+    if (!runUntil(result::isDone, Duration.ofMinutes(1))) {
+      throw abort(Invariant.NO_DEADLOCK.getKey(), "a request has no result after 60 s");
+    }
+    return result.join();
+  }
+
+  public void reportViolation(String check, String detail) {
+    Violation violation = new Violation(check, detail);
+    print(Trace.SIMULATOR, "VIOLATION " + violation);
+    if (violations.size() < MAX_VIOLATIONS) {
+      violations.add(violation);
+    }
+  }
+
+  /** Adds a line to the trace. */
+  public void print(Object source, Object text) {
+    if (world.getTrace().isPrinting()) {
+      world.getTrace().print(source, text.toString());
+    }
+  }
+
+  List<Violation> getViolations() {
+    return List.copyOf(violations);
+  }
+
+  Abort abort(String check, String detail) {
+    reportViolation(check, detail);
+    return new Abort();
+  }
+
+  void reportMilestone(Milestone milestone, SimulatedMember member) {
+    observer.accept(milestone, member);
+  }
+
+  /** Founds the group, and starts the other members within 100 ms. */
+  void startInitialMembers() {
+    startMember(0);
+    for (int index = 1; index < settings.memberCount(); index++) {
+      runFor(Duration.ofNanos(random.nextLong(MILLISECONDS.toNanos(100) / settings.memberCount())));
+      startMember(index);
+    }
+  }
+
+  /** Starts a new incarnation at an existing node, or at the next unused one. */
+  SimulatedMember startMember(int nodeIndex) {
+    List<String> seeds =
+        IntStream.range(0, members.size())
+            .filter(index -> index != nodeIndex && (index < 3 || members.get(index).isActive()))
+            .limit(32)
+            .mapToObj(SimulatedNetwork::getAddress)
+            .toList();
+    MemberConfig config = settings.createConfig(nodeIndex, seeds);
+    long id = random.getGenerator().nextLong() | 1;
+    Peer self = new Peer(id, config.name(), config.host(), config.advertisedAddress());
+    SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config);
+    print(member, "starts");
+    incarnations.add(member);
+    if (nodeIndex == members.size()) {
+      members.add(member);
+    } else {
+      members.set(nodeIndex, member);
+    }
+    return member;
+  }
+
+  void onJoined(SimulatedMember member) {
+    for (SimulatedMember earlier : incarnations) {
+      if (earlier.getIndex() == member.getIndex() && !earlier.isRunning()) {
+        member.resolveUnknownSends(earlier);
+      }
+    }
+  }
+
+  /** An evicted member joins again, as an application would make it do. */
+  void onTerminated(SimulatedMember member, Termination termination) {
+    totals.add("terminations", termination.cause().name(), 1);
+    if (termination.cause() != Termination.Cause.EVICTED) {
+      return;
+    }
+    if (evictionForbidden) {
+      reportViolation("no_false_eviction", member + " was evicted: " + termination.detail());
+    }
+    pendingRejoinCount++;
+    schedule(random.nextNanos(10, 1000), () -> rejoin(member));
+  }
+
+  private void rejoin(SimulatedMember evicted) {
+
+    pendingRejoinCount--;
+    if (members.get(evicted.getIndex()).equals(evicted)) {
+      startMember(evicted.getIndex());
+    }
+  }
+
+  boolean hasPendingRejoin() {
+    return pendingRejoinCount > 0;
+  }
+}

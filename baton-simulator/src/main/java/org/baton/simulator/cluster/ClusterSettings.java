@@ -1,0 +1,56 @@
+package org.baton.simulator.cluster;
+
+import java.util.List;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleSpec;
+import org.baton.simulator.platform.SimulatedNetwork;
+
+/**
+ * How the members of a simulated group are configured.
+ *
+ * @param memberCount the size of the initial view
+ * @param hostCount the number of failure domains over which members are spread
+ * @param modules the initial modules; a kind that is missing gets its default
+ * @param snapshotBytes the size of the application's state
+ */
+public record ClusterSettings(
+    int memberCount,
+    int hostCount,
+    List<ModuleSpec> modules,
+    int sendBufferBytes,
+    long retentionBytes,
+    int snapshotBytes) {
+
+  /** One member per host, with the default modules. */
+  public static ClusterSettings of(int memberCount) {
+    return new ClusterSettings(memberCount, Integer.MAX_VALUE, List.of(), 32 << 20, 2L << 30, 1000);
+  }
+
+  public ClusterSettings withModules(List<ModuleSpec> newModules) {
+    return new ClusterSettings(
+        memberCount, hostCount, newModules, sendBufferBytes, retentionBytes, snapshotBytes);
+  }
+
+  public ClusterSettings withBuffers(int newSendBufferBytes, long newRetentionBytes) {
+    return new ClusterSettings(
+        memberCount, hostCount, modules, newSendBufferBytes, newRetentionBytes, snapshotBytes);
+  }
+
+  public ClusterSettings withSnapshotBytes(int newSnapshotBytes) {
+    return new ClusterSettings(
+        memberCount, hostCount, modules, sendBufferBytes, retentionBytes, newSnapshotBytes);
+  }
+
+  MemberConfig createConfig(int nodeIndex, List<String> seeds) {
+    MemberConfig.Builder builder =
+        MemberConfig.builder("simulation", SimulatedNetwork.getAddress(nodeIndex))
+            .name("m" + nodeIndex)
+            .host("host" + nodeIndex % hostCount)
+            .seeds(seeds)
+            .sendBufferBytes(sendBufferBytes)
+            .retentionBytes(retentionBytes)
+            .disableSecurity();
+    modules.forEach(builder::module);
+    return builder.build();
+  }
+}

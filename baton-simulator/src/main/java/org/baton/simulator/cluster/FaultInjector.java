@@ -1,0 +1,293 @@
+package org.baton.simulator.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.baton.checker.Fault;
+import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.SerialExecutor;
+import org.baton.simulator.platform.SimulatedNetwork;
+import org.baton.simulator.platform.SimulatedProcess;
+import org.baton.simulator.platform.Trace;
+
+/** Applies faults, lifts them after their duration, and logs both for the checker. */
+public final class FaultInjector {
+  /** A fault of the whole network is also logged for this many nodes that may join during it. */
+  private static final int MAX_LATER_NODES = 32;
+
+  private final Cluster cluster;
+  private final SimulatedNetwork network;
+  private final List<Fault> log = new ArrayList<>();
+  private final Set<Runnable> pendingLifts = new LinkedHashSet<>();
+  private final Set<String> busyTargets = new HashSet<>();
+  private final Map<Fault.Kind, Map<Integer, Integer>> spanDepths = new EnumMap<>(Fault.Kind.class);
+
+  FaultInjector(Cluster cluster) {
+    this.cluster = cluster;
+    this.network = cluster.getWorld().getNetwork();
+  }
+
+  /** A {@code silent} crash is a power loss; otherwise the member's address refuses connections. */
+  public void crash(SimulatedMember member, boolean silent) {
+    if (member.isRunning()) {
+      member.crash(silent);
+      count(silent ? "silent_crash" : "crash", member);
+      record(Fault.Kind.KILL, List.of(member.getIndex()));
+    }
+  }
+
+  /** Starts a new incarnation at the address of a member that has crashed or shut down. */
+  public SimulatedMember restart(SimulatedMember member) {
+    count("restart", member);
+    record(Fault.Kind.RESTART, List.of(member.getIndex()));
+    return cluster.startMember(member.getIndex());
+  }
+
+  /** Starts a member at a new address. */
+  public SimulatedMember join() {
+    int nodeIndex = cluster.getMembers().size();
+    count("join", "m" + nodeIndex);
+    record(Fault.Kind.JOIN, List.of(nodeIndex));
+    return cluster.startMember(nodeIndex);
+  }
+
+  public void leave(SimulatedMember member) {
+    count("leave", member);
+    record(Fault.Kind.LEAVE, List.of(member.getIndex()));
+    member.leave();
+  }
+
+  public void pause(SimulatedMember member, Duration duration) {
+    SimulatedProcess process = member.getProcess();
+    applyToMember("pause", Effect.PAUSE, member, duration, process::pause, process::resume);
+  }
+
+  /** Deschedules the member's protocol thread for up to {@code maxStall} at a time. */
+  public void starve(SimulatedMember member, Duration maxStall, Duration duration) {
+    SimulatedProcess process = member.getProcess();
+    applyToMember(
+        "starve",
+        Effect.DEGRADE,
+        member,
+        duration,
+        () -> process.setMaxStallNanos(maxStall.toNanos()),
+        () -> process.setMaxStallNanos(0));
+  }
+
+  /** Delays all frames from and to the member. */
+  public void delay(SimulatedMember member, Duration delay, Duration duration) {
+    applyToMember(
+        "delay",
+        Effect.DEGRADE,
+        member,
+        duration,
+        () -> network.setExtraDelay(member.getIndex(), delay.toNanos()),
+        () -> network.setExtraDelay(member.getIndex(), 0));
+  }
+
+  public void slowConsumer(SimulatedMember member, Duration messageCost, Duration duration) {
+    SimulatedApplication application = member.getApplication();
+    applyToMember(
+        "slow_consumer",
+        Effect.SLOW_CONSUMER,
+        member,
+        duration,
+        () -> application.setMessageCostNanos(messageCost.toNanos()),
+        () -> application.setMessageCostNanos(0));
+  }
+
+  public void blockConsumer(SimulatedMember member, Duration duration) {
+    SerialExecutor thread = member.getProcess().getDeliveryExecutor();
+    applyToMember(
+        "blocked_consumer",
+        Effect.SLOW_CONSUMER,
+        member,
+        duration,
+        thread::suspend,
+        thread::resume);
+  }
+
+  /**
+   * Separates {@code side} from all other nodes, unless there is a partition already.
+   *
+   * @param oneWay drop only the frames to {@code side}
+   */
+  public void partition(List<SimulatedMember> side, boolean oneWay, Duration duration) {
+    List<Integer> inside = listIndexes(side);
+    List<Integer> outside =
+        listIndexes(cluster.getMembers()).stream().filter(node -> !inside.contains(node)).toList();
+    if (inside.isEmpty() || outside.isEmpty()) {
+      return;
+    }
+    BitSet isInside = new BitSet();
+    inside.forEach(isInside::set);
+    int nodeCount = cluster.getMembers().size();
+    SimulatedNetwork.LinkSet links =
+        (source, destination) ->
+            Math.max(source, destination) < nodeCount
+                && isInside.get(source) != isInside.get(destination)
+                && (!oneWay || isInside.get(destination));
+    if (busyTargets.add("partition")) {
+      network.block(links);
+      count(oneWay ? "one_way_partition" : "partition", side + " for " + duration);
+      log.add(Fault.ofPartition(cluster.getWorld().getNanos(), List.of(inside, outside), oneWay));
+      scheduleLift(
+          "partition",
+          duration,
+          () -> {
+            record(Fault.Kind.HEAL, List.of());
+            network.unblock(links);
+          });
+    }
+  }
+
+  /** Drops the frames from {@code first} to {@code second}, and unless {@code oneWay}, back. */
+  public void breakLink(
+      SimulatedMember first, SimulatedMember second, boolean oneWay, Duration duration) {
+    int firstNode = first.getIndex();
+    int secondNode = second.getIndex();
+    SimulatedNetwork.LinkSet links =
+        (source, destination) ->
+            (source == firstNode && destination == secondNode)
+                || (!oneWay && source == secondNode && destination == firstNode);
+    apply(
+        oneWay ? "one_way_broken_link" : "broken_link",
+        Effect.DEGRADE,
+        List.of(first, second),
+        duration,
+        () -> network.block(links),
+        () -> network.unblock(links));
+  }
+
+  /** Loses, duplicates and reorders the given shares of all frames. */
+  public void degradeNetwork(double loss, double duplicate, double reorder, Duration duration) {
+    NetworkConditions original = network.getConditions();
+    apply(
+        "degraded_network",
+        Effect.DEGRADE_ALL,
+        List.of(),
+        duration,
+        () -> network.setConditions(original.withErrorRates(loss, duplicate, reorder)),
+        () -> network.setConditions(original));
+  }
+
+  /** Lifts every fault that has a duration. */
+  public void liftAll() {
+    List.copyOf(pendingLifts).forEach(Runnable::run);
+  }
+
+  /** Tells whether a fault with a duration is in effect. */
+  public boolean hasActiveFault() {
+    return !pendingLifts.isEmpty();
+  }
+
+  List<Fault> getLog() {
+    return List.copyOf(log);
+  }
+
+  /** How a fault with a duration appears in the log. */
+  private enum Effect {
+    PAUSE(Fault.Kind.PAUSE, Fault.Kind.RESUME),
+    SLOW_CONSUMER(Fault.Kind.SLOW_CONSUMER, Fault.Kind.SLOW_CONSUMER_END),
+    DEGRADE(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END),
+    DEGRADE_ALL(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END);
+
+    final Fault.Kind start;
+    final Fault.Kind end;
+
+    Effect(Fault.Kind start, Fault.Kind end) {
+      this.start = start;
+      this.end = end;
+    }
+  }
+
+  private void applyToMember(
+      String name,
+      Effect effect,
+      SimulatedMember member,
+      Duration duration,
+      Runnable start,
+      Runnable end) {
+    if (member.isRunning()) {
+      apply(name, effect, List.of(member), duration, start, end);
+    }
+  }
+
+  /** Does nothing if the same targets already have a fault with this effect. */
+  private void apply(
+      String name,
+      Effect effect,
+      List<SimulatedMember> targets,
+      Duration duration,
+      Runnable start,
+      Runnable end) {
+    List<Integer> nodes = listIndexes(targets);
+    String key = effect + " " + nodes;
+    if (busyTargets.add(key)) {
+      start.run();
+      count(name, targets + " for " + duration);
+      List<Integer> affectedNodes = effect == Effect.DEGRADE_ALL ? listAllNodes() : nodes;
+      record(effect.start, updateDepths(effect, affectedNodes, 1));
+      scheduleLift(
+          key,
+          duration,
+          () -> {
+            record(effect.end, updateDepths(effect, affectedNodes, -1));
+            end.run();
+          });
+    }
+  }
+
+  /** Returns the nodes whose span starts or ends, because spans in the log cannot nest. */
+  private List<Integer> updateDepths(Effect effect, List<Integer> nodes, int change) {
+    Map<Integer, Integer> depths = spanDepths.computeIfAbsent(effect.start, _ -> new HashMap<>());
+    List<Integer> changedNodes = new ArrayList<>();
+    for (int node : nodes) {
+      if (depths.merge(node, change, Integer::sum) == Math.max(change, 0)) {
+        changedNodes.add(node);
+      }
+    }
+    return changedNodes;
+  }
+
+  private List<Integer> listAllNodes() {
+    return IntStream.range(0, cluster.getMembers().size() + MAX_LATER_NODES).boxed().toList();
+  }
+
+  private void scheduleLift(String key, Duration duration, Runnable action) {
+    Runnable lift =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (pendingLifts.remove(this)) {
+              busyTargets.remove(key);
+              cluster.print(Trace.SIMULATOR, "lifts " + key);
+              action.run();
+            }
+          }
+        };
+    pendingLifts.add(lift);
+    cluster.schedule(duration.toNanos(), lift);
+  }
+
+  private void count(String name, Object target) {
+    cluster.getTotals().add("faults", name, 1);
+    cluster.print(Trace.SIMULATOR, "FAULT " + name + " " + target);
+  }
+
+  private void record(Fault.Kind kind, List<Integer> nodes) {
+    log.add(Fault.of(cluster.getWorld().getNanos(), kind, nodes));
+  }
+
+  private static List<Integer> listIndexes(List<SimulatedMember> members) {
+    return members.stream().map(SimulatedMember::getIndex).toList();
+  }
+}

@@ -1,0 +1,177 @@
+package org.baton.simulator.cluster;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.baton.api.MemberStatus;
+import org.baton.api.Peer;
+import org.baton.api.Refusal;
+import org.baton.api.SwapRecord;
+import org.baton.api.View;
+import org.baton.checker.Invariant;
+
+/** The liveness checks, for a group whose faults have been lifted. */
+public final class ProgressCheck {
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Long enough to finish a decided view change, and then to notice a missing majority. */
+  private static final Duration MAJORITY_LOSS_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int PROBE_BYTES = 16;
+
+  private final Cluster cluster;
+
+  public ProgressCheck(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Runs until the members agree and have no pending work, and ends the run if they never do. */
+  public void awaitConvergence() {
+    if (!cluster.runUntil(() -> findObstacle().isEmpty(), CONVERGENCE_TIMEOUT)) {
+      throw abortWithoutProgress();
+    }
+  }
+
+  /**
+   * Demands that the group converges and then accepts a message from every member. If crashes have
+   * destroyed the majority of its view, demands that it accepts nothing instead.
+   *
+   * @return whether the group has a majority
+   */
+  boolean demandProgress() {
+    long lossDeadlineNanos = cluster.getWorld().getNanos() + MAJORITY_LOSS_TIMEOUT.toNanos();
+    cluster.runUntil(
+        () ->
+            findObstacle().isEmpty()
+                || (cluster.getWorld().getNanos() >= lossDeadlineNanos && isMajorityLost()),
+        CONVERGENCE_TIMEOUT);
+    if (findObstacle().isPresent()) {
+      if (!isMajorityLost()) {
+        throw abortWithoutProgress();
+      }
+      demandRefusals();
+      return false;
+    }
+    for (SimulatedMember member : cluster.listRunning()) {
+      long result = member.send(new byte[PROBE_BYTES]);
+      if (result < 0) {
+        cluster.reportViolation(
+            Invariant.NO_DEADLOCK.getKey(),
+            member + " refuses a send in a healthy group: " + Refusal.fromCode(result));
+      }
+    }
+    awaitConvergence();
+    return true;
+  }
+
+  private void demandRefusals() {
+    cluster.runFor(Duration.ofSeconds(5));
+    long acceptedCount = countAccepted();
+    for (SimulatedMember member : cluster.listRunning()) {
+      if (member.send(new byte[PROBE_BYTES]) > 0) {
+        cluster.reportViolation(
+            Invariant.MAJORITY_REQUIRED.getKey(), member + " queues a send without a majority");
+      }
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    if (countAccepted() != acceptedCount) {
+      cluster.reportViolation(
+          Invariant.MAJORITY_REQUIRED.getKey(), "a message was accepted without a majority");
+    }
+  }
+
+  private long countAccepted() {
+    return cluster.listRunning().stream().mapToLong(SimulatedMember::getAcceptedSequence).sum();
+  }
+
+  /**
+   * Tells whether half of the survivors' latest view, or of a later view that only crashed members
+   * knew, has crashed. Members that terminated by the protocol's own decision do not count, so an
+   * eviction or a leave that strands the group is still a liveness violation.
+   */
+  private boolean isMajorityLost() {
+    long latestViewId =
+        cluster.listRunning().stream()
+            .mapToLong(member -> member.getStatus().view().id())
+            .max()
+            .orElse(0);
+    Set<Peer> crashed = new HashSet<>();
+    Map<Long, View> views = new HashMap<>();
+    for (SimulatedMember member : cluster.getIncarnations()) {
+      View view = member.getStatus().view();
+      if (view.id() >= latestViewId && !view.members().isEmpty()) {
+        views.put(view.id(), view);
+      }
+      if (member.getProcess().isCrashed()) {
+        crashed.add(member.getSelf());
+      }
+    }
+    return views.values().stream()
+        .map(View::members)
+        .anyMatch(voters -> 2 * voters.stream().filter(crashed::contains).count() >= voters.size());
+  }
+
+  private Optional<String> findObstacle() {
+    List<SimulatedMember> members = cluster.listRunning();
+    if (members.isEmpty() || cluster.hasPendingRejoin()) {
+      return Optional.of("no member is running, or an evicted member has not rejoined");
+    }
+    SimulatedApplication first = members.getFirst().getApplication();
+    Set<Peer> running = members.stream().map(SimulatedMember::getSelf).collect(Collectors.toSet());
+    if (!running.equals(Set.copyOf(first.getView().members()))) {
+      return Optional.of(
+          "%s has %s, but the running members are %s"
+              .formatted(members.getFirst(), first.getView(), members));
+    }
+    for (SimulatedMember member : members) {
+      Optional<String> obstacle = member.findPendingWork().or(() -> findLag(member, first));
+      if (obstacle.isPresent()) {
+        return obstacle;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> findLag(SimulatedMember member, SimulatedApplication reference) {
+    SimulatedApplication application = member.getApplication();
+    MemberStatus status = member.getStatus();
+    if (application.getView().id() != reference.getView().id()
+        || application.getLastIndex() != reference.getLastIndex()
+        || application.getLastIndex() != status.orderedIndex()) {
+      return Optional.of(
+          "%s is at view %d and index %d of %d, and another member at view %d and index %d"
+              .formatted(
+                  member,
+                  application.getView().id(),
+                  application.getLastIndex(),
+                  status.orderedIndex(),
+                  reference.getView().id(),
+                  reference.getLastIndex()));
+    }
+    if (!status.hasMajority()) {
+      return Optional.of(member + " reports that it has no majority");
+    }
+    Set<String> openSwapIds = new TreeSet<>();
+    for (SwapRecord swap : application.getSwaps()) {
+      if (swap.state() == SwapRecord.State.PREPARING) {
+        openSwapIds.add(swap.id());
+      } else {
+        openSwapIds.remove(swap.id());
+      }
+    }
+    return openSwapIds.stream().findFirst().map(id -> member + " has no outcome of " + id);
+  }
+
+  private Cluster.Abort abortWithoutProgress() {
+    return cluster.abort(
+        Invariant.NO_DEADLOCK.getKey(),
+        "after %d s without faults, %s"
+            .formatted(CONVERGENCE_TIMEOUT.toSeconds(), findObstacle().orElseThrow()));
+  }
+}

@@ -1,0 +1,231 @@
+package org.baton.simulator.cluster;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.baton.api.Application;
+import org.baton.api.MemberConfig;
+import org.baton.api.MemberStatus;
+import org.baton.api.Message;
+import org.baton.api.MessageId;
+import org.baton.api.Peer;
+import org.baton.api.Refusal;
+import org.baton.api.Resolution;
+import org.baton.api.Roles;
+import org.baton.api.Snapshot;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.checker.history.History;
+import org.baton.checker.history.HistoryRecorder;
+import org.baton.checker.history.MemoryHistorySink;
+import org.baton.core.member.StackMember;
+import org.baton.simulator.platform.SimulatedProcess;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation of a member: the production {@link StackMember}, its process and its history. */
+public final class SimulatedMember {
+  private final Cluster cluster;
+  private final SimulatedProcess process;
+  private final MemoryHistorySink sink = new MemoryHistorySink();
+  private final HistoryRecorder recorder;
+  private final SimulatedApplication application;
+  private final StackMember member;
+  private final List<CompletableFuture<?>> requests = new ArrayList<>();
+  private @Nullable MemberStatus statusAtCrash;
+  private long sentSequence;
+  private boolean leaving;
+
+  /** Founds the group if {@code config} has no seeds. */
+  SimulatedMember(Cluster cluster, int nodeIndex, Peer self, MemberConfig config) {
+    this.cluster = cluster;
+    process = new SimulatedProcess(cluster.getWorld(), nodeIndex, self, cluster.getCatalog());
+    recorder = new HistoryRecorder(nodeIndex, sink, cluster.getWorld()::getNanos);
+    application = new SimulatedApplication(cluster, this);
+    Application callbacks = new CrashFilter(recorder.wrap(application));
+    member =
+        config.seeds().isEmpty()
+            ? StackMember.found(self, config, callbacks, process)
+            : StackMember.join(self, config, callbacks, process);
+    recorder.attach(member);
+    process.start(member);
+  }
+
+  public int getIndex() {
+    return process.getNodeIndex();
+  }
+
+  public Peer getSelf() {
+    return process.getSelf();
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public SimulatedApplication getApplication() {
+    return application;
+  }
+
+  public MemberStatus getStatus() {
+    return statusAtCrash != null ? statusAtCrash : member.getStatus();
+  }
+
+  public History readHistory() {
+    return sink.readHistory();
+  }
+
+  /** Tells whether the member has neither crashed nor terminated. */
+  public boolean isRunning() {
+    return !process.isCrashed() && application.getTermination() == null;
+  }
+
+  /** Tells whether the member is running, has joined, and has not asked to leave. */
+  public boolean isActive() {
+    return isRunning() && application.hasJoined() && !leaving;
+  }
+
+  /** Tells whether the member's application could make a call now. */
+  public boolean canCall() {
+    return isRunning() && !process.isPaused();
+  }
+
+  public long getAcceptedSequence() {
+    return recorder.recordAcceptedSequence();
+  }
+
+  /** Returns the result of {@link Member#offer}. The first 8 bytes of the payload are replaced. */
+  public long send(byte[] payload) {
+    ByteBuffer buffer = ByteBuffer.wrap(payload);
+    HistoryRecorder.setScheduledTime(buffer, cluster.getWorld().getNanos());
+    long result = recorder.offer(buffer);
+    sentSequence = Math.max(sentSequence, result);
+    cluster.getTotals().add("sends", result > 0 ? "queued" : Refusal.fromCode(result).name(), 1);
+    // The member must have copied the payload.
+    Arrays.fill(payload, (byte) 0);
+    return result;
+  }
+
+  public CompletableFuture<SwapRecord> swap(SwapRequest request) {
+    cluster.print(
+        this, "requests " + request.id() + ": " + request.mode() + " " + request.modules());
+    CompletableFuture<SwapRecord> result = recorder.swap(request);
+    requests.add(result);
+    cluster.reportMilestone(Milestone.SWAP_REQUESTED, this);
+    return result;
+  }
+
+  void leave() {
+    leaving = true;
+    requests.add(recorder.leave());
+  }
+
+  /** Queries the first and last of the messages whose result {@code earlier} never learned. */
+  void resolveUnknownSends(SimulatedMember earlier) {
+    long acceptedSequence = earlier.readHistory().getSends().getAcceptedSequence();
+    if (acceptedSequence < earlier.sentSequence) {
+      for (long sequence : new long[] {acceptedSequence + 1, earlier.sentSequence}) {
+        Resolution resolution = recorder.resolve(new MessageId(earlier.getSelf().id(), sequence));
+        cluster.getTotals().add("resolutions", resolution.name(), 1);
+      }
+    }
+  }
+
+  void crash(boolean silent) {
+    recorder.recordAcceptedSequence();
+    statusAtCrash = member.getStatus();
+    process.crash(silent);
+    member.close();
+  }
+
+  /** Describes what the member is still waiting for. */
+  Optional<String> findPendingWork() {
+    if (!application.hasJoined()) {
+      return Optional.of(this + " has not joined");
+    } else if (leaving) {
+      return Optional.of(this + " has not left");
+    } else if (getAcceptedSequence() < sentSequence) {
+      return Optional.of(
+          "%s sent %d messages, and %d are accepted"
+              .formatted(this, sentSequence, getAcceptedSequence()));
+    }
+    return hasPendingRequest()
+        ? Optional.of(this + " has a swap without result")
+        : Optional.empty();
+  }
+
+  boolean hasPendingRequest() {
+    return !requests.stream().allMatch(CompletableFuture::isDone);
+  }
+
+  void finishHistory() {
+    recorder.finish();
+  }
+
+  @Override
+  public String toString() {
+    return getSelf().toString();
+  }
+
+  /** Hides the callbacks that follow a crash, which a dead process would not run. */
+  private final class CrashFilter implements Application {
+    private final Application next;
+
+    CrashFilter(Application next) {
+      this.next = next;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      runUnlessCrashed(() -> next.onMessage(message));
+    }
+
+    @Override
+    public void onView(View view) {
+      runUnlessCrashed(() -> next.onView(view));
+    }
+
+    @Override
+    public void onSwap(SwapRecord swap) {
+      runUnlessCrashed(() -> next.onSwap(swap));
+    }
+
+    @Override
+    public void onRoles(Roles roles) {
+      runUnlessCrashed(() -> next.onRoles(roles));
+    }
+
+    @Override
+    public Snapshot takeSnapshot() {
+      return process.isCrashed() ? _ -> {} : next.takeSnapshot();
+    }
+
+    @Override
+    public void restore(long index, InputStream snapshot) throws IOException {
+      if (!process.isCrashed()) {
+        next.restore(index, snapshot);
+      }
+    }
+
+    @Override
+    public void onTerminated(Termination termination) {
+      if (termination.cause() == Termination.Cause.FAILED) {
+        cluster.reportViolation(
+            "member_failed", SimulatedMember.this + ": " + termination.detail());
+      }
+      runUnlessCrashed(() -> next.onTerminated(termination));
+    }
+
+    private void runUnlessCrashed(Runnable callback) {
+      if (!process.isCrashed()) {
+        callback.run();
+      }
+    }
+  }
+}

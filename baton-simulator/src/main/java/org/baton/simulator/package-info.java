@@ -1,0 +1,5 @@
+/** Runs the production stack on virtual time, under seeded faults. */
+@NullMarked
+package org.baton.simulator;
+
+import org.jspecify.annotations.NullMarked;

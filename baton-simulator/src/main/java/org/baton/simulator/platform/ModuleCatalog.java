@@ -1,0 +1,75 @@
+package org.baton.simulator.platform;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.spi.ModuleFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The code that simulated members can load. A jar is random bytes that stand for some factories: a
+ * member gets a factory only if it presents those bytes, so the group must really distribute them.
+ */
+public final class ModuleCatalog implements ModuleLoader {
+  private static final String CLASS_PATH = "";
+  private static final List<ModuleFactory> BUILT_IN_FACTORIES =
+      ServiceLoader.load(ModuleFactory.class, ModuleCatalog.class.getClassLoader()).stream()
+          .map(ServiceLoader.Provider::get)
+          .toList();
+
+  private final Map<String, List<ModuleFactory>> factoriesByHash = new HashMap<>();
+  private final SeededRandom random;
+
+  public ModuleCatalog(SeededRandom random) {
+    this.random = random;
+    factoriesByHash.put(CLASS_PATH, BUILT_IN_FACTORIES);
+  }
+
+  public static List<ModuleFactory> getBuiltInFactories() {
+    return BUILT_IN_FACTORIES;
+  }
+
+  /** Returns the built-in modules of one kind, with default parameters. */
+  public static List<ModuleSpec> listBuiltIn(ModuleKind kind, int groupSize) {
+    return BUILT_IN_FACTORIES.stream()
+        .map(ModuleFactory::describe)
+        .filter(module -> module.kind() == kind && module.maxGroupSize() >= groupSize)
+        .map(module -> ModuleSpec.of(kind, module.name()))
+        .toList();
+  }
+
+  /** Returns a new jar that contains {@code factories}. */
+  public Artifact createJar(List<ModuleFactory> factories) {
+    Artifact jar = new Artifact(random.nextBytes((int) random.nextLogUniform(1 << 10, 300 << 10)));
+    factoriesByHash.put(jar.getHash(), factories);
+    return jar;
+  }
+
+  @Override
+  public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
+    String hash = artifact == null ? CLASS_PATH : artifact.getHash();
+    if (!hash.equals(spec.artifactHash())) {
+      throw new IllegalStateException(spec + " was loaded from the jar '" + hash + "'");
+    }
+    for (ModuleFactory factory : factoriesByHash.getOrDefault(hash, List.of())) {
+      ModuleDescription module = factory.describe();
+      if (module.kind() == spec.kind() && module.name().equals(spec.name())) {
+        return factory;
+      }
+    }
+    throw new Refused("there is no " + spec.kind() + " module " + spec);
+  }
+
+  @Override
+  public Optional<String> authorize(SwapRequest request) {
+    return Optional.empty();
+  }
+}

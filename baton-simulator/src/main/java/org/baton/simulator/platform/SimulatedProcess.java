@@ -1,0 +1,346 @@
+package org.baton.simulator.platform;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.channels.SeekableByteChannel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.baton.api.Peer;
+import org.baton.core.member.StackMember;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.core.platform.Network;
+import org.baton.core.platform.Platform;
+import org.baton.core.stack.AbandonedThreadError;
+import org.jspecify.annotations.Nullable;
+
+/** The platform of one incarnation of a member. It can be paused, starved of CPU and crashed. */
+public final class SimulatedProcess implements Platform, Network {
+  /** How long a handler that never returns stalls its member before the thread is replaced. */
+  private static final long WATCHDOG_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long MAX_INBOX_BYTES = 16 << 20;
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final byte[] NO_BODY = {};
+
+  private final World world;
+  private final EventQueue events;
+  private final SeededRandom random;
+  private final RandomGenerator protocolRandom;
+  private final int nodeIndex;
+  private final Peer self;
+  private final String name;
+  private final ModuleLoader loader;
+  private final long clockOriginNanos;
+  private final TrackingAllocator allocator = new TrackingAllocator();
+  private final List<MemoryFile> spoolFiles = new ArrayList<>();
+  private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+  private final SerialExecutor deliveryThread;
+  private final SerialExecutor resultThread;
+  private final SerialExecutor backgroundThread;
+  private @Nullable StackMember member;
+  private long inboxBytes;
+  private long wakeupNanos = NEVER;
+  private long alarmNanos = NEVER;
+  private long alarmEventNanos = NEVER;
+  private long busyUntilNanos;
+  private long maxStallNanos;
+  private int pauseCount;
+  private boolean crashed;
+  private boolean silent;
+  private boolean shutDown;
+
+  public SimulatedProcess(World world, int nodeIndex, Peer self, ModuleLoader loader) {
+    this.world = world;
+    this.events = world.getEvents();
+    this.random = world.splitRandom();
+    this.protocolRandom = random.split().getGenerator();
+    this.nodeIndex = nodeIndex;
+    this.self = self;
+    this.name = self.toString();
+    this.loader = loader;
+    clockOriginNanos = random.getGenerator().nextLong() >> 2;
+    deliveryThread = new SerialExecutor(events, this::drawTaskDelayNanos, this::runTask);
+    resultThread = new SerialExecutor(events, this::drawTaskDelayNanos, this::runTask);
+    backgroundThread = new SerialExecutor(events, () -> 0, this::runTask);
+  }
+
+  /** Starts to listen, and to drive the member that was created on this platform. */
+  public void start(StackMember startedMember) {
+    member = startedMember;
+    world.getNetwork().attach(this);
+  }
+
+  public int getNodeIndex() {
+    return nodeIndex;
+  }
+
+  public Peer getSelf() {
+    return self;
+  }
+
+  /** Stops all threads until a matching {@link #resume}. Frames queue up meanwhile. */
+  public void pause() {
+    pauseCount++;
+    List.of(deliveryThread, resultThread, backgroundThread).forEach(SerialExecutor::suspend);
+  }
+
+  public void resume() {
+    pauseCount--;
+    List.of(deliveryThread, resultThread, backgroundThread).forEach(SerialExecutor::resume);
+    wakeAfter(drawTaskDelayNanos());
+  }
+
+  public boolean isPaused() {
+    return pauseCount > 0;
+  }
+
+  /** Deschedules the protocol thread for up to {@code nanos} after each iteration of its loop. */
+  public void setMaxStallNanos(long nanos) {
+    maxStallNanos = nanos;
+  }
+
+  /**
+   * Disconnects the process for good. It still runs its shutdown, invisibly to other members, so
+   * that its buffers can be checked for leaks.
+   *
+   * @param isSilent the machine died, so nothing refuses connections to its address
+   */
+  public void crash(boolean isSilent) {
+    crashed = true;
+    silent = isSilent;
+    resultThread.stop();
+    world.getNetwork().resetConnections(this);
+  }
+
+  public boolean isCrashed() {
+    return crashed;
+  }
+
+  public boolean isShutDown() {
+    return shutDown;
+  }
+
+  /** Returns the bytes in buffers that the member has not released. */
+  public long getRetainedBytes() {
+    return allocator.getLiveBytes();
+  }
+
+  /** Describes the resources that the member has not released. */
+  public List<String> describeLeaks() {
+    List<String> leaks = new ArrayList<>();
+    if (allocator.getLiveBufferCount() > 0) {
+      leaks.add(allocator.getLiveBufferCount() + " buffers");
+    }
+    long fileCount = spoolFiles.stream().filter(MemoryFile::isOpen).count();
+    if (fileCount > 0) {
+      leaks.add(fileCount + " spool files");
+    }
+    return leaks;
+  }
+
+  boolean isSilent() {
+    return silent;
+  }
+
+  boolean isListening() {
+    return !crashed && !shutDown;
+  }
+
+  void receive(Frame frame) {
+    if (inboxBytes < MAX_INBOX_BYTES || frame.priority() == Priority.CONTROL) {
+      inboxBytes += frame.getByteCount();
+      handleNetworkEvent(() -> deliverFrame(frame));
+    }
+  }
+
+  void reportPeerDown(Peer peer) {
+    if (isListening()) {
+      handleNetworkEvent(() -> requireNonNull(member).getReceiver().onPeerDown(peer));
+    }
+  }
+
+  private void deliverFrame(Frame frame) {
+    int byteCount = frame.getByteCount();
+    inboxBytes -= byteCount;
+    world.getTrace().updateHash(self.id() + 31L * Arrays.hashCode(frame.header()) + byteCount);
+    ByteBuf buffer = allocator.heapBuffer(byteCount, byteCount);
+    buffer.writeBytes(frame.header()).writeBytes(frame.body());
+    requireNonNull(member).getReceiver().onFrame(frame.source().getSelf(), buffer);
+    buffer.release();
+  }
+
+  private void handleNetworkEvent(Runnable event) {
+    inbox.add(event);
+    runProtocolLoop();
+  }
+
+  private void wakeAfter(long delayNanos) {
+    long timeNanos = Math.max(events.getNanos() + delayNanos, busyUntilNanos);
+    if (timeNanos < wakeupNanos) {
+      wakeupNanos = timeNanos;
+      events.scheduleAt(
+          timeNanos,
+          () -> {
+            if (wakeupNanos == timeNanos) {
+              wakeupNanos = NEVER;
+              runProtocolLoop();
+            }
+          });
+    }
+  }
+
+  /** Runs one iteration. What arrives while the thread is busy forms the next batch. */
+  private void runProtocolLoop() {
+    if (shutDown || isPaused()) {
+      return;
+    }
+    if (events.getNanos() < busyUntilNanos) {
+      wakeAfter(0);
+      return;
+    }
+    StackMember running = requireNonNull(member);
+    world.setActiveGuard(running.getGuard());
+    world.getTrace().setActiveMember(name);
+    try {
+      for (int count = inbox.size(); count > 0 && !shutDown; count--) {
+        inbox.remove().run();
+      }
+      busyUntilNanos = events.getNanos() + 1000 + random.nextLong(20_000 + maxStallNanos);
+      if (!shutDown) {
+        setAlarm(running.runOnce());
+      }
+    } catch (AbandonedThreadError _) {
+      Thread.interrupted();
+      busyUntilNanos = events.getNanos() + WATCHDOG_TIMEOUT_NANOS;
+      wakeAfter(0);
+    }
+  }
+
+  private void setAlarm(long delayNanos) {
+    alarmNanos = events.getNanos() + Math.min(delayNanos, NEVER / 2);
+    if (alarmNanos < alarmEventNanos) {
+      scheduleAlarmEvent();
+    }
+  }
+
+  /** An event for an alarm that was postponed reschedules itself, and does not wake the member. */
+  private void scheduleAlarmEvent() {
+    long timeNanos = alarmNanos;
+    alarmEventNanos = timeNanos;
+    events.scheduleAt(
+        timeNanos,
+        () -> {
+          if (alarmEventNanos == timeNanos) {
+            alarmEventNanos = NEVER;
+            if (alarmNanos <= timeNanos) {
+              runProtocolLoop();
+            } else {
+              scheduleAlarmEvent();
+            }
+          }
+        });
+  }
+
+  private void runTask(Runnable task) {
+    world.getTrace().setActiveMember(name);
+    task.run();
+  }
+
+  private long drawTaskDelayNanos() {
+    return random.nextLong(world.getMaxTaskDelayNanos());
+  }
+
+  @Override
+  public long nanoTime() {
+    return clockOriginNanos + events.getNanos();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return protocolRandom;
+  }
+
+  @Override
+  public Network getNetwork() {
+    return this;
+  }
+
+  @Override
+  public ModuleLoader getModuleLoader() {
+    return loader;
+  }
+
+  @Override
+  public Executor getProtocolExecutor() {
+    return task -> {
+      if (!shutDown) {
+        inbox.add(task);
+        wakeAfter(drawTaskDelayNanos());
+      }
+    };
+  }
+
+  @Override
+  public SerialExecutor getDeliveryExecutor() {
+    return deliveryThread;
+  }
+
+  @Override
+  public Executor getResultExecutor() {
+    return resultThread;
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return task -> events.schedule(20 * drawTaskDelayNanos(), () -> backgroundThread.execute(task));
+  }
+
+  @Override
+  public SeekableByteChannel createSpoolFile() {
+    spoolFiles.add(new MemoryFile());
+    return spoolFiles.getLast();
+  }
+
+  @Override
+  public void shutDown() {
+    if (shutDown) {
+      throw new IllegalStateException(name + " shut its platform down twice");
+    }
+    shutDown = true;
+    inbox.clear();
+    backgroundThread.stop();
+    if (!crashed) {
+      world.getNetwork().resetConnections(this);
+    }
+  }
+
+  @Override
+  public void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body) {
+    byte[] bodyBytes = body == null ? NO_BODY : ByteBufUtil.getBytes(body);
+    Frame frame = new Frame(this, destination, priority, header, bodyBytes);
+    if (frame.getByteCount() > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "the frame has " + frame.getByteCount() + " bytes; the limit is " + MAX_FRAME_BYTES);
+    }
+    if (isListening()) {
+      world.getNetwork().send(frame);
+    }
+  }
+
+  /** Frames in transit still arrive, which the network contract allows. */
+  @Override
+  public void disconnect(Peer peer) {}
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return allocator;
+  }
+}

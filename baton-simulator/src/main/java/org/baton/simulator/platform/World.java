@@ -1,0 +1,63 @@
+package org.baton.simulator.platform;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import java.util.function.Consumer;
+import org.baton.core.stack.HandlerGuard;
+import org.jspecify.annotations.Nullable;
+
+/** What the processes of one simulation share. Only one thread uses it. */
+public final class World {
+  private final EventQueue events = new EventQueue();
+  private final SeededRandom random;
+  private final Trace trace;
+  private final SimulatedNetwork network;
+  private volatile @Nullable HandlerGuard activeGuard;
+  private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
+
+  /** {@code traceOutput} receives the lines of the trace, or is null. */
+  public World(long seed, @Nullable Consumer<String> traceOutput) {
+    random = new SeededRandom(seed);
+    trace = new Trace(events, traceOutput);
+    network = new SimulatedNetwork(events, random.split());
+  }
+
+  public EventQueue getEvents() {
+    return events;
+  }
+
+  public long getNanos() {
+    return events.getNanos();
+  }
+
+  public Trace getTrace() {
+    return trace;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SeededRandom splitRandom() {
+    return random.split();
+  }
+
+  long getMaxTaskDelayNanos() {
+    return maxTaskDelayNanos;
+  }
+
+  /** Limits how long a thread takes to wake. Background tasks take up to 20 times as long. */
+  public void setMaxTaskDelayNanos(long delayNanos) {
+    maxTaskDelayNanos = delayNanos;
+  }
+
+  void setActiveGuard(HandlerGuard guard) {
+    activeGuard = guard;
+  }
+
+  /** Returns the handler of a swappable module that is running, or null. Thread-safe. */
+  public HandlerGuard.@Nullable Execution getCurrentExecution() {
+    HandlerGuard guard = activeGuard;
+    return guard == null ? null : guard.getCurrentExecution();
+  }
+}

@@ -1,0 +1,53 @@
+package org.baton.simulator.schedule;
+
+import java.util.function.Consumer;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.Trace;
+import org.baton.simulator.platform.World;
+import org.jspecify.annotations.Nullable;
+
+/** The run that a seed stands for. */
+public final class RandomRun {
+  private RandomRun() {}
+
+  /**
+   * Runs one seed.
+   *
+   * @param memberCount the size of the initial view, or 0 to draw it from the seed
+   * @param traceOutput receives the lines of the trace, or is null
+   */
+  public static Outcome run(long seed, int memberCount, @Nullable Consumer<String> traceOutput) {
+    RunSettings settings = RunSettings.draw(seed, memberCount);
+    return new Simulation(seed, settings.cluster(), traceOutput)
+        .run(cluster -> runSchedule(cluster, settings));
+  }
+
+  private static void runSchedule(Cluster cluster, RunSettings settings) {
+    cluster.print(Trace.SIMULATOR, settings);
+    cluster.getTotals().add("profiles", settings.profile().name(), 1);
+    World world = cluster.getWorld();
+    NetworkConditions network = settings.network();
+    world.setMaxTaskDelayNanos(settings.maxTaskDelayNanos());
+    world.getNetwork().setConditions(network.withErrorRates(0, 0, 0));
+    if (!network.equals(world.getNetwork().getConditions())) {
+      cluster
+          .getFaults()
+          .degradeNetwork(
+              network.lossRate(),
+              network.duplicateRate(),
+              network.reorderRate(),
+              settings.duration());
+    }
+    if (settings.profile() == Profile.MILD) {
+      cluster.forbidEvictions();
+    }
+    long endNanos = world.getNanos() + settings.duration().toNanos();
+    cluster.getWorkload().start(settings.workload());
+    new SwapSchedule(cluster, settings.meanSwapInterval(), endNanos).scheduleNext();
+    new FaultSchedule(cluster, settings, endNanos).start();
+    cluster.runFor(settings.duration());
+  }
+}

@@ -1,0 +1,136 @@
+package org.baton.simulator.schedule;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.SeededRandom;
+
+/**
+ * The settings that a seed stands for. Each seed enables only some of the faults (swarm testing),
+ * because a run with everything enabled rarely lets any one fault reach a deep state.
+ *
+ * @param network the conditions during the run; their error rates are lifted at its end
+ * @param duration how long faults and swaps are injected
+ * @param maxFaultMillis the longest duration of a fault
+ * @param triggerRate the share of faults that wait for a milestone
+ * @param protectsMajority no crash may leave the view without a running majority
+ */
+public record RunSettings(
+    Profile profile,
+    ClusterSettings cluster,
+    NetworkConditions network,
+    Workload.Settings workload,
+    long maxTaskDelayNanos,
+    Duration duration,
+    List<FaultKind> faultKinds,
+    Duration meanFaultInterval,
+    double maxFaultMillis,
+    double triggerRate,
+    boolean protectsMajority,
+    Duration meanSwapInterval) {
+
+  private static final int MIN_MEMBERS = 3;
+  private static final int MAX_MEMBERS = 30;
+  private static final List<FaultKind> MILD_FAULTS =
+      List.of(
+          FaultKind.CRASH,
+          FaultKind.SILENT_CRASH,
+          FaultKind.RESTART,
+          FaultKind.JOIN,
+          FaultKind.LEAVE,
+          FaultKind.PAUSE,
+          FaultKind.GROUP_PAUSE);
+  private static final List<FaultKind> CHURN_FAULTS =
+      List.of(
+          FaultKind.PAUSE,
+          FaultKind.STARVE,
+          FaultKind.DELAY,
+          FaultKind.ISOLATE,
+          FaultKind.PARTITION,
+          FaultKind.ONE_WAY_PARTITION,
+          FaultKind.BROKEN_LINK,
+          FaultKind.MUTE);
+
+  /** {@code requestedMemberCount} is 0 to draw a size from 3 to 30. */
+  public static RunSettings draw(long seed, int requestedMemberCount) {
+    SeededRandom random = new SeededRandom(~seed);
+    int drawnMemberCount = (int) random.nextLogUniform(MIN_MEMBERS, MAX_MEMBERS + 1);
+    int memberCount = requestedMemberCount > 0 ? requestedMemberCount : drawnMemberCount;
+    Profile profile =
+        random.choose(List.of(Profile.MILD, Profile.HARSH, Profile.HARSH, Profile.LEADER_CHURN));
+    boolean isMild = profile == Profile.MILD;
+    boolean isChurn = profile == Profile.LEADER_CHURN;
+    return new RunSettings(
+        profile,
+        drawCluster(random, memberCount, isMild),
+        drawNetwork(random, isMild),
+        drawWorkload(random, memberCount),
+        random.nextNanos(0.01, isMild ? 0.5 : 3),
+        Duration.ofMillis(random.nextInt(4000, 10_000)),
+        drawFaultKinds(random, profile),
+        Duration.ofNanos(isChurn ? random.nextNanos(50, 400) : random.nextNanos(200, 2000)),
+        isMild ? 1000 : random.nextLogUniform(isChurn ? 300 : 1000, isChurn ? 1500 : 8000),
+        random.choose(List.of(0.0, 0.5, 0.9)),
+        isMild || random.nextBoolean(0.95),
+        Duration.ofNanos(random.nextNanos(300, 5000)));
+  }
+
+  private static ClusterSettings drawCluster(SeededRandom random, int memberCount, boolean isMild) {
+    List<ModuleSpec> modules =
+        Arrays.stream(ModuleKind.values())
+            .map(kind -> SwapSchedule.drawModule(random, kind, memberCount))
+            .toList();
+    boolean hasSmallBuffers = !isMild && random.nextBoolean(0.3);
+    return new ClusterSettings(
+        memberCount,
+        random.choose(List.of(1, Math.max(2, memberCount / 4), 4096, 4096)),
+        modules,
+        hasSmallBuffers ? 2 << 20 : 32 << 20,
+        hasSmallBuffers ? 4 << 20 : 2L << 30,
+        (int) random.nextLogUniform(1, random.nextBoolean(0.1) ? 2 << 20 : 20 << 10));
+  }
+
+  private static NetworkConditions drawNetwork(SeededRandom random, boolean isMild) {
+    double errorProbability = isMild ? 0 : 0.35;
+    return new NetworkConditions(
+        random.nextNanos(0.05, isMild ? 2 : 10),
+        random.nextNanos(0.01, isMild ? 1 : 10),
+        (long) random.nextLogUniform(isMild ? 100e6 : 20e6, 1e9),
+        random.nextBoolean(errorProbability) ? random.nextLogUniform(0.001, 0.1) : 0,
+        random.nextBoolean(errorProbability) ? random.nextLogUniform(0.001, 0.1) : 0,
+        random.nextBoolean(errorProbability) ? random.nextLogUniform(0.001, 0.2) : 0,
+        random.nextBoolean(0.5));
+  }
+
+  /** The rate falls with the group's size, because each burst costs a few frames per member. */
+  private static Workload.Settings drawWorkload(SeededRandom random, int memberCount) {
+    return new Workload.Settings(
+        random.nextLogUniform(100, 1000) / Math.min(memberCount, 20),
+        random.choose(List.of(1, 4, 20)),
+        random.choose(List.of(1.0, 2.0, 6.0)),
+        random.choose(List.of(32, 400, 2000)),
+        random.choose(List.of(0.0, 0.05, 0.3)),
+        random.nextBoolean(0.15) ? 0.003 : 0);
+  }
+
+  private static List<FaultKind> drawFaultKinds(SeededRandom random, Profile profile) {
+    List<FaultKind> candidates =
+        switch (profile) {
+          case MILD -> MILD_FAULTS;
+          case HARSH -> List.of(FaultKind.values());
+          case LEADER_CHURN -> CHURN_FAULTS;
+        };
+    List<FaultKind> kinds =
+        new ArrayList<>(random.sample(candidates, random.nextInt(2, candidates.size())));
+    if (profile == Profile.LEADER_CHURN && random.nextBoolean(0.5)) {
+      kinds.add(random.choose(List.of(FaultKind.CRASH, FaultKind.SILENT_CRASH, FaultKind.JOIN)));
+    }
+    return kinds.stream().sorted().toList();
+  }
+}

@@ -1,0 +1,88 @@
+package org.baton.simulator.schedule;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SeededRandom;
+
+/** Requests swaps at random times: of one or several modules, and some that must not succeed. */
+final class SwapSchedule {
+  private final Cluster cluster;
+  private final SeededRandom random;
+  private final Duration meanInterval;
+  private final long endNanos;
+
+  SwapSchedule(Cluster cluster, Duration meanInterval, long endNanos) {
+    this.cluster = cluster;
+    this.random = cluster.getWorld().splitRandom();
+    this.meanInterval = meanInterval;
+    this.endNanos = endNanos;
+  }
+
+  static ModuleSpec drawModule(SeededRandom random, ModuleKind kind, int groupSize) {
+    ModuleSpec module = random.choose(ModuleCatalog.listBuiltIn(kind, groupSize));
+    if (kind == ModuleKind.FAILURE_DETECTOR && random.nextBoolean(0.4)) {
+      long timeoutMillis = Math.round(random.nextLogUniform(100, 30_000));
+      return module.withParameters(Map.of("timeout_ms", Long.toString(timeoutMillis)));
+    }
+    return module;
+  }
+
+  void scheduleNext() {
+    long delayNanos = random.nextExponential((double) meanInterval.toNanos());
+    if (cluster.getWorld().getNanos() + delayNanos < endNanos) {
+      cluster.schedule(
+          delayNanos,
+          () -> {
+            requestSwaps();
+            scheduleNext();
+          });
+    }
+  }
+
+  /** Several members may submit at once: different requests, or the same one. */
+  private void requestSwaps() {
+    List<SimulatedMember> candidates =
+        cluster.listActive().stream().filter(SimulatedMember::canCall).toList();
+    SwapRequest request = drawRequest();
+    for (SimulatedMember member : random.sample(candidates, random.nextBoolean(0.15) ? 3 : 1)) {
+      var _ = member.swap(request);
+      if (random.nextBoolean(0.8)) {
+        request = drawRequest();
+      }
+    }
+  }
+
+  private SwapRequest drawRequest() {
+    if (random.nextBoolean(0.1)) {
+      return cluster.createSwap(SwapRequest.Mode.ROLLBACK, List.of());
+    }
+    List<Artifact> jars = new ArrayList<>();
+    List<ModuleSpec> modules = new ArrayList<>();
+    int kindCount = random.choose(List.of(1, 1, 1, 2, 3));
+    for (ModuleKind kind : random.sample(List.of(ModuleKind.values()), kindCount)) {
+      ModuleSpec module = drawModule(random, kind, cluster.getMembers().size());
+      if (random.nextBoolean(0.03)) {
+        module = module.withParameters(Map.of("unknown_parameter", "1"));
+      }
+      if (random.nextBoolean(0.25)) {
+        jars.add(cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories()));
+        module =
+            jars.getLast().selectModule(kind, module.name()).withParameters(module.parameters());
+      }
+      modules.add(module);
+    }
+    return cluster.createSwap(
+        random.nextBoolean(0.1) ? SwapRequest.Mode.DRY_RUN : SwapRequest.Mode.SWAP,
+        modules,
+        jars.toArray(Artifact[]::new));
+  }
+}

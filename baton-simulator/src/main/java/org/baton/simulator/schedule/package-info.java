@@ -1,0 +1,5 @@
+/** Draws the settings, faults and swaps of a run from its seed. */
+@NullMarked
+package org.baton.simulator.schedule;
+
+import org.jspecify.annotations.NullMarked;
