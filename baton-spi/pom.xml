@@ -16,5 +16,10 @@
       <groupId>org.baton</groupId>
       <artifactId>baton-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -77,10 +77,11 @@ sealed interface TrialDriver extends ProtocolModule {
     }
 
     private void skipDecidedSlots() {
-      Optional<Slot> slot;
-      while ((slot = log.findExecutableSlot(executedSlot + 1)).isPresent()) {
+      Optional<Slot> slot = log.findExecutableSlot(executedSlot + 1);
+      while (slot.isPresent()) {
         hasCutBlocks |= !slot.get().cut().lastBlocks().isEmpty();
         log.markExecuted(++executedSlot, roster);
+        slot = log.findExecutableSlot(executedSlot + 1);
       }
     }
   }

@@ -98,10 +98,6 @@ final class Route {
     return provider.target();
   }
 
-  String describeProvider() {
-    return provider == null ? "unbound" : provider.module().toString();
-  }
-
   private @Nullable Handler routeRequest(Call call) {
     if (provider != null) {
       return provider;

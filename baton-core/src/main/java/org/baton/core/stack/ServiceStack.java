@@ -83,8 +83,9 @@ public final class ServiceStack {
       Supervisor supervisor) {
     InstalledModule module = new InstalledModule(this, identity, supervisor);
     listeners.register(module);
-    Route route = getRoute(identity.scope().resolve(service));
-    route.unbind();
+    Service<?, ?, ?> provided = identity.scope().resolve(service);
+    Route route = getRoute(provided);
+    unbind(provided);
     // The constructor runs as a supervised handler. Both steps precede all queued calls, so that
     // the module misses no notification.
     launches.add(Call.toTask(module, () -> module.construct(constructor)));
@@ -104,6 +105,11 @@ public final class ServiceStack {
     } catch (ContractViolation violation) {
       contain(module, violation);
     }
+  }
+
+  /** Makes the requests of {@code service} wait, in order, for its next provider. */
+  public void unbind(Service<?, ?, ?> service) {
+    getRoute(service).unbind();
   }
 
   /** Binds {@code service} to a provider that discards all requests. */
@@ -147,13 +153,6 @@ public final class ServiceStack {
 
   public long getMalformedMessageCount() {
     return malformedMessageCount;
-  }
-
-  /** Returns the name of the bound provider of each service. */
-  public Map<String, String> describeBindings() {
-    Map<String, String> bindings = new LinkedHashMap<>();
-    routes.forEach((name, route) -> bindings.put(name, route.describeProvider()));
-    return bindings;
   }
 
   private @Nullable Call pollCall() {

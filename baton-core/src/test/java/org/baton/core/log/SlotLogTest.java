@@ -1,0 +1,90 @@
+package org.baton.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+import org.junit.jupiter.api.Test;
+
+class SlotLogTest {
+  private static final Round BASE = Round.firstOf(0);
+  private static final Round FIRST = Round.firstOf(1);
+  private static final Round SECOND = new Round(1, 1, 0, 7);
+  private static final Round THIRD = new Round(1, 2, 0, 8);
+
+  private final SlotLog log = new SlotLog(new Position(BASE, 0));
+
+  @Test
+  void chainOfALaterRoundReplacesAConflictingSuffix() {
+    log.merge(createChain(FIRST, FIRST, FIRST), 0);
+
+    log.merge(createChain(FIRST, SECOND), 0);
+
+    assertThat(log.getLast()).isEqualTo(new Position(SECOND, 2));
+  }
+
+  @Test
+  void chainOfAnEarlierRoundIsIgnoredHoweverLong() {
+    log.merge(createChain(FIRST, SECOND), 0);
+
+    assertThat(log.merge(createChain(FIRST, FIRST, FIRST, FIRST), 0)).isEmpty();
+  }
+
+  @Test
+  void decidedSlotsOfAnEarlierRoundReplaceUndecidedOnes() {
+    log.merge(createChain(FIRST, SECOND), 0);
+
+    log.merge(createChain(FIRST, FIRST), 2);
+
+    assertThat(log.getLast()).isEqualTo(new Position(FIRST, 2));
+  }
+
+  @Test
+  void slotWithoutItsPredecessorIsNotAppended() {
+    log.merge(createChain(FIRST), 0);
+
+    assertThat(log.merge(createChain(SECOND, SECOND).subList(1, 2), 0)).isEmpty();
+  }
+
+  @Test
+  void decisionAppliesOnlyToTheSameChain() {
+    log.merge(createChain(FIRST, FIRST), 0);
+
+    assertThat(log.decide(new Position(SECOND, 2), 0)).isFalse();
+    assertThat(log.decide(new Position(THIRD, 9), 0)).isFalse();
+    assertThat(log.decide(new Position(FIRST, 9), 0)).isTrue();
+    assertThat(log.getDecidedIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void truncationWithdrawsHeldSlots() {
+    log.merge(createChain(FIRST, FIRST, FIRST), 0);
+    log.advanceHeld(_ -> true);
+
+    log.merge(createChain(FIRST, SECOND), 0);
+
+    assertThat(log.getHeld()).isEqualTo(new Position(FIRST, 1));
+  }
+
+  @Test
+  void chainForAnEarlierEpochEndsAtItsBoundary() {
+    log.merge(createChain(FIRST, FIRST, Round.firstOf(2)), 0);
+    log.decide(log.getLast(), 0);
+
+    LogMessage.Chain chain = log.readChain(1, 1);
+
+    assertThat(chain.slots()).extracting(Slot::index).containsExactly(1L, 2L);
+    assertThat(chain.decision()).isEqualTo(new Position(FIRST, 2));
+  }
+
+  private static List<Slot> createChain(Round... rounds) {
+    List<Slot> slots = new ArrayList<>();
+    for (int i = 0; i < rounds.length; i++) {
+      slots.add(
+          new Slot(rounds[i], i + 1, i == 0 ? BASE : rounds[i - 1], 1, 1, Cut.EMPTY, List.of()));
+    }
+    return slots;
+  }
+}
