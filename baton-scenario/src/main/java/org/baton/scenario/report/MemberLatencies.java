@@ -1,0 +1,119 @@
+package org.baton.scenario.report;
+
+import static org.baton.checker.history.LatencyLog.INTERVAL_NANOS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.baton.checker.Incarnation;
+import org.baton.checker.TimeSpan;
+import org.baton.checker.history.LatencyLog;
+
+/** One member's latencies and deliveries by interval. Histograms are decoded per query. */
+final class MemberLatencies {
+  /** Latencies in milliseconds. */
+  record Summary(Incarnation member, double p50, double p99, double p999, double max) {}
+
+  /** The deliveries of one interval of delivery time. */
+  record Deliveries(long count, long maxGapNanos) {}
+
+  private record Part(long maxNanos, Supplier<Histogram> histogram) {}
+
+  private final Incarnation member;
+  private final NavigableMap<Long, List<Part>> parts = new TreeMap<>();
+  private final NavigableMap<Long, Deliveries> deliveries = new TreeMap<>();
+
+  MemberLatencies(Incarnation member) {
+    this.member = member;
+    LatencyLog log = member.getHistory().getLatencies();
+    log.forEachHistogram(
+        (startNanos, maxNanos, histogram) ->
+            parts
+                .computeIfAbsent(startNanos, _ -> new ArrayList<>(1))
+                .add(new Part(maxNanos, histogram)));
+    log.forEachInterval(
+        (startNanos, count, maxGapNanos) ->
+            deliveries.merge(
+                startNanos,
+                new Deliveries(count, maxGapNanos),
+                (a, b) ->
+                    new Deliveries(
+                        a.count() + b.count(), Math.max(a.maxGapNanos(), b.maxGapNanos()))));
+  }
+
+  static TimeSpan getInterval(long timeNanos) {
+    long startNanos = Math.floorDiv(timeNanos, INTERVAL_NANOS) * INTERVAL_NANOS;
+    return new TimeSpan(startNanos, startNanos + INTERVAL_NANOS);
+  }
+
+  private static <V> NavigableMap<Long, V> selectOverlapping(
+      NavigableMap<Long, V> intervals, TimeSpan span) {
+    long startNanos = getInterval(span.startNanos()).startNanos();
+    return intervals.subMap(startNanos, true, Math.max(startNanos, span.endNanos()), false);
+  }
+
+  /**
+   * Returns the intervals that overlap {@code span} and in which delivered messages were scheduled.
+   */
+  Stream<TimeSpan> listIntervals(TimeSpan span) {
+    return selectOverlapping(parts, span).keySet().stream().map(MemberLatencies::getInterval);
+  }
+
+  long getMaxNanos(TimeSpan interval) {
+    return parts.getOrDefault(interval.startNanos(), List.of()).stream()
+        .mapToLong(Part::maxNanos)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Summarizes the messages scheduled in the intervals of {@code span} that pass {@code filter}.
+   */
+  Optional<Summary> summarize(TimeSpan span, Predicate<TimeSpan> filter) {
+    Histogram sum = null;
+    long maxNanos = 0;
+    for (var entry : selectOverlapping(parts, span).entrySet()) {
+      for (Part part :
+          filter.test(getInterval(entry.getKey())) ? entry.getValue() : List.<Part>of()) {
+        maxNanos = Math.max(maxNanos, part.maxNanos());
+        if (sum == null) {
+          sum = part.histogram().get();
+          sum.setAutoResize(true);
+        } else {
+          sum.add(part.histogram().get());
+        }
+      }
+    }
+    return sum == null
+        ? Optional.empty()
+        : Optional.of(
+            new Summary(
+                member,
+                getPercentileMs(sum, 50, maxNanos),
+                getPercentileMs(sum, 99, maxNanos),
+                getPercentileMs(sum, 99.9, maxNanos),
+                maxNanos / 1e6));
+  }
+
+  private static double getPercentileMs(Histogram histogram, double percentile, long maxNanos) {
+    return Math.min(histogram.getValueAtPercentile(percentile), maxNanos) / 1e6;
+  }
+
+  /** Returns the deliveries per second in {@code span}, which consists of whole intervals. */
+  double measureRate(TimeSpan span) {
+    return 1e9
+        * getDeliveries(span).values().stream().mapToLong(Deliveries::count).sum()
+        / span.getDurationNanos();
+  }
+
+  /** Returns the deliveries made in the intervals that overlap {@code span}, by interval start. */
+  NavigableMap<Long, Deliveries> getDeliveries(TimeSpan span) {
+    return selectOverlapping(deliveries, span);
+  }
+}
