@@ -53,9 +53,8 @@ final class IoLoop extends AbstractScheduledEventExecutor implements IoEventLoop
 
   /** Waits at most {@code timeoutNanos} for I/O, then processes I/O, tasks and timers. */
   void runOnce(long timeoutNanos) {
-    long now = ticker().nanoTime();
-    long waitNanos = delayNanos(now, MAX_WAIT_NANOS);
-    waitNanos = Math.clamp(timeoutNanos, 0, waitNanos);
+    long now = System.nanoTime();
+    long waitNanos = Math.clamp(timeoutNanos, 0, delayNanos(now, MAX_WAIT_NANOS));
     long blockingNanos = waitNanos - waitNanos % timeoutResolutionNanos;
     context.deadlineNanos = now + blockingNanos;
     context.blocking = blockingNanos > 0;
@@ -197,7 +196,9 @@ final class IoLoop extends AbstractScheduledEventExecutor implements IoEventLoop
   }
 
   private final class WaitContext implements IoHandlerContext {
+    /** A {@link System#nanoTime} value. */
     long deadlineNanos;
+
     boolean blocking;
 
     @Override
@@ -212,7 +213,7 @@ final class IoLoop extends AbstractScheduledEventExecutor implements IoEventLoop
 
     @Override
     public long deadlineNanos() {
-      return deadlineNanos;
+      return deadlineNanos - ticker().initialNanoTime();
     }
   }
 }

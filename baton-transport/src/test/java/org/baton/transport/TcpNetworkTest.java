@@ -384,17 +384,16 @@ class TcpNetworkTest {
   }
 
   @Test
-  void doesNotRoundTimeoutUpToMilliseconds() {
-    long shortestNanos = Long.MAX_VALUE;
-    for (int index = 0; index < 500; index++) {
-      long startNanos = System.nanoTime();
-      first.network.poll(200_000);
-      // The first polls may find work left from the start-up, and return without waiting.
-      if (index >= 10) {
-        shortestNanos = Math.min(shortestNanos, System.nanoTime() - startNanos);
-      }
-    }
-    assertThat(shortestNanos).isLessThan(1_000_000);
+  void waitsForSubMillisecondTimeoutWithoutRoundingUp() {
+    long[] durations = measurePollDurations(300_000, 501);
+
+    assertThat(durations[durations.length / 2]).as("median").isGreaterThan(50_000);
+    assertThat(Arrays.stream(durations)).anyMatch(nanos -> nanos > 50_000 && nanos < 950_000);
+  }
+
+  @Test
+  void blocksForLongerTimeout() {
+    assertThat(measurePollDurations(20_000_000, 11)[5]).as("median").isGreaterThan(15_000_000);
   }
 
   @Test
@@ -420,6 +419,19 @@ class TcpNetworkTest {
 
     assertThat(second.frames).hasSizeLessThan(32);
     assertThat(cluster.allocator.metric().usedDirectMemory()).isZero();
+  }
+
+  /** Returns the sorted durations of polls without traffic, in nanoseconds. */
+  private long[] measurePollDurations(long timeoutNanos, int pollCount) {
+    return IntStream.range(0, pollCount)
+        .mapToLong(
+            _ -> {
+              long startNanos = System.nanoTime();
+              first.network.poll(timeoutNanos);
+              return System.nanoTime() - startNanos;
+            })
+        .sorted()
+        .toArray();
   }
 
   private static void sendMebibytes(TestNode source, TestNode destination, int frameCount) {
