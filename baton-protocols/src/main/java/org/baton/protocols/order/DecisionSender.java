@@ -33,6 +33,12 @@ final class DecisionSender {
     }
   }
 
+  /** Records that the latest decision reaches the destinations by another path. */
+  void skipDecision() {
+    sentIndex = log.getDecidedIndex();
+    timer.cancel();
+  }
+
   private void sendDecision() {
     sentIndex = log.getDecidedIndex();
     log.sendDecision(destinations);

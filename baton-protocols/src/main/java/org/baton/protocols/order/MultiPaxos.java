@@ -37,6 +37,7 @@ public final class MultiPaxos implements ProtocolModule, VoteLog.Events, Failure
 
   record Heartbeat() {}
 
+  private final Sequencer secondPhase;
   private final Peer self;
   private final List<Peer> candidates;
   private final long timeoutNanos;
@@ -58,6 +59,9 @@ public final class MultiPaxos implements ProtocolModule, VoteLog.Events, Failure
   private MultiPaxos(ModuleContext context, Roster roster, Parameters parameters) {
     this.self = roster.getSelf();
     this.candidates = roster.getCoordinators();
+    // A coordinator that holds the turn stays the Paxos leader, whoever leads the stack.
+    Peer leader = candidates.contains(self) ? self : roster.getLeader();
+    this.secondPhase = new Sequencer(context, roster, parameters, leader);
     this.timeoutNanos =
         MILLISECONDS.toNanos(parameters.getInt("election_timeout_ms", 80, 20, 60_000));
     this.log = context.require(VoteLog.SERVICE);
@@ -119,9 +123,12 @@ public final class MultiPaxos implements ProtocolModule, VoteLog.Events, Failure
     }
   }
 
+  /** A retiring instance stays out, because its peers may have stopped their heartbeats. */
   private void runElection() {
     Peer holder = log.getNextProposer();
-    if (!holder.equals(self) && transport.getLastHeardNanos(holder) < suspectedNanos) {
+    if (secondPhase.ownsLastSlot()
+        && !holder.equals(self)
+        && transport.getLastHeardNanos(holder) < suspectedNanos) {
       lastElectionNanos = clock.getNanos();
       recentElectionCount = Math.min(recentElectionCount + 1, MAX_BACKOFF_EXPONENT);
       log.openRound();
@@ -142,10 +149,6 @@ public final class MultiPaxos implements ProtocolModule, VoteLog.Events, Failure
 
     @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
-      // A coordinator that holds the turn stays the Paxos leader, whoever leads the stack.
-      Peer self = roster.getSelf();
-      Peer leader = roster.getCoordinators().contains(self) ? self : roster.getLeader();
-      var _ = new Sequencer(context, roster, parameters, leader);
       return new MultiPaxos(context, roster, parameters);
     }
   }

@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each coordinator has its own relay in each group. A slot goes down through the proposer's
  * relay, and votes come up through the next proposer's. That relay also gets the slot, and forwards
- * it if the group stays silent. A voter that sees no decision votes directly.
+ * it if the group stays silent. Without a decision, voters and the collector turn to direct links.
  */
 public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   /** Tells the other coordinators that the sender could take the turn after this slot. */
   record Ready(long slotIndex) {}
 
   private final Peer self;
+  private final List<Peer> voters;
   private final List<Peer> coordinators;
   private final RelayGroups groups;
   private final RelayGroups.@Nullable Group group;
@@ -45,6 +46,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   private final DecisionSender decisionSender;
   private final Timer backupSlotTimer;
   private final Timer directVoteTimer;
+  private final Timer directSlotTimer;
   private final Channel<Ready> channel;
   private final Map<Peer, Long> readyIndexes = new HashMap<>();
 
@@ -55,6 +57,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
 
   private RotatingSequencer(ModuleContext context, Roster roster, Parameters parameters) {
     this.self = roster.getSelf();
+    this.voters = roster.getVoters();
     this.coordinators = roster.getCoordinators();
     this.groups = new RelayGroups(roster, parameters);
     this.group = groups.getOwnGroup();
@@ -70,6 +73,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
     this.decisionSender = new DecisionSender(context);
     this.backupSlotTimer = new Timer(context, this::forwardBackupSlots);
     this.directVoteTimer = new Timer(context, this::voteDirectly);
+    this.directSlotTimer = new Timer(context, this::sendSlotsDirectly);
     this.channel =
         new Channel<>(
             context,
@@ -100,6 +104,10 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   private void onSlot(long slotIndex, Peer proposer, Peer source) {
     lastSlotIndex = Math.max(lastSlotIndex, slotIndex);
     Peer collector = log.getNextProposer();
+    if (!source.equals(self)) {
+      // The slot brings its sender's decision to every member.
+      decisionSender.skipDecision();
+    }
     if (source.equals(self)) {
       sendSlot(slotIndex, getFirstHops(getRelayIndex(self), getRelayIndex(collector)));
     }
@@ -119,6 +127,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
       List<Peer> destinations = new ArrayList<>(getFirstHops(getRelayIndex(self)));
       destinations.addAll(groupNeighbors);
       decisionSender.coverSlot(slotIndex, destinations);
+      directSlotTimer.scheduleIfIdle(3 * timeoutNanos);
     }
   }
 
@@ -158,6 +167,17 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
     }
   }
 
+  /** The last resort of a collector without a majority: some groups have lost both relays. */
+  private void sendSlotsDirectly() {
+    List<Peer> missingVoters =
+        voters.stream()
+            .filter(voter -> !voter.equals(self) && log.getVote(voter) < lastSlotIndex)
+            .toList();
+    for (long slotIndex = log.getDecidedIndex() + 1; slotIndex <= lastSlotIndex; slotIndex++) {
+      sendSlot(slotIndex, missingVoters);
+    }
+  }
+
   @Override
   public void onVotes() {
     ownVoteReporter.onVotes();
@@ -168,10 +188,16 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   public void onDecided(long slotIndex) {
     pacer.proposeIfDue();
     decisionSender.onDecided();
-    if (slotIndex >= lastSlotIndex) {
-      directVoteTimer.cancel();
-    } else if (directVoteTimer.isScheduled()) {
-      directVoteTimer.schedule(2 * timeoutNanos);
+    restartFallback(directVoteTimer, 2 * timeoutNanos);
+    restartFallback(directSlotTimer, 3 * timeoutNanos);
+  }
+
+  /** A fallback counts from the latest decision, and is needed only while a slot is undecided. */
+  private void restartFallback(Timer timer, long delayNanos) {
+    if (log.getDecidedIndex() >= lastSlotIndex) {
+      timer.cancel();
+    } else if (timer.isScheduled()) {
+      timer.schedule(delayNanos);
     }
   }
 

@@ -30,6 +30,7 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
   record Acknowledgement(long slotIndex) implements Message {}
 
   private final Peer self;
+  private final List<Peer> coordinators;
   private final List<Peer> firstHops;
 
   /** The rest of this member's group if it is the relay, and otherwise empty. */
@@ -44,12 +45,13 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
   private Peer sequencer;
   private long lastProposedIndex;
   private Peer lastProposer;
-  private long lastRelayedIndex;
+  private long lastSlotIndex;
   private long acknowledgedIndex;
 
   /** This member passes its turns to {@code initialSequencer}, until a new round has an owner. */
   Sequencer(ModuleContext context, Roster roster, Parameters parameters, Peer initialSequencer) {
     this.self = roster.getSelf();
+    this.coordinators = roster.getCoordinators();
     this.sequencer = initialSequencer;
     this.lastProposer = initialSequencer;
     RelayGroups groups = new RelayGroups(roster, parameters);
@@ -70,12 +72,18 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
     context.subscribe(VoteLog.SERVICE, this);
   }
 
+  /** Tells whether the log ends with a slot of this instance, which a retiring one's does not. */
+  boolean ownsLastSlot() {
+    return lastSlotIndex >= log.getLastIndex();
+  }
+
   private void onSlot(long slotIndex, Peer proposer, Peer source) {
+    lastSlotIndex = Math.max(lastSlotIndex, slotIndex);
+    lastProposer = proposer;
     if (!source.equals(self)) {
       sendSlot(slotIndex, children);
       voteReporter.expectVotes(slotIndex, source);
-      lastProposer = proposer;
-      lastRelayedIndex = children.isEmpty() ? 0 : slotIndex;
+
       acknowledgeIfUnreported();
       return;
     }
@@ -111,8 +119,9 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
   }
 
   private void acknowledgeIfUnreported() {
-    long slotIndex = Math.min(lastRelayedIndex, log.getDecidedIndex());
-    if (slotIndex > Math.max(acknowledgedIndex, voteReporter.getReportedOwnIndex())) {
+    long slotIndex = Math.min(lastSlotIndex, log.getDecidedIndex());
+    if (!children.isEmpty()
+        && slotIndex > Math.max(acknowledgedIndex, voteReporter.getReportedOwnIndex())) {
       acknowledgedIndex = slotIndex;
       channel.send(lastProposer, new Acknowledgement(slotIndex));
     }
@@ -138,10 +147,13 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
     acknowledgeIfUnreported();
   }
 
-  /** The owner keeps the turn, because the previous sequencer may be the reason for the round. */
+  /** A coordinator keeps the turn that it won, because the previous sequencer may have failed. */
   @Override
   public void onRoundOpened(Peer owner) {
-    sequencer = owner;
+    if (coordinators.contains(owner)) {
+      sequencer = owner;
+    }
+    lastSlotIndex = log.getLastIndex();
     voteReporter.reset();
     relayMonitor.reset();
   }
