@@ -11,6 +11,8 @@ import java.security.cert.CertPath;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -110,6 +112,8 @@ final class JarSignature {
   private static void verifySigner(CodeSigner signer, LoadedCredentials trust, String group)
       throws CertificateException {
     List<X509Certificate> chain = RequestSignature.getCertificates(signer.getSignerCertPath());
-    trust.verifyChain(chain, Role.OPERATOR, group);
+    Instant validityStart =
+        Collections.max(chain.stream().map(link -> link.getNotBefore().toInstant()).toList());
+    trust.verifyChain(chain, Role.OPERATOR, group, validityStart);
   }
 }
