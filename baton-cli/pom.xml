@@ -29,13 +29,33 @@
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A developer's settings must not direct the tests' commands to a real group. -->
+          <excludedEnvironmentVariables>BATON_ADDRESS,BATON_GROUP,BATON_CREDENTIALS,BATON_IDENTITY</excludedEnvironmentVariables>
+        </configuration>
+      </plugin>
       <!-- bin/baton runs the jars in target/lib. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -6,6 +6,13 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import org.baton.cli.operator.ClusterCommand;
+import org.baton.cli.operator.CredentialsCommand;
+import org.baton.cli.operator.HistoryCommand;
+import org.baton.cli.operator.MemberCommand;
+import org.baton.cli.operator.RollbackCommand;
+import org.baton.cli.operator.StatusCommand;
+import org.baton.cli.operator.SwapCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -24,6 +31,13 @@ import picocli.CommandLine.ParseResult;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       SimulateCommand.class,
+      ClusterCommand.class,
+      SwapCommand.class,
+      RollbackCommand.class,
+      HistoryCommand.class,
+      StatusCommand.class,
+      CredentialsCommand.class,
+      MemberCommand.class,
       CommandLine.HelpCommand.class,
     },
     exitCodeListHeading = "%nExit codes:%n",

@@ -24,6 +24,7 @@ import org.baton.api.View;
 import org.baton.core.member.StackMember;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
+import org.baton.runtime.admin.AdminServer;
 import org.baton.transport.TcpNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +78,7 @@ final class RuntimeMember implements Member {
       RuntimePlatform platform = new RuntimePlatform(self, network, loader, loop);
       StackMember stackMember = createMember.apply(self, platform);
       RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
+      network.setAdminHandler(new AdminServer(member));
       network.start(self, stackMember.getReceiver());
       member.watchdogThread.start();
       return member;

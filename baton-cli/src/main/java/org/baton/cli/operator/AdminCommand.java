@@ -1,0 +1,87 @@
+package org.baton.cli.operator;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.baton.api.SwapRequest;
+import org.baton.runtime.admin.AdminClient;
+import org.baton.runtime.admin.AdminClient.UnavailableException;
+import org.baton.runtime.admin.MemberReport;
+import org.baton.transport.security.Role;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that connects to a running group as an operator. */
+@Command(exitCodeListHeading = "%nExit codes:%n", sortOptions = false, abbreviateSynopsis = true)
+abstract class AdminCommand implements Callable<Integer> {
+  static final int EXIT_FAILED = 1;
+  static final int EXIT_UNREACHABLE = 3;
+  static final String EXIT_BAD_INPUT_HELP = "2:Bad input.";
+  static final String EXIT_UNREACHABLE_HELP = "3:No member accepted the connection.";
+
+  @Mixin Console console;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      defaultValue = "${env:BATON_ADDRESS}",
+      description = "Members to contact, in order. Default: $BATON_ADDRESS, or the local cluster.")
+  private @Nullable List<String> addresses;
+
+  @Mixin private SecurityOptions security;
+  @Mixin private ClusterDirectory localCluster;
+
+  /** {@code report} is from a member with a majority, if one answered. */
+  abstract int run(AdminClient client, MemberReport report)
+      throws IOException, InterruptedException, UnavailableException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    try {
+      AdminClient client =
+          new AdminClient(
+              resolveAddresses(), security.getGroup(), security.getCredentials(Role.OPERATOR));
+      return run(client, client.getStatus());
+    } catch (UnavailableException e) {
+      console.printError("no member accepted the connection: " + e.getMessage());
+      return EXIT_UNREACHABLE;
+    } catch (IllegalArgumentException e) {
+      console.printError(String.valueOf(e.getMessage()));
+      return ExitCode.USAGE;
+    }
+  }
+
+  final SwapRequest signRequest(SwapRequest request) {
+    return security
+        .getCredentials(Role.OPERATOR)
+        .map(operator -> operator.sign(security.getGroup(), request))
+        .orElse(request);
+  }
+
+  /** Returns whether the member has a majority, and prints an error if not. */
+  final boolean checkMajority(MemberReport report, String consequence) {
+    if (!report.status().hasMajority()) {
+      console.printError(report.member() + " cannot reach a majority; " + consequence);
+    }
+    return report.status().hasMajority();
+  }
+
+  private List<String> resolveAddresses() throws IOException {
+    if (addresses != null) {
+      return addresses;
+    }
+    List<String> clusterAddresses = localCluster.readAddresses();
+    if (clusterAddresses.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no local cluster is running in %s; use --address, or start one with 'baton cluster up'"
+              .formatted(localCluster));
+    }
+    security.applyDefaults(ClusterDirectory.GROUP, localCluster.getCredentialsDirectory());
+    return clusterAddresses;
+  }
+}

@@ -1,0 +1,110 @@
+package org.baton.cli.operator;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.baton.api.Peer;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
+
+/** The files of a local cluster: the record of its processes, its credentials and its logs. */
+final class ClusterDirectory {
+  static final String GROUP = "local";
+  private static final int FORMAT_VERSION = 1;
+
+  private record State(int version, List<MemberProcess> members) {}
+
+  @Option(
+      names = "--cluster-directory",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:BATON_CLUSTER_DIRECTORY:-${sys:user.home}/.baton/cluster}",
+      description =
+          "The files of the local cluster. Default: $BATON_CLUSTER_DIRECTORY, or ~/.baton/cluster.")
+  private Path directory;
+
+  Path getCredentialsDirectory() {
+    return resolve("credentials");
+  }
+
+  Path getLogFile(String memberName) {
+    return resolve(memberName + ".log");
+  }
+
+  /** The member's standard output, which has one line for each join. */
+  Path getOutputFile(String memberName) {
+    return resolve(memberName + ".out");
+  }
+
+  /** Excludes any other {@code up} or {@code down} until the result is closed. */
+  FileChannel acquireLock() throws IOException {
+    Files.createDirectories(directory);
+    FileChannel lock = FileChannel.open(resolve("cluster.lock"), CREATE, WRITE);
+    lock.lock();
+    return lock;
+  }
+
+  /** Returns the recorded processes that are still running. */
+  List<MemberProcess> readRunningMembers() throws IOException {
+    if (!Files.exists(getStateFile())) {
+      return List.of();
+    }
+    State state;
+    try {
+      state = Console.JSON.readValue(Files.readAllBytes(getStateFile()), State.class);
+    } catch (JacksonException e) {
+      throw new IOException(getStateFile() + " is corrupt: " + e.getOriginalMessage(), e);
+    }
+    if (state.version() != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has version %d; expected %d"
+              .formatted(getStateFile(), state.version(), FORMAT_VERSION));
+    }
+    return state.members().stream().filter(member -> member.findHandle().isPresent()).toList();
+  }
+
+  void writeMembers(List<MemberProcess> members) throws IOException {
+    Path temporaryFile = resolve("cluster.json.tmp");
+    Files.write(temporaryFile, Console.JSON.writeValueAsBytes(new State(FORMAT_VERSION, members)));
+    Files.move(temporaryFile, getStateFile(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns the addresses of the running members that have joined. */
+  List<String> readAddresses() throws IOException {
+    List<String> addresses = new ArrayList<>();
+    for (MemberProcess member : readRunningMembers()) {
+      readAddress(member).ifPresent(addresses::add);
+    }
+    return addresses;
+  }
+
+  /** Returns empty until the member has joined. */
+  Optional<String> readAddress(MemberProcess member) throws IOException {
+    // The JVM also prints its own warnings to standard output.
+    return Files.readString(getOutputFile(member.name()))
+        .lines()
+        .filter(line -> line.startsWith("{") && line.endsWith("}"))
+        .findFirst()
+        .map(line -> Console.JSON.readValue(line, Peer.class).address());
+  }
+
+  private Path getStateFile() {
+    return resolve("cluster.json");
+  }
+
+  private Path resolve(String fileName) {
+    return directory.toAbsolutePath().resolve(fileName);
+  }
+
+  @Override
+  public String toString() {
+    return directory.toString();
+  }
+}

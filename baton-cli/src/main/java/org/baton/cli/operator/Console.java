@@ -1,0 +1,80 @@
+package org.baton.cli.operator;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.io.PrintWriter;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.baton.api.Peer;
+import org.baton.core.text.PlainText;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The output of a command, as text or JSON. Text is escaped, because members and jars supply it.
+ */
+final class Console {
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+          .addMixIn(Peer.class, PeerFormat.class)
+          .build();
+
+  /** Many JSON parsers round a 64-bit integer. */
+  interface PeerFormat {
+    @JsonFormat(shape = JsonFormat.Shape.STRING)
+    long id();
+  }
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(names = "--json", description = "Print the result as one line of JSON.")
+  private boolean json;
+
+  /** Prints {@code result} with --json, and otherwise {@code lines}. */
+  void printResult(Object result, List<String> lines) {
+    PrintWriter output = command.commandLine().getOut();
+    if (json) {
+      output.println(JSON.writeValueAsString(result));
+    } else {
+      lines.forEach(line -> output.println(PlainText.escape(line)));
+    }
+    output.flush();
+  }
+
+  void printProgress(String line) {
+    command.commandLine().getErr().println(PlainText.escape(line));
+  }
+
+  void printError(String message) {
+    printProgress(command.qualifiedName() + ": " + message);
+  }
+
+  /** Returns one line for each row, with aligned columns. */
+  static List<String> formatTable(List<List<?>> rows) {
+    List<List<String>> cells =
+        rows.stream().map(row -> row.stream().map(PlainText::escape).toList()).toList();
+    String format =
+        IntStream.range(0, cells.getFirst().size())
+            .map(column -> cells.stream().mapToInt(row -> row.get(column).length()).max().orElse(0))
+            .mapToObj(width -> "%-" + (width + 2) + "s")
+            .collect(Collectors.joining());
+    return cells.stream().map(row -> format.formatted(row.toArray()).stripTrailing()).toList();
+  }
+
+  static String formatEnum(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  static String formatList(Collection<?> items) {
+    return items.stream().map(String::valueOf).collect(Collectors.joining(", "));
+  }
+}

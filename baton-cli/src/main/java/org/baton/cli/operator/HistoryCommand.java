@@ -1,0 +1,40 @@
+package org.baton.cli.operator;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.api.SwapRecord;
+import org.baton.runtime.admin.AdminClient;
+import org.baton.runtime.admin.MemberReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+
+/** {@code baton history}. */
+@Command(
+    name = "history",
+    description = "List the group's recent swaps, oldest first.",
+    exitCodeList = {
+      "0:Success.",
+      "1:The member has no majority, so its history may be out of date.",
+      AdminCommand.EXIT_BAD_INPUT_HELP,
+      AdminCommand.EXIT_UNREACHABLE_HELP
+    })
+public final class HistoryCommand extends AdminCommand {
+  @Override
+  int run(AdminClient client, MemberReport report) {
+    List<SwapRecord> swaps = report.status().swaps();
+    List<List<?>> rows = new ArrayList<>();
+    rows.add(List.of("REQUEST", "INDEX", "OUTCOME", "REQUESTER", "MODULES", "REASON"));
+    for (SwapRecord swap : swaps) {
+      rows.add(
+          List.of(
+              swap.id(),
+              swap.index(),
+              Console.formatEnum(swap.state()),
+              swap.requester(),
+              Console.formatList(swap.modules()),
+              swap.reason()));
+    }
+    console.printResult(swaps, swaps.isEmpty() ? List.of("no swaps") : Console.formatTable(rows));
+    return checkMajority(report, "its history may be out of date") ? ExitCode.OK : EXIT_FAILED;
+  }
+}

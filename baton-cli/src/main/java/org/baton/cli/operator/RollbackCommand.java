@@ -1,0 +1,16 @@
+package org.baton.cli.operator;
+
+import org.baton.api.SwapRequest;
+import org.baton.runtime.admin.AdminClient;
+import picocli.CommandLine.Command;
+
+/** {@code baton rollback}. */
+@Command(
+    name = "rollback",
+    description = "Reinstall the modules that the last completed swap replaced.")
+public final class RollbackCommand extends ReplacementCommand {
+  @Override
+  SwapRequest createRequest(AdminClient client) {
+    return SwapRequest.rollback();
+  }
+}

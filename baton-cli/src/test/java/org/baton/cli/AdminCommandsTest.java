@@ -1,0 +1,271 @@
+package org.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.jar.JarFile;
+import java.util.spi.ToolProvider;
+import org.baton.api.Application;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.Message;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SendResult;
+import org.baton.api.SwapRecord;
+import org.baton.spi.ModuleFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the operator's commands against three members with TLS in this JVM. */
+@Timeout(180)
+class AdminCommandsTest {
+  private static final String GROUP = "orders";
+
+  @TempDir static Path credentials;
+  @TempDir Path directory;
+
+  private final List<Member> members = new CopyOnWriteArrayList<>();
+  private volatile Consumer<SwapRecord> swapListener = _ -> {};
+
+  @BeforeAll
+  static void createCredentials() {
+    runCredentials("create", credentials.toString()).assertExitCode(0);
+    runCredentials("issue", credentials.toString(), "release", "--role=operator").assertExitCode(0);
+  }
+
+  @BeforeEach
+  void startGroup() throws Exception {
+    for (String name : List.of("a", "b", "c")) {
+      startMember(name);
+    }
+    await().until(() -> members.getFirst().getStatus().view().members().size() == 3);
+  }
+
+  @AfterEach
+  void closeMembers() {
+    members.forEach(Member::close);
+  }
+
+  @Test
+  void showsTheStatusWithDepartures() throws Exception {
+    members.getLast().leave().get();
+    await().until(() -> !members.getFirst().getStatus().departures().isEmpty());
+
+    assertThat(run("status").assertExitCode(0).output())
+        .containsPattern("majority +yes")
+        .containsPattern("total order +sequencer")
+        .containsPattern("a#\\w+ .* leader")
+        .containsPattern("c#\\w+ +left");
+    JsonNode status = run("status", "--json").assertExitCode(0).parseJson().get("status");
+    assertThat(status.get("has_majority").asBoolean()).isTrue();
+    assertThat(status.at("/view/members").findValuesAsString("name")).containsExactly("a", "b");
+    assertThat(status.at("/departures/0/member/id").stringValue())
+        .isEqualTo(Long.toString(members.getLast().getSelf().id()));
+  }
+
+  @Test
+  void swapsBuiltInModulesAndRollsThemBack() {
+    List<ModuleSpec> initialModules = members.getFirst().getStatus().modules();
+
+    assertThat(run("swap", "phi-accrual", "--dry-run").assertExitCode(0).output())
+        .startsWith("validated: phi-accrual");
+    assertModulesEverywhere(initialModules.stream().map(ModuleSpec::toString).toList());
+
+    CommandResult swap =
+        run("swap", "heartbeat", "multi-paxos", "--parameter=heartbeat.timeout_ms=700");
+    assertThat(swap.assertExitCode(0).output()).startsWith("completed: ");
+    assertThat(swap.errors()).containsPattern("(loading|trial): \\d of 3 members have passed");
+    assertModulesEverywhere(List.of("heartbeat{timeout_ms=700}", "multi-paxos"));
+
+    run("rollback", "--identity=release").assertExitCode(0);
+    assertModulesEverywhere(initialModules.stream().map(ModuleSpec::toString).toList());
+
+    JsonNode history = run("history", "--json").assertExitCode(0).parseJson();
+    assertThat(history.findValuesAsString("state"))
+        .containsExactly("VALIDATED", "COMPLETED", "COMPLETED");
+    assertThat(history.findValuesAsString("requester"))
+        .containsExactly("operator", "operator", "release");
+  }
+
+  @Test
+  void swapsInAJarThatThenReachesAJoiner() throws Exception {
+    String jar = copyBuiltInModules().toString();
+    assertThat(run("swap", "--jar", jar).assertExitCode(2).errors())
+        .contains("select with --module", "sequencer (total order)");
+
+    JsonNode outcome =
+        run("swap", "--jar", jar, "--module=sequencer", "--json").assertExitCode(0).parseJson();
+    String module =
+        "sequencer@" + outcome.at("/modules/0/artifact_hash").asString().substring(0, 12);
+    Member joiner = startMember("d");
+
+    assertModulesEverywhere(List.of(module));
+    assertThat(joiner.multicast(new byte[1]).get()).isInstanceOf(SendResult.Accepted.class);
+    assertThat(run("history").output()).containsPattern("completed +operator +" + module);
+  }
+
+  @Test
+  void namesTheRefusingMemberAndPrintsItsReasonAsText() {
+    CommandResult swap = run("swap", "heartbeat", "--parameter=timeout_ms=\u001b[2J\nforged");
+    String escapedCause = "timeout_ms=\\u001b[2J\\u000aforged is not a number";
+
+    assertThat(swap.assertExitCode(1).output())
+        .containsPattern("^aborted: .*on [abc]#")
+        .contains(escapedCause)
+        .hasLineCount(1);
+    assertThat(run("history").output()).contains(escapedCause).hasLineCount(2);
+  }
+
+  @Test
+  void learnsTheOutcomeFromAnotherMemberWhenTheContactedOneDies() {
+    swapListener = _ -> members.getFirst().close();
+
+    JsonNode outcome = run("swap", "phi-accrual", "--json").assertExitCode(0).parseJson();
+
+    run("status").assertExitCode(3);
+    members.removeFirst();
+    assertModulesEverywhere(List.of("phi-accrual"));
+    assertThat(members.getFirst().getStatus().swaps())
+        .extracting(SwapRecord::id)
+        .containsOnlyOnce(outcome.get("id").asString());
+  }
+
+  @Test
+  void submitsNothingWithoutAMajority() {
+    members.subList(1, 3).forEach(Member::close);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> !members.getFirst().getStatus().hasMajority());
+
+    assertThat(run("status").assertExitCode(1).output()).containsPattern("majority +no");
+    assertThat(run("swap", "phi-accrual").assertExitCode(1).errors())
+        .contains("nothing was submitted");
+  }
+
+  @Test
+  void refusesEveryCredentialButAnOperatorOfTheGroup() throws IOException {
+    runCredentials("create", directory.toString()).assertExitCode(0);
+    // The foreign operator trusts the members, so that the refusal is theirs.
+    Files.copy(
+        credentials.resolve("ca.pem"),
+        directory.resolve("ca.pem"),
+        StandardCopyOption.REPLACE_EXISTING);
+    String address = "--address=" + members.getFirst().getSelf().address();
+
+    assertThat(run("swap", "phi-accrual", "--identity=member").assertExitCode(3).errors())
+        .contains("lacks the operator role");
+    for (String security : List.of("--credentials=" + directory, "--disable-security")) {
+      CommandResult.execute(List.of("swap", "phi-accrual", address, "--group=" + GROUP, security))
+          .assertExitCode(3);
+    }
+    assertThat(run("history").assertExitCode(0).output()).startsWith("no swaps");
+  }
+
+  @Test
+  void namesTheCauseOfBadInput() throws IOException {
+    Path corruptJar = Files.writeString(directory.resolve("corrupt.jar"), "text");
+
+    assertBadInput("no module named 'typo'; it has", "swap", "typo");
+    assertBadInput("a built-in module: ", "swap");
+    assertBadInput("are both failure detector modules", "swap", "heartbeat", "phi-accrual");
+    assertBadInput("write NAME.KEY=VALUE", "swap", "heartbeat", "sequencer", "--parameter=a=1");
+    assertBadInput("corrupt.jar: the jar is corrupt", "swap", "--jar=" + corruptJar);
+    assertBadInput("absent.jar does not exist", "swap", "--jar=" + directory + "/absent.jar");
+    assertBadInput("expected either NAME", "swap", "sequencer", "--jar=" + corruptJar);
+    assertBadInput("nobody.pem does not exist", "status", "--identity=nobody");
+    assertThat(runCredentials("create", credentials.toString()).assertExitCode(2).errors())
+        .contains("never overwritten");
+  }
+
+  private void assertBadInput(String expectedCause, String... arguments) {
+    assertThat(run(arguments).assertExitCode(2).errors()).contains(expectedCause).hasLineCount(1);
+  }
+
+  private void assertModulesEverywhere(List<String> expected) {
+    for (Member member : members) {
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(member.getStatus().modules())
+                      .map(ModuleSpec::toString)
+                      .containsAll(expected));
+    }
+  }
+
+  /** Runs a command with the address of the first member only. */
+  private CommandResult run(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--address=" + members.getFirst().getSelf().address());
+    command.addAll(List.of("--group=" + GROUP, "--credentials=" + credentials));
+    return CommandResult.execute(command);
+  }
+
+  private static CommandResult runCredentials(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addFirst("credentials");
+    command.add("--group=" + GROUP);
+    return CommandResult.execute(command);
+  }
+
+  private Member startMember(String name) throws Exception {
+    MemberConfig config =
+        MemberConfig.builder(GROUP, "127.0.0.1:0")
+            .name(name)
+            .seeds(members.stream().map(member -> member.getSelf().address()).toList())
+            .credentials(Credentials.inDirectory(credentials, "member"))
+            .build();
+    Application application =
+        new Application() {
+          @Override
+          public void onMessage(Message message) {}
+
+          @Override
+          public void onSwap(SwapRecord swap) {
+            swapListener.accept(swap);
+          }
+        };
+    members.add(
+        members.isEmpty() ? Baton.found(config, application) : Baton.join(config, application));
+    members.getLast().whenJoined().get();
+    return members.getLast();
+  }
+
+  /** Packages the built-in modules as a user's jar. Maven has them in a directory or in a jar. */
+  private Path copyBuiltInModules() throws IOException, URISyntaxException {
+    Class<?> factory = ServiceLoader.load(ModuleFactory.class).findFirst().orElseThrow().getClass();
+    Path source = Path.of(factory.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Path jar = directory.resolve("modules.jar");
+    if (Files.isDirectory(source)) {
+      ToolProvider.findFirst("jar")
+          .orElseThrow()
+          .run(System.out, System.err, "-cf", jar.toString(), "-C", source.toString(), ".");
+    } else {
+      Files.copy(source, jar);
+    }
+    try (FileSystem files = FileSystems.newFileSystem(jar)) {
+      Files.writeString(
+          files.getPath(JarFile.MANIFEST_NAME), "Manifest-Version: 1.0\nBaton-SPI-Version: 1\n");
+    }
+    return jar;
+  }
+}

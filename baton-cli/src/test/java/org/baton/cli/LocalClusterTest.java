@@ -1,0 +1,110 @@
+package org.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs {@code baton member} processes through {@code baton cluster}. */
+@Timeout(300)
+class LocalClusterTest {
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopCluster() {
+    run("cluster", "down").assertExitCode(0);
+  }
+
+  @Test
+  void runsALoadedClusterWhoseMembersRejoinAndLeave() throws Exception {
+    JsonNode members =
+        run("cluster", "up", "--rate=300", "--json").assertExitCode(0).parseJson().get("members");
+    assertThat(run("cluster", "up").assertExitCode(2).errors()).contains("already running");
+    awaitStatus(status -> status.get("ordered_index").asLong() > 0);
+
+    run("swap", "multi-paxos").assertExitCode(0);
+
+    // The founder has no seeds, so it can rejoin only through its last view.
+    JsonNode founder = members.get(0);
+    JsonNode firstIncarnation = readStatus().at("/view/members/0");
+    sendSignal("STOP", founder);
+    try {
+      awaitStatus(status -> status.get("departures").size() == 1);
+    } finally {
+      sendSignal("CONT", founder);
+    }
+    awaitStatus(
+        status -> status.at("/view/members").size() == 3 && status.get("departures").size() == 1);
+    JsonNode secondIncarnation = readStatus().at("/view/members/2");
+    assertThat(secondIncarnation.get("address")).isEqualTo(founder.get("address"));
+    assertThat(secondIncarnation.get("name")).isEqualTo(firstIncarnation.get("name"));
+    assertThat(secondIncarnation.get("id")).isNotEqualTo(firstIncarnation.get("id"));
+
+    sendSignal("TERM", members.get(1));
+    awaitStatus(status -> status.get("departures").size() == 2);
+    assertThat(run("status").output())
+        .containsPattern("m1#\\w+ +evicted")
+        .containsPattern("m2#\\w+ +left");
+
+    assertThat(run("cluster", "down").assertExitCode(0).output()).contains("m1", "m3");
+    for (JsonNode member : members) {
+      await().until(() -> ProcessHandle.of(member.get("pid").asLong()).isEmpty());
+    }
+    assertThat(run("status").assertExitCode(2).errors()).contains("no local cluster is running");
+  }
+
+  @Test
+  void sparesAProcessThatReusesARecordedId() throws Exception {
+    Process unrelated = new ProcessBuilder("sleep", "300").start();
+    try {
+      Files.writeString(
+          directory.resolve("cluster.json"),
+          """
+          {"version": 1, "members": [{"name": "m1", "pid": %d, "token": "of an earlier boot"}]}
+          """
+              .formatted(unrelated.pid()));
+
+      assertThat(run("cluster", "down").assertExitCode(0).output()).contains("no cluster");
+      assertThat(unrelated.isAlive()).isTrue();
+    } finally {
+      unrelated.destroy();
+    }
+  }
+
+  @Test
+  void namesTheLogOfAMemberThatCannotStart() throws IOException {
+    Files.createDirectory(directory.resolve("credentials"));
+
+    assertThat(run("cluster", "up").assertExitCode(1).errors()).contains("m1 exited", "m1.log");
+    assertThat(directory.resolve("m1.log")).content().contains("ca.pem does not exist");
+  }
+
+  private void awaitStatus(Predicate<JsonNode> condition) {
+    await().atMost(Duration.ofSeconds(90)).until(this::readStatus, condition);
+  }
+
+  private JsonNode readStatus() {
+    return run("status", "--json").parseJson().path("status");
+  }
+
+  private static void sendSignal(String signal, JsonNode member) throws Exception {
+    String command = "kill -" + signal + " " + member.get("pid").asLong();
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
+  private CommandResult run(String... arguments) {
+    return CommandResult.execute(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster-directory=" + directory))
+            .toList());
+  }
+}

@@ -1,0 +1,171 @@
+package org.baton.runtime.admin;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.baton.api.Credentials;
+import org.baton.api.ModuleDescription;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.spi.codec.MalformedMessageException;
+import org.baton.transport.AdminConnection;
+
+/** Sends an operator's requests to a group, through whichever member answers. Not thread-safe. */
+public final class AdminClient {
+  /** A member that is silent for this long is skipped. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final int MAX_REPORTED_FAILURES = 5;
+
+  private final String group;
+  private final Optional<Credentials> credentials;
+
+  /** The configured addresses and those of every view seen, in the order to try them. */
+  private final LinkedHashSet<String> addresses;
+
+  /** No member gave the reply. The message has each address with its cause. */
+  public static final class UnavailableException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    UnavailableException(Map<String, String> failures) {
+      super(
+          failures.entrySet().stream()
+              .limit(MAX_REPORTED_FAILURES)
+              .map(failure -> prependAddress(failure.getKey(), failure.getValue()))
+              .collect(Collectors.joining("; ")));
+    }
+
+    private static String prependAddress(String address, String cause) {
+      return cause.contains(address) ? cause : address + ": " + cause;
+    }
+  }
+
+  /** {@code credentials} are an operator's, or empty for a group with security disabled. */
+  public AdminClient(List<String> addresses, String group, Optional<Credentials> credentials) {
+    this.addresses = new LinkedHashSet<>(addresses);
+    this.group = group;
+    this.credentials = credentials;
+  }
+
+  /** Returns the report of a member that has a majority, or else of the first that answers. */
+  public MemberReport getStatus() throws UnavailableException {
+    Map<String, String> failures = new LinkedHashMap<>();
+    List<MemberReport> minorityReports = new ArrayList<>();
+    // Only the addresses known so far: a minority's view can list hundreds of unreachable members.
+    for (String address : List.copyOf(addresses)) {
+      try (AdminConnection connection = sendRequest(address, new AdminMessage.GetStatus())) {
+        MemberReport report =
+            castReply(receiveReply(connection), AdminMessage.Status.class).report();
+        report.status().view().members().forEach(peer -> addresses.add(peer.address()));
+        if (report.status().hasMajority()) {
+          addresses.addFirst(address);
+          return report;
+        }
+        minorityReports.add(report);
+      } catch (IOException e) {
+        failures.put(address, describeFailure(e));
+      }
+    }
+    return minorityReports.stream()
+        .findFirst()
+        .orElseThrow(() -> new UnavailableException(failures));
+  }
+
+  /** Returns the modules on the class path of a member. */
+  public List<ModuleDescription> listModules() throws UnavailableException {
+    Map<String, String> failures = new LinkedHashMap<>();
+    for (String address : addresses) {
+      try (AdminConnection connection = sendRequest(address, new AdminMessage.ListModules())) {
+        return castReply(receiveReply(connection), AdminMessage.Modules.class).modules();
+      } catch (IOException e) {
+        failures.put(address, describeFailure(e));
+      }
+    }
+    throw new UnavailableException(failures);
+  }
+
+  /**
+   * Submits {@code request} and waits for its final record. If the contacted member fails, submits
+   * it to the next one; the group runs an id only once. Call {@link #getStatus} first to learn the
+   * addresses of all members.
+   *
+   * @throws UnavailableException if {@code timeout} elapses; the swap may still take effect
+   */
+  public SwapRecord swap(SwapRequest request, Duration timeout, Consumer<SwapProgress> listener)
+      throws UnavailableException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    var message = AdminMessage.Swap.of(request);
+    Map<String, String> failures = new LinkedHashMap<>();
+    while (true) {
+      String address = addresses.getFirst();
+      try (AdminConnection connection = sendRequest(address, message)) {
+        return awaitOutcome(connection, deadlineNanos, listener);
+      } catch (IOException e) {
+        failures.put(address, describeFailure(e));
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new UnavailableException(failures);
+      }
+      addresses.addLast(address);
+      if (failures.containsKey(addresses.getFirst())) {
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private static SwapRecord awaitOutcome(
+      AdminConnection connection, long deadlineNanos, Consumer<SwapProgress> listener)
+      throws IOException {
+    AdminMessage reply = receiveReply(connection);
+    while (reply instanceof AdminMessage.Progress(var progress)) {
+      listener.accept(progress);
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new IOException("the swap was still in progress at the timeout");
+      }
+      reply = receiveReply(connection);
+    }
+    return castReply(reply, AdminMessage.Outcome.class).swap();
+  }
+
+  private AdminConnection sendRequest(String address, AdminMessage request) throws IOException {
+    var connection = AdminConnection.connect(address, group, credentials, REPLY_TIMEOUT);
+    try {
+      request.sendTo(connection);
+      return connection;
+    } catch (IOException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private static AdminMessage receiveReply(AdminConnection connection) throws IOException {
+    try {
+      return AdminMessage.receiveFrom(connection, REPLY_TIMEOUT);
+    } catch (MalformedMessageException e) {
+      throw new IOException("malformed reply: " + e.getMessage(), e);
+    }
+  }
+
+  private static <T> T castReply(AdminMessage reply, Class<T> expectedType) throws IOException {
+    if (reply instanceof AdminMessage.Failure(String reason)) {
+      throw new IOException(reason);
+    }
+    if (!expectedType.isInstance(reply)) {
+      throw new IOException("unexpected reply " + reply.getClass().getSimpleName());
+    }
+    return expectedType.cast(reply);
+  }
+
+  private static String describeFailure(IOException failure) {
+    return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+  }
+}

@@ -1,0 +1,80 @@
+package org.baton.runtime.admin;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.spi.codec.Codec;
+import org.baton.spi.codec.MalformedMessageException;
+import org.baton.transport.AdminConnection;
+
+/**
+ * A message of the admin protocol: a version byte, then the {@link Codec} encoding. A connection
+ * carries one request and its replies.
+ */
+sealed interface AdminMessage {
+  byte VERSION = 1;
+
+  /** Answered by {@link Status}. */
+  record GetStatus() implements AdminMessage {}
+
+  /** Answered by {@link Modules}. */
+  record ListModules() implements AdminMessage {}
+
+  /** Answered by periodic {@link Progress}, and then {@link Outcome}. */
+  record Swap(
+      String id,
+      SwapRequest.Mode mode,
+      List<ModuleSpec> modules,
+      List<byte[]> jars,
+      String authorization)
+      implements AdminMessage {
+    static Swap of(SwapRequest request) {
+      List<byte[]> jars = request.artifacts().stream().map(Artifact::copyBytes).toList();
+      return new Swap(
+          request.id(), request.mode(), request.modules(), jars, request.authorization());
+    }
+
+    SwapRequest toRequest() {
+      List<Artifact> artifacts = jars.stream().map(Artifact::new).toList();
+      return new SwapRequest(id, mode, modules, artifacts, authorization);
+    }
+  }
+
+  record Status(MemberReport report) implements AdminMessage {}
+
+  record Modules(List<ModuleDescription> modules) implements AdminMessage {}
+
+  record Progress(SwapProgress progress) implements AdminMessage {}
+
+  record Outcome(SwapRecord swap) implements AdminMessage {}
+
+  /** Ends the replies to any request. Another member may be able to answer it. */
+  record Failure(String reason) implements AdminMessage {}
+
+  default void sendTo(AdminConnection connection) throws IOException {
+    byte[] body = Codec.of(AdminMessage.class).encode(this);
+    connection.send(ByteBuffer.allocate(1 + body.length).put(VERSION).put(body).array());
+  }
+
+  /**
+   * Receives one message.
+   *
+   * @throws MalformedMessageException if it has another version or an invalid encoding
+   */
+  static AdminMessage receiveFrom(AdminConnection connection, Duration timeout) throws IOException {
+    byte[] bytes = connection.receive(timeout);
+    if (bytes.length == 0 || bytes[0] != VERSION) {
+      throw new MalformedMessageException(
+          "admin protocol version %s is not supported; expected %d"
+              .formatted(bytes.length == 0 ? "none" : bytes[0], VERSION));
+    }
+    return Codec.of(AdminMessage.class).decode(Arrays.copyOfRange(bytes, 1, bytes.length));
+  }
+}
