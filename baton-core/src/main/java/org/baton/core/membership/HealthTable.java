@@ -1,6 +1,7 @@
 package org.baton.core.membership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,6 +38,9 @@ final class HealthTable {
 
   /** Longer than a tolerated pause, and shorter than any silence that evicts. */
   private static final long CONTACT_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** Below any silence that evicts, so a new coordinator also observes for itself. */
+  private static final long MAX_INHERITED_NANOS = MILLISECONDS.toNanos(1800);
 
   private static final long NONE = Long.MIN_VALUE / 2;
 
@@ -75,6 +79,9 @@ final class HealthTable {
   private final Channel<HealthMessage> channel;
   private final AdaptiveTimeout pingTimeout;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private Map<Long, Long> leaderSilenceMillis = Map.of();
+  private long leaderSilencesNanos;
+  private long startNanos;
   private long observingSinceNanos;
   private boolean hasMajorityContact;
 
@@ -93,10 +100,19 @@ final class HealthTable {
     pingTimeout.setMemberCount(entries.size());
   }
 
-  /** Members start to report to this one only now, so their earlier silence means nothing. */
+  /**
+   * Members start to report to this one only now, so their earlier silence means nothing here. The
+   * silences that the leader saw last continue, or frequent role changes could postpone an eviction
+   * forever.
+   */
   void startObserving() {
     restartSilences();
+    startNanos = clock.getNanos();
+    boolean inherits = startNanos - leaderSilencesNanos < CONTACT_NANOS;
     for (Entry entry : entries.values()) {
+      long inheritedMillis = inherits ? leaderSilenceMillis.getOrDefault(entry.peer.id(), 0L) : 0;
+      entry.observedSinceNanos -=
+          Math.min(MILLISECONDS.toNanos(inheritedMillis), MAX_INHERITED_NANOS);
       entry.firstUnansweredPingNanos = NONE;
       entry.unresponsive = entry.down;
       entry.responsiveSinceNanos = clock.getNanos();
@@ -127,6 +143,33 @@ final class HealthTable {
       return Optional.empty();
     }
     return Optional.of(listIds(entry -> entry.getSilenceNanos(nowNanos) >= CONTACT_NANOS));
+  }
+
+  /**
+   * Returns the eligible members that are unresponsive. If those are half of the voters, nothing is
+   * ordered until most of them return, and demoting them then would only do harm.
+   */
+  List<Long> listDemotionCandidates(Roster roster) {
+    int unresponsiveCount = listIds(e -> e.unresponsive && roster.isVoter(e.peer.id())).size();
+    boolean lacksMajority = roster.getVoters().size() - unresponsiveCount < roster.getMajority();
+    return lacksMajority ? List.of() : listIds(e -> e.unresponsive && roster.isEligible(e.peer));
+  }
+
+  /** Returns the silences that are longer than usual, in milliseconds by member id. */
+  Map<Long, Long> listSilences() {
+    Map<Long, Long> silenceMillis = new LinkedHashMap<>();
+    for (Entry entry : entries.values()) {
+      long silenceNanos = entry.getSilenceNanos(clock.getNanos());
+      if (silenceNanos > PING_SILENCE_NANOS) {
+        silenceMillis.put(entry.peer.id(), NANOSECONDS.toMillis(silenceNanos));
+      }
+    }
+    return silenceMillis;
+  }
+
+  void recordLeaderSilences(Map<Long, Long> silenceMillis) {
+    leaderSilenceMillis = silenceMillis;
+    leaderSilencesNanos = clock.getNanos();
   }
 
   /** Returns the members that refused a connection, and have not been heard from since. */
@@ -186,7 +229,7 @@ final class HealthTable {
       }
     }
     hasMajorityContact = contactCount >= roster.getMajority();
-    if (!hasMajorityContact) {
+    if (!hasMajorityContact && nowNanos - startNanos > PING_SILENCE_NANOS) {
       // Otherwise the first side of a partition to heal would evict the other.
       restartSilences();
     }

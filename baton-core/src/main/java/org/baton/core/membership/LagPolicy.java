@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.baton.core.block.Lanes;
 import org.baton.core.state.Removal;
 import org.baton.spi.Roster;
 
@@ -27,6 +29,9 @@ final class LagPolicy {
   private static final long BUDGET_PERIOD_NANOS = SECONDS.toNanos(30);
   private static final long CAUGHT_UP_LAG_NANOS = MILLISECONDS.toNanos(500);
   private static final int TOLERATED_FRACTION = 10;
+
+  /** A laggard is evicted before the retention limit is reached, where senders are throttled. */
+  private static final double EVICTION_RETENTION_FRACTION = 0.75;
 
   /** When this member executed a slot, and how many block bytes it had stored by then. */
   private record Sample(long nanos, long storedBytes) {}
@@ -58,47 +63,67 @@ final class LagPolicy {
         && getLagNanos(status.consumedSlot(), entry.statusNanos) < CAUGHT_UP_LAG_NANOS;
   }
 
-  Assessment assess(Roster roster, long nowNanos, long storedBytes) {
+  Assessment assess(Roster roster, long nowNanos, Lanes.Statistics own) {
     long stableSlot = Long.MAX_VALUE;
     int laggingCount = 0;
-    boolean retentionExceeded = false;
+    boolean retentionExceeded = own.retainedBytes() > retentionBytes;
     List<Removal> removals = new ArrayList<>();
     List<Removal> voterRemovals = new ArrayList<>();
     for (HealthTable.Entry entry : health.getEntries()) {
-      Status status = entry.status;
-      stableSlot = Math.min(stableSlot, status == null ? 0 : status.executedSlot());
-      boolean isVoter = roster.isVoter(entry.peer.id());
-      if (status == null) {
-        if (!isVoter && nowNanos - entry.responsiveSinceNanos > EVICTION_LAG_NANOS) {
-          removals.add(
-              new Removal(entry.peer.id(), false, "it never reported after its admission"));
+      stableSlot = Math.min(stableSlot, entry.status == null ? 0 : entry.status.executedSlot());
+      Status status = entry.getFreshStatus(nowNanos);
+      if (!roster.isVoter(entry.peer.id())) {
+        findLearnerRemoval(entry, nowNanos, own).ifPresent(removals::add);
+      } else if (status != null) {
+        retentionExceeded |= status.retainedBytes() > retentionBytes;
+        if (getLagNanos(status.consumedSlot(), entry.statusNanos) > THROTTLE_LAG_NANOS) {
+          laggingCount++;
+          findLagRemoval(entry, status.consumedSlot(), own).ifPresent(voterRemovals::add);
         }
-        continue;
-      }
-      // A learner consumes nothing until its snapshot arrives, and bounds its own memory.
-      long position = isVoter ? status.consumedSlot() : status.executedSlot();
-      long lagNanos = getLagNanos(position, entry.statusNanos);
-      if (entry.getFreshStatus(nowNanos) == null || lagNanos <= THROTTLE_LAG_NANOS) {
-        continue;
-      }
-      long lagBytes = storedBytes - samples.higherEntry(position).getValue().storedBytes();
-      laggingCount += isVoter ? 1 : 0;
-      retentionExceeded |= lagBytes > retentionBytes;
-      if (lagNanos > EVICTION_LAG_NANOS || lagBytes > retentionBytes) {
-        String reason =
-            "it lags by " + NANOSECONDS.toMillis(lagNanos) + " ms and " + lagBytes + " bytes";
-        (isVoter ? voterRemovals : removals).add(new Removal(entry.peer.id(), false, reason));
       }
     }
     int voterCount = roster.getVoters().size();
     int toleratedCount = Math.max(voterCount / TOLERATED_FRACTION, 1);
     if (2 * laggingCount <= voterCount) {
       voterRemovals.stream()
-          .filter(r -> spendBudget(r, toleratedCount, nowNanos))
+          .filter(removal -> spendBudget(removal, toleratedCount, nowNanos))
           .forEach(removals::add);
     }
     boolean overloaded = laggingCount > toleratedCount || laggingCount == voterCount;
     return new Assessment(stableSlot, overloaded || retentionExceeded, removals);
+  }
+
+  /** A learner consumes nothing until its snapshot arrives, so that wait is limited by size. */
+  private Optional<Removal> findLearnerRemoval(
+      HealthTable.Entry entry, long nowNanos, Lanes.Statistics own) {
+    Status status = entry.status;
+    if (status == null) {
+      return nowNanos - entry.responsiveSinceNanos > EVICTION_LAG_NANOS
+          ? Optional.of(
+              new Removal(entry.peer.id(), false, "it never reported after its admission"))
+          : Optional.empty();
+    }
+    if (status.retainedBytes() - own.retainedBytes() > retentionBytes) {
+      String reason = "it retained " + status.retainedBytes() + " bytes without catching up";
+      return Optional.of(new Removal(entry.peer.id(), false, reason));
+    }
+    return findLagRemoval(entry, status.executedSlot(), own);
+  }
+
+  private Optional<Removal> findLagRemoval(
+      HealthTable.Entry entry, long slotIndex, Lanes.Statistics own) {
+    long lagNanos = getLagNanos(slotIndex, entry.statusNanos);
+    if (lagNanos <= THROTTLE_LAG_NANOS) {
+      return Optional.empty();
+    }
+    long lagBytes = own.storedBytes() - samples.higherEntry(slotIndex).getValue().storedBytes();
+    if (lagNanos <= EVICTION_LAG_NANOS
+        && lagBytes <= retentionBytes * EVICTION_RETENTION_FRACTION) {
+      return Optional.empty();
+    }
+    String reason =
+        "it lags by " + NANOSECONDS.toMillis(lagNanos) + " ms and " + lagBytes + " bytes";
+    return Optional.of(new Removal(entry.peer.id(), false, reason));
   }
 
   private boolean spendBudget(Removal removal, int budget, long nowNanos) {

@@ -21,7 +21,7 @@ import org.baton.spi.Roster;
 final class Leadership {
   private static final long CHECKPOINT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long RESTORE_DELAY_NANOS = SECONDS.toNanos(3);
-  private static final long RESTORE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long URGENT_RESTORE_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
   /** Joins and leaves wait for this long after a view change, so that they share the next one. */
   private static final long BATCH_NANOS_PER_MEMBER = MILLISECONDS.toNanos(2);
@@ -75,10 +75,9 @@ final class Leadership {
     }
     if (nowNanos >= nextCheckpointNanos) {
       nextCheckpointNanos = nowNanos + CHECKPOINT_INTERVAL_NANOS;
-      LagPolicy.Assessment lag =
-          lagPolicy.assess(roster, nowNanos, lanes.getStatistics().storedBytes());
+      LagPolicy.Assessment lag = lagPolicy.assess(roster, nowNanos, lanes.getStatistics());
       lagRemovals = lag.removals();
-      log.submit(new Command.Checkpoint(lag.stableSlot(), lag.throttled()));
+      log.submit(new Command.Checkpoint(lag.stableSlot(), lag.throttled(), health.listSilences()));
     }
     if (health.hasMajorityContact() && !evictionPolicy.isOwnLinkFaulty(nowNanos)) {
       changeView(membership.epoch(), roster, nowNanos);
@@ -89,18 +88,24 @@ final class Leadership {
     List<Long> demoted =
         evictionPolicy.isOwnLinkFaulty(nowNanos)
             ? List.of(self.id())
-            : health.listIds(entry -> entry.unresponsive && roster.isEligible(entry.peer));
+            : health.listDemotionCandidates(roster);
+    // Standbys and relays are scarce while many members are demoted.
+    boolean urgent =
+        roster.getCoordinators().size()
+                < Math.min(Membership.COORDINATOR_COUNT, roster.getVoters().size())
+            || 2 * membership.roles().demoted().size() > roster.getVoters().size();
+    long delayNanos = urgent ? URGENT_RESTORE_DELAY_NANOS : RESTORE_DELAY_NANOS;
     List<Long> restored = new ArrayList<>();
     for (Peer member : membership.roles().demoted()) {
       HealthTable.Entry entry = requireNonNull(health.find(member.id()));
       if (entry.getFreshStatus(nowNanos) != null
-          && nowNanos - entry.responsiveSinceNanos > RESTORE_DELAY_NANOS
+          && nowNanos - entry.responsiveSinceNanos > delayNanos
           && lagPolicy.isCaughtUp(entry)) {
         restored.add(member.id());
       }
     }
     if (!demoted.isEmpty()
-        || (!restored.isEmpty() && nowNanos - rolesChangedNanos > RESTORE_INTERVAL_NANOS)) {
+        || (!restored.isEmpty() && nowNanos - rolesChangedNanos > delayNanos / 3)) {
       roleChange.submit(new Command.ChangeRoles(membership.epoch(), self.id(), demoted, restored));
     }
   }

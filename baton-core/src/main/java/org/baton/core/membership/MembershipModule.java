@@ -41,7 +41,6 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   /** How long a removed member serves its log while it waits to be dismissed. */
   private static final long DISMISSAL_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  private final LocalMember local;
   private final Peer self;
   private final ApplicationPort application;
   private final Clock clock;
@@ -68,7 +67,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private boolean terminated;
 
   public MembershipModule(ModuleContext context, LocalMember local, ApplicationPort application) {
-    this.local = local;
+
     this.self = local.self();
     this.application = application;
     this.clock = context.require(Clock.SERVICE);
@@ -156,14 +155,10 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     long nowNanos = clock.getNanos();
-    Lanes.Statistics statistics = lanes.getStatistics();
-    lagPolicy.recordSample(executedSlot + 1, nowNanos, statistics.storedBytes());
+    health.recordLeaderSilences(checkpoint.silenceMillis());
+    lagPolicy.recordSample(executedSlot + 1, nowNanos, lanes.getStatistics().storedBytes());
     if (state != null && roster != null && roster.getLeader().equals(self)) {
       audit.run(state.deployment(), roster, nowNanos);
-    }
-    if (statistics.retainedBytes() / 2 > local.config().retentionBytes()) {
-      String reason = "it retains " + statistics.retainedBytes() + " bytes, twice retentionBytes";
-      terminate(new Termination(Termination.Cause.FAILED, reason));
     }
   }
 

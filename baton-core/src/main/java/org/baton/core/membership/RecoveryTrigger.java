@@ -58,11 +58,11 @@ final class RecoveryTrigger {
         stallNanos > (turnIsLost ? VERIFIED_FAILURE_NANOS : getStallTimeoutNanos(roster));
     boolean mustUnseal = standbyIndex == 0 && nowNanos - noMemberSealedNanos > STALL_NANOS;
     if (stalled || mustUnseal) {
-      List<Long> demoted = health.listIds(e -> e.unresponsive && roster.isEligible(e.peer));
+      List<Long> demoted = health.listDemotionCandidates(roster);
       boolean orderStalled =
           stalled
               && standbyIndex == 0
-              && demoted.isEmpty()
+              && health.listIds(e -> e.unresponsive && roster.isEligible(e.peer)).isEmpty()
               && !turnIsLost
               && stallNanos < 2 * getStallTimeoutNanos(roster);
       log.recover(new Command.Recover(self.id(), demoted, orderStalled), Math.max(sealedTerm, 0));

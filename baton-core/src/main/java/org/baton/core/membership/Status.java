@@ -20,6 +20,7 @@ record Status(
     long executedSlot,
     long consumedSlot,
     long writtenPosition,
+    long retainedBytes,
     boolean ready,
     boolean leaving,
     boolean stalled,

@@ -158,6 +158,7 @@ final class StatusReporter implements FailureDetector.Events {
         group.getExecutedSlot(),
         application.getConsumedSlot(),
         statistics.writtenPosition(),
+        statistics.retainedBytes(),
         application.isRestored() && replacement.isRunningCurrentModules(),
         leaving,
         nowNanos - progress.lastProgressNanos() > STALL_NANOS,

@@ -72,7 +72,7 @@ sealed interface TrialDriver extends ProtocolModule {
     }
 
     private void submitProbe() {
-      log.submit(new Command.Checkpoint(++probeCount, false));
+      log.submit(new Command.Checkpoint(++probeCount, false, Map.of()));
       timer.schedule(PROBE_INTERVAL_NANOS);
     }
 

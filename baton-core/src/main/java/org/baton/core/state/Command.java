@@ -1,6 +1,7 @@
 package org.baton.core.state;
 
 import java.util.List;
+import java.util.Map;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 
@@ -15,8 +16,10 @@ public sealed interface Command {
    *
    * @param stableSlot every member has executed the slots up to this one
    * @param throttled senders must wait for lagging members
+   * @param silenceMillis by member id, the silences in progress, which a new coordinator continues
    */
-  record Checkpoint(long stableSlot, boolean throttled) implements Command {}
+  record Checkpoint(long stableSlot, boolean throttled, Map<Long, Long> silenceMillis)
+      implements Command {}
 
   /** Ends {@code epoch}: admits learners, promotes learners to voters, and removes members. */
   record ChangeView(long epoch, List<Peer> admitted, List<Long> promoted, List<Removal> removals)

@@ -18,6 +18,7 @@ import org.baton.spi.Roster;
 public record Membership(
     long epoch, List<Peer> voters, List<Peer> learners, Roles roles, List<Departure> departures) {
   public static final int MAX_MEMBERS = 4096;
+  public static final int COORDINATOR_COUNT = 3;
   static final int MAX_DEPARTURES = 2048;
 
   static Membership found(Peer founder) {

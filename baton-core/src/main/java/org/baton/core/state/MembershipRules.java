@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How commands change the {@link Membership}. A command that does not apply changes nothing. */
 final class MembershipRules {
-  private static final int COORDINATOR_COUNT = 3;
 
   private MembershipRules() {}
 
@@ -102,12 +101,12 @@ final class MembershipRules {
     Set<Peer> coordinators = new LinkedHashSet<>();
     Set<String> hosts = new HashSet<>();
     for (Peer candidate : candidates) {
-      if (coordinators.size() < COORDINATOR_COUNT && hosts.add(candidate.host())) {
+      if (coordinators.size() < Membership.COORDINATOR_COUNT && hosts.add(candidate.host())) {
         coordinators.add(candidate);
       }
     }
     for (Peer candidate : candidates) {
-      if (coordinators.size() < COORDINATOR_COUNT) {
+      if (coordinators.size() < Membership.COORDINATOR_COUNT) {
         coordinators.add(candidate);
       }
     }
