@@ -24,6 +24,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Transition;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -31,11 +32,10 @@ import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Cut;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Executes decided slots in order. It is the only module that changes the replicated state. */
 public final class DeliveryModule implements ProtocolModule, Group {
-  private static final Logger LOG = LoggerFactory.getLogger(DeliveryModule.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(DeliveryModule.class);
 
   /** A block that no slot after {@code slotIndex} refers to. */
   private record ResolvedBlock(long slotIndex, BlockId id) {}

@@ -12,6 +12,7 @@ import org.baton.core.state.Command;
 import org.baton.core.system.AdaptiveTimeout;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
@@ -21,7 +22,6 @@ import org.baton.spi.service.Round;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Opens a round, for a forced recovery or for an order module, using direct links alone.
@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 final class Election {
-  private static final Logger LOG = LoggerFactory.getLogger(Election.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(Election.class);
 
   /** A candidate that has missed a decision for this long is refused, so it cannot disrupt. */
   private static final long STALE_CANDIDATE_NANOS = MILLISECONDS.toNanos(200);

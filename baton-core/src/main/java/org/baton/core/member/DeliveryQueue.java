@@ -15,15 +15,15 @@ import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.SnapshotPort;
 import org.baton.core.transfer.SnapshotPosition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs every callback of the application, in order, on the delivery executor. Thread-safe. */
 final class DeliveryQueue implements SnapshotPort {
-  private static final Logger LOG = LoggerFactory.getLogger(DeliveryQueue.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(DeliveryQueue.class);
 
   /** What the member learns from the delivery thread. */
   interface Observer {

@@ -33,11 +33,11 @@ import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.JarLibrary;
 import org.baton.core.transfer.StateTransfer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A member on a {@link Platform}. The simulator and the real runtime both run this class.
@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
  * releases the blocks, because only it knows when it has stopped reading them.
  */
 public final class StackMember implements Member {
-  private static final Logger LOG = LoggerFactory.getLogger(StackMember.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(StackMember.class);
 
   private final Peer self;
   private final Platform platform;

@@ -20,6 +20,7 @@ import org.baton.core.platform.Network;
 import org.baton.core.state.Membership;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.codec.Codec;
@@ -28,11 +29,10 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Both sides of joining: a joiner's requests to its seeds, and the members' answers. */
 final class Admission {
-  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(Admission.class);
   private static final Codec<EpochStart> EPOCH_START_CODEC = Codec.of(EpochStart.class);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final long APPLICATION_EXPIRY_NANOS = SECONDS.toNanos(1);

@@ -12,10 +12,12 @@ import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.Group;
 import org.baton.core.log.GroupLog;
+import org.baton.core.platform.Platform;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -28,11 +30,10 @@ import org.baton.spi.service.Timer;
 import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs this member's part in keeping the membership and the roles current. */
 public final class MembershipModule implements ProtocolModule, Group.Events {
-  private static final Logger LOG = LoggerFactory.getLogger(MembershipModule.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(MembershipModule.class);
   private static final long COORDINATOR_TICK_NANOS = MILLISECONDS.toNanos(20);
 
   /** A slot needs a majority, and the leader proposes one every 100 ms. */
@@ -42,6 +43,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private static final long DISMISSAL_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final Peer self;
+  private final Platform platform;
   private final ApplicationPort application;
   private final Clock clock;
   private final Lanes lanes;
@@ -62,6 +64,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private @Nullable Departure ownDeparture;
   private long establishedEpoch;
   private long executedSlot;
+  private long seenProgressNanos = -1;
+  private long majorityDeadlineNanos;
   private boolean hasMajority = true;
   private boolean leaving;
   private boolean terminated;
@@ -69,6 +73,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   public MembershipModule(ModuleContext context, LocalMember local, ApplicationPort application) {
 
     this.self = local.self();
+    this.platform = local.platform();
     this.application = application;
     this.clock = context.require(Clock.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
@@ -149,7 +154,9 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   @Override
   public void onExecuted(long slotIndex) {
     executedSlot = slotIndex;
-    setMajority(true);
+    if (!hasMajority) {
+      updateMajority();
+    }
   }
 
   @Override
@@ -178,7 +185,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       return;
     }
     long nowNanos = clock.getNanos();
-    setMajority(nowNanos - log.getProgress().lastProgressNanos() < MAJORITY_TIMEOUT_NANOS);
+    updateMajority();
     if (isCoordinator(roster)) {
       health.refresh(roster);
       int standbyIndex = countResponsiveCoordinatorsAhead(roster);
@@ -267,7 +274,14 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
         new Termination(voluntary ? Termination.Cause.LEFT : Termination.Cause.EVICTED, reason));
   }
 
-  private void setMajority(boolean value) {
+  /** Uses the platform's clock: the bound on refusing sends holds for a starved member too. */
+  private void updateMajority() {
+    long progressNanos = log.getProgress().lastProgressNanos();
+    if (progressNanos != seenProgressNanos) {
+      seenProgressNanos = progressNanos;
+      majorityDeadlineNanos = platform.nanoTime() + MAJORITY_TIMEOUT_NANOS;
+    }
+    boolean value = platform.nanoTime() - majorityDeadlineNanos < 0;
     if (hasMajority != value) {
       hasMajority = value;
       LOG.warn("{} has {} contact with a majority", self, value ? "regained" : "lost");

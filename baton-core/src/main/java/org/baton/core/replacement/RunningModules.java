@@ -21,13 +21,13 @@ import org.baton.core.state.Deployment;
 import org.baton.core.state.Installation;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this member's instances equal to the group's installations.
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * slightly different times, and blocks and slots on its routes must still arrive.
  */
 final class RunningModules {
-  private static final Logger LOG = LoggerFactory.getLogger(RunningModules.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(RunningModules.class);
 
   /** An instance retires after this long even if a member lags, because repair serves that one. */
   private static final long MAX_OVERLAP_NANOS = MILLISECONDS.toNanos(500);

@@ -10,12 +10,14 @@ import org.baton.api.ModuleSpec;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.block.Lanes;
 import org.baton.core.log.GroupLog;
+import org.baton.core.log.Position;
 import org.baton.core.log.ReplicatedLog;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.Scope;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -23,11 +25,11 @@ import org.baton.spi.Service;
 import org.baton.spi.service.BlockStore;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.ReliableMulticast;
+import org.baton.spi.service.Round;
 import org.baton.spi.service.TotalOrder;
 import org.baton.spi.service.VoteLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs throwaway instances of a swap's modules beside the live ones. Each gets a private copy of
@@ -35,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * the new code and its links.
  */
 final class Trial {
-  private static final Logger LOG = LoggerFactory.getLogger(Trial.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(Trial.class);
 
   private static final Scope ORDER_SCOPE =
       new Scope("trial", Set.of(TotalOrder.SERVICE, VoteLog.SERVICE, GroupLog.SERVICE));
@@ -117,7 +119,9 @@ final class Trial {
   private TrialDriver installDriver(ModuleKind kind, Scope scope) {
     return switch (kind) {
       case TOTAL_ORDER -> {
-        install(scope, context -> new ReplicatedLog(context, local, false));
+        ReplicatedLog log = install(scope, context -> new ReplicatedLog(context, local, false));
+        // Not a queued request, because the module may query the log as soon as it starts.
+        log.enterEpoch(1, new Position(Round.firstOf(0), 0), roster);
         yield install(scope, context -> new TrialDriver.Order(context, roster));
       }
       case RELIABLE_MULTICAST -> {

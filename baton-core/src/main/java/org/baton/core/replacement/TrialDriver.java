@@ -11,7 +11,6 @@ import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.core.block.SealedRun;
 import org.baton.core.log.GroupLog;
-import org.baton.core.log.Position;
 import org.baton.core.log.Slot;
 import org.baton.core.state.Command;
 import org.baton.spi.ModuleContext;
@@ -20,7 +19,6 @@ import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.ReliableMulticast;
-import org.baton.spi.service.Round;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +48,6 @@ sealed interface TrialDriver extends ProtocolModule {
       this.lanes = context.require(Lanes.SERVICE);
       this.timer = new Timer(context, this::submitProbe);
       context.subscribe(GroupLog.SERVICE, this::skipDecidedSlots);
-      log.enterEpoch(1, new Position(Round.firstOf(0), 0), roster);
     }
 
     @Override

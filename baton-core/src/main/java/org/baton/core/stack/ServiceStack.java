@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -14,7 +15,6 @@ import org.baton.spi.Service;
 import org.baton.spi.codec.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The modules of one member, their service bindings, and the FIFO queue of calls between them.
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * removed, its handles are revoked, and its {@link Supervisor} is told.
  */
 public final class ServiceStack {
-  private static final Logger LOG = LoggerFactory.getLogger(ServiceStack.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(ServiceStack.class);
 
   private final ArrayDeque<Call> queue = new ArrayDeque<>();
   private final ArrayDeque<Call> launches = new ArrayDeque<>();

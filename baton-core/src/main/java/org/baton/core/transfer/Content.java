@@ -7,16 +7,16 @@ import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.core.platform.Platform;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A snapshot or a jar, which may still be growing. This is the protocol thread's non-blocking view
  * of a {@link Spool}: it tracks which chunks are stored, and moves disk access to the background.
  */
 final class Content {
-  private static final Logger LOG = LoggerFactory.getLogger(Content.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(Content.class);
 
   /** Produces the bytes, on a background thread. */
   @FunctionalInterface

@@ -9,8 +9,8 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.baton.core.platform.Platform;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Stores a byte string as chunks: the first few in memory, and the others in a temporary file.
@@ -94,7 +94,7 @@ final class Spool {
       try {
         file.close();
       } catch (IOException e) {
-        LoggerFactory.getLogger(Spool.class).warn("cannot close a spool file", e);
+        PlainTextLogger.getLogger(Spool.class).warn("cannot close a spool file", e);
       }
     }
   }

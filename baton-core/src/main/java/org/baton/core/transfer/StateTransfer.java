@@ -18,6 +18,7 @@ import org.baton.core.delivery.Group;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -25,7 +26,6 @@ import org.baton.spi.service.Randomness;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Gives a joiner the application's state. The joiner downloads a snapshot from one donor, and
@@ -37,7 +37,7 @@ public final class StateTransfer implements ProtocolModule {
    */
   static final int MAX_REFUSALS = 8;
 
-  private static final Logger LOG = LoggerFactory.getLogger(StateTransfer.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(StateTransfer.class);
   private static final long MIN_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(128);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
