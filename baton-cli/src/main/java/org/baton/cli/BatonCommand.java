@@ -38,6 +38,8 @@ import picocli.CommandLine.ParseResult;
       StatusCommand.class,
       CredentialsCommand.class,
       MemberCommand.class,
+      DemoCommand.class,
+      ScenarioCommand.class,
       CommandLine.HelpCommand.class,
     },
     exitCodeListHeading = "%nExit codes:%n",

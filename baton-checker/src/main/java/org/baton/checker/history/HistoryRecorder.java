@@ -66,7 +66,8 @@ public final class HistoryRecorder {
     }
   }
 
-  static long getScheduledTime(ByteBuffer payload, long defaultNanos) {
+  /** Returns the time that {@link #setScheduledTime} stored, or else {@code defaultNanos}. */
+  public static long getScheduledTime(ByteBuffer payload, long defaultNanos) {
     return payload.remaining() < Long.BYTES
         ? defaultNanos
         : convertByteOrder(payload, payload.getLong(payload.position()));

@@ -1,0 +1,67 @@
+package org.baton.scenario.control;
+
+import java.util.List;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+
+/** A line from the orchestrator to a member process. Times are {@link System#nanoTime} values. */
+public sealed interface Command {
+  /**
+   * The first command. Paths are absolute.
+   *
+   * @param incarnation the number of earlier processes with this index
+   * @param seeds empty for the member that founds the group
+   * @param credentialsDirectory empty without TLS
+   * @param payloadFile empty for generated payloads
+   */
+  record Configure(
+      int memberIndex,
+      int incarnation,
+      String group,
+      String address,
+      List<String> seeds,
+      String credentialsDirectory,
+      String runDirectory,
+      long seed,
+      double rateFactor,
+      String payloadFile,
+      long retentionBytes)
+      implements Command {}
+
+  /** Starts sending, once the member has joined. {@code startNanos} is the scenario's time 0. */
+  record StartLoad(long startNanos) implements Command {}
+
+  /** Sends nothing that is scheduled after {@code endNanos}. */
+  record StopLoad(long endNanos) implements Command {}
+
+  /** Submits a {@link SwapRequest}. */
+  record Swap(String id, List<ModuleSpec> modules, List<byte[]> jars, String authorization)
+      implements Command {
+    public static Swap fromRequest(SwapRequest request) {
+      List<byte[]> jars = request.artifacts().stream().map(Artifact::copyBytes).toList();
+      return new Swap(request.id(), request.modules(), jars, request.authorization());
+    }
+
+    public SwapRequest toRequest() {
+      List<Artifact> artifacts = jars.stream().map(Artifact::new).toList();
+      return new SwapRequest(id, SwapRequest.Mode.SWAP, modules, artifacts, authorization);
+    }
+  }
+
+  /** Limits deliveries to a fraction of the offered rate. */
+  record ThrottleDelivery(double rateFraction) implements Command {}
+
+  record UnthrottleDelivery() implements Command {}
+
+  record Leave() implements Command {}
+
+  /** Answered by {@link Report.Progress}. */
+  record GetProgress() implements Command {}
+
+  /** Answered by {@link Report.Resources}. */
+  record SampleResources(int swapCount) implements Command {}
+
+  /** Completes the history. Answered by {@link Report.Finished}. */
+  record Finish() implements Command {}
+}

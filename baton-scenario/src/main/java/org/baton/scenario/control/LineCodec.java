@@ -1,0 +1,38 @@
+package org.baton.scenario.control;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Encodes the records of a sealed interface as lines: the record's name, a space, and its JSON. The
+ * format has no version, because both ends run the same jars.
+ */
+public final class LineCodec<T> {
+  private final Class<T> type;
+  private final Map<String, ObjectReader> readers = new HashMap<>();
+
+  public LineCodec(Class<T> type) {
+    this.type = type;
+    // Jackson inspects a class on first use, which would delay a trigger by milliseconds.
+    for (Class<?> subtype : type.getPermittedSubclasses()) {
+      readers.put(subtype.getSimpleName(), JsonMapper.shared().readerFor(subtype));
+      JsonMapper.shared().writerFor(subtype);
+    }
+  }
+
+  /** Returns the line, with its terminator. */
+  public String encode(T value) {
+    String json = JsonMapper.shared().writeValueAsString(value);
+    return value.getClass().getSimpleName() + " " + json + "\n";
+  }
+
+  /** Returns empty for a line that names no record, such as a message from the JVM itself. */
+  public Optional<T> decode(String line) {
+    String[] parts = line.split(" ", 2);
+    return Optional.ofNullable(parts.length == 2 ? readers.get(parts[0]) : null)
+        .map(reader -> type.cast(reader.readValue(parts[1])));
+  }
+}

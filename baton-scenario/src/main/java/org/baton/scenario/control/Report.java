@@ -1,0 +1,41 @@
+package org.baton.scenario.control;
+
+import java.util.List;
+import org.baton.api.SwapRecord;
+import org.baton.api.Termination;
+import org.baton.scenario.report.RunRecord;
+
+/**
+ * A line from a member process to the orchestrator. Reports drive triggers, targets and the live
+ * output. No verdict depends on them: the checker reads the histories.
+ */
+public sealed interface Report {
+  /** {@code indexBits} is the {@link BitSet} of the members' indexes. */
+  record ViewInstalled(long viewId, long[] indexBits, boolean containsSelf) implements Report {}
+
+  /** {@code deliveredIndex} orders this report among those of other members. */
+  record RolesChanged(long deliveredIndex, List<Integer> coordinators) implements Report {}
+
+  record SwapSubmitted(String id, long timeNanos) implements Report {}
+
+  /** {@code isResult} marks the result of the member's own request, as opposed to a callback. */
+  record SwapReported(SwapRecord swap, boolean isResult) implements Report {}
+
+  record SnapshotTaken() implements Report {}
+
+  record Terminated(Termination termination) implements Report {}
+
+  /**
+   * Latencies are of a sample of the deliveries since the previous report.
+   *
+   * @param isIdle whether the load has stopped, and every send and request has its result
+   */
+  record Progress(
+      long timeNanos, long deliveredIndex, boolean isIdle, long p50Micros, long p99Micros)
+      implements Report {}
+
+  record Resources(RunRecord.ResourceSample sample) implements Report {}
+
+  /** {@code unsentCount} counts scheduled messages that backpressure held until the load ended. */
+  record Finished(long unsentCount) implements Report {}
+}

@@ -1,0 +1,186 @@
+package org.baton.scenario.member;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.checker.history.FileHistorySink;
+import org.baton.checker.history.HistoryRecorder;
+import org.baton.scenario.control.Command;
+import org.baton.scenario.control.LineCodec;
+import org.baton.scenario.control.MemberNames;
+import org.baton.scenario.control.Report;
+import org.baton.scenario.format.Scenario;
+import org.baton.scenario.format.ScenarioReader;
+import org.baton.scenario.report.RunDirectory;
+import org.baton.scenario.workload.Workload;
+
+/**
+ * One incarnation of a member. It carries out the commands on standard input, reports on standard
+ * output, and halts when its input ends, which it does when the orchestrator dies.
+ */
+public final class MemberMain {
+  private final Command.Configure settings;
+  private final Consumer<Report> reports;
+  private final HistoryRecorder recorder;
+  private final Load load;
+  private final DeliveryThrottle throttle;
+  private final ScenarioApplication application;
+  private final UnknownSends unknownSends;
+  private final Member member;
+  private final AtomicInteger pendingSwapCount = new AtomicInteger();
+  private long startNanos;
+
+  private MemberMain(Command.Configure settings, Consumer<Report> reports) throws IOException {
+    this.settings = settings;
+    this.reports = reports;
+    int index = settings.memberIndex();
+    var directory = new RunDirectory(Path.of(settings.runDirectory()));
+    Scenario scenario =
+        ScenarioReader.read(directory.getScenarioFile())
+            .withOverrides(settings.seed(), settings.rateFactor(), 0);
+    var workload = new Workload(scenario, findPath(settings.payloadFile()));
+    var sink = new FileHistorySink(directory.getHistoryFile(index, settings.incarnation()));
+    recorder = new HistoryRecorder(index, sink, System::nanoTime);
+    load = new Load(workload, index, settings.incarnation(), recorder);
+    throttle = new DeliveryThrottle(workload);
+    application = new ScenarioApplication(scenario, load, throttle, reports);
+    unknownSends = new UnknownSends(directory.getHistoryFile(index, settings.incarnation() - 1));
+    MemberConfig config = buildConfig(settings, scenario);
+    member =
+        settings.seeds().isEmpty()
+            ? Baton.found(config, recorder.wrap(application))
+            : Baton.join(config, recorder.wrap(application));
+    recorder.attach(member);
+    application.setSelf(member.getSelf());
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, error) -> {
+          System.err.println("halting after an uncaught exception in thread " + thread.getName());
+          error.printStackTrace(System.err);
+          Runtime.getRuntime().halt(1);
+        });
+    Consumer<Report> reports = startReporter(System.out);
+    System.setOut(System.err);
+    var codec = new LineCodec<>(Command.class);
+    var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    MemberMain process = null;
+    for (String line; (line = input.readLine()) != null; ) {
+      Command command = codec.decode(line).orElseThrow();
+      if (process == null) {
+        process = new MemberMain((Command.Configure) command, reports);
+      } else {
+        process.executeCommand(command);
+      }
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  /** Reports go through a thread, to keep encoding and a full pipe away from the callbacks. */
+  private static Consumer<Report> startReporter(PrintStream output) {
+    var codec = new LineCodec<>(Report.class);
+    ExecutorService thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("reporter").factory());
+    return report ->
+        thread.execute(
+            () -> {
+              output.writeBytes(codec.encode(report).getBytes(UTF_8));
+              output.flush();
+            });
+  }
+
+  private static MemberConfig buildConfig(Command.Configure settings, Scenario scenario) {
+    MemberConfig.Builder builder =
+        MemberConfig.builder(settings.group(), settings.address())
+            .name(MemberNames.formatName(settings.memberIndex()))
+            .host(settings.group() + "-host-" + settings.memberIndex() / scenario.membersPerHost())
+            .seeds(settings.seeds())
+            .retentionBytes(settings.retentionBytes());
+    scenario.modules().forEach((kind, name) -> builder.module(ModuleSpec.of(kind, name)));
+    findPath(settings.credentialsDirectory())
+        .ifPresentOrElse(
+            directory -> builder.credentials(Credentials.inDirectory(directory, "member")),
+            builder::disableSecurity);
+    return builder.build();
+  }
+
+  private static Optional<Path> findPath(String text) {
+    return text.isEmpty() ? Optional.empty() : Optional.of(Path.of(text));
+  }
+
+  // A future of the member fails only if it terminates, which the callbacks report.
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void executeCommand(Command command) throws IOException {
+    switch (command) {
+      case Command.Configure _ -> throw new IllegalStateException("the member is configured");
+      case Command.StartLoad(long timeNanos) -> {
+        startNanos = timeNanos;
+        member.whenJoined().thenRun(() -> load.start(member, timeNanos));
+      }
+      case Command.StopLoad(long endNanos) -> load.stopAt(endNanos);
+      case Command.Swap swap -> {
+        SwapRequest request = swap.toRequest();
+        pendingSwapCount.incrementAndGet();
+        long timeNanos = System.nanoTime();
+        CompletableFuture<SwapRecord> result = recorder.swap(request);
+        reports.accept(new Report.SwapSubmitted(request.id(), timeNanos));
+        result
+            .thenAccept(record -> reports.accept(new Report.SwapReported(record, true)))
+            .thenRun(pendingSwapCount::decrementAndGet);
+      }
+      case Command.ThrottleDelivery(double fraction) -> throttle.enable(fraction, startNanos);
+      case Command.UnthrottleDelivery() -> throttle.disable();
+      case Command.Leave() -> {
+        load.stopAt(System.nanoTime());
+        recorder.leave();
+      }
+      case Command.GetProgress() -> reports.accept(measureProgress());
+      case Command.SampleResources(int swapCount) ->
+          reports.accept(
+              new Report.Resources(ResourceSampler.takeSample(settings.memberIndex(), swapCount)));
+      case Command.Finish() -> {
+        recorder.finish();
+        System.err.println("counters: " + new TreeMap<>(member.getStatus().counters()));
+        reports.accept(new Report.Finished(load.getUnsentCount()));
+      }
+    }
+  }
+
+  private Report.Progress measureProgress() {
+    boolean resolved =
+        member.whenJoined().state() == Future.State.SUCCESS && unknownSends.resolveSends(recorder);
+    boolean idle =
+        resolved
+            && pendingSwapCount.get() == 0
+            && load.isIdle(recorder.recordAcceptedSequence())
+            && application.getDeliveredIndex() >= member.getStatus().orderedIndex();
+    Histogram latency = application.takeLatencyMicros();
+    return new Report.Progress(
+        System.nanoTime(),
+        application.getDeliveredIndex(),
+        idle,
+        latency.getValueAtPercentile(50),
+        latency.getValueAtPercentile(99));
+  }
+}

@@ -1,0 +1,247 @@
+package org.baton.scenario.run;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.baton.checker.Fault;
+import org.baton.scenario.control.Command;
+import org.baton.scenario.format.Action;
+import org.baton.scenario.format.Scenario;
+import org.baton.scenario.network.Links;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out every action but swaps. A fault is logged just after it takes effect, and just before
+ * it is lifted. It is lifted after its duration, by a heal event if it has none, or at the end.
+ */
+final class FaultInjector {
+  /** How long a restart waits for an evicted member to learn of its eviction. */
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
+
+  private interface MemberAction {
+    void apply(MemberProcess process) throws IOException, InterruptedException;
+  }
+
+  private final Scenario scenario;
+  private final Group group;
+  private final Links links;
+  private final Tasks tasks;
+  private final LiveDisplay display;
+  private final AtomicInteger nextIndex;
+  private @Nullable Occurrence activePartition;
+  private final Set<CountDownLatch> openEndedFaults = ConcurrentHashMap.newKeySet();
+  private volatile List<Integer> minority = List.of();
+
+  FaultInjector(Scenario scenario, Group group, Links links, Tasks tasks, LiveDisplay display) {
+    this.scenario = scenario;
+    this.group = group;
+    this.links = links;
+    this.tasks = tasks;
+    this.display = display;
+    nextIndex = new AtomicInteger(scenario.members());
+  }
+
+  /** Returns the members outside the largest side of the last partition. */
+  List<Integer> getMinority() {
+    return minority;
+  }
+
+  /** Starts the action, and returns without waiting for its end. */
+  void injectFault(Occurrence occurrence) {
+    switch (occurrence.event().action()) {
+      case Action.Kill(var mode) ->
+          applyToTargets(occurrence, "kill", process -> killMember(occurrence, process, mode));
+      case Action.Pause() ->
+          applyToTargets(occurrence, "pause", process -> pauseMember(occurrence, process));
+      case Action.Restart() ->
+          applyToTargets(occurrence, "restart", process -> restartMember(occurrence, process));
+      case Action.Leave() ->
+          applyToTargets(
+              occurrence,
+              "leave",
+              process -> {
+                occurrence.logFault(Fault.Kind.LEAVE, process.getIndex(), "");
+                process.sendCommand(new Command.Leave());
+              });
+      case Action.SlowConsumer(double fraction) ->
+          applyToTargets(
+              occurrence, "slow down", process -> slowDown(occurrence, process, fraction));
+      case Action.SetNetwork(var network) ->
+          applyToTargets(
+              occurrence,
+              "set the network of",
+              process -> setNetwork(occurrence, process, network));
+      case Action.Join() -> joinMembers(occurrence);
+      case Action.Partition partition -> partitionGroup(occurrence, partition);
+      case Action.Heal() -> {
+        healPartition(occurrence);
+        openEndedFaults.forEach(CountDownLatch::countDown);
+      }
+      case Action.Swap _ -> throw new IllegalArgumentException("a swap is not a fault");
+    }
+  }
+
+  private void applyToTargets(Occurrence occurrence, String verb, MemberAction action) {
+    boolean includesDead = occurrence.event().action() instanceof Action.Restart;
+    List<MemberProcess> targets =
+        occurrence.selectTargets().stream()
+            .flatMap(index -> group.findProcess(index).stream())
+            .filter(process -> includesDead || process.isLive())
+            .toList();
+    for (int i = 0; i < targets.size(); i++) {
+      MemberProcess target = targets.get(i);
+      startStaggered(occurrence, i, targets.size(), () -> action.apply(target));
+    }
+    display.printEvent(
+        "%s %s",
+        verb, LiveDisplay.formatMembers(targets.stream().map(MemberProcess::getIndex).toList()));
+  }
+
+  private void startStaggered(Occurrence occurrence, int rank, int count, Tasks.Task task) {
+    long startNanos = System.nanoTime() + occurrence.event().stagger().toNanos() / count * rank;
+    tasks.startTask(
+        () -> {
+          Tasks.sleepUntil(startNanos);
+          task.run();
+        });
+  }
+
+  private void killMember(Occurrence occurrence, MemberProcess process, Action.KillMode mode) {
+    if (mode == Action.KillMode.SILENT) {
+      links.setDisconnected(process.getIndex(), true);
+    }
+    process.kill();
+    occurrence.logFault(Fault.Kind.KILL, process.getIndex(), LiveDisplay.formatName(mode));
+  }
+
+  private void pauseMember(Occurrence occurrence, MemberProcess process)
+      throws InterruptedException {
+    process.pause();
+    occurrence.logFault(Fault.Kind.PAUSE, process.getIndex(), "");
+    holdFault(occurrence, process, Fault.Kind.RESUME, process::resume);
+  }
+
+  private void slowDown(Occurrence occurrence, MemberProcess process, double rateFraction)
+      throws InterruptedException {
+    process.sendCommand(new Command.ThrottleDelivery(rateFraction));
+    occurrence.logFault(Fault.Kind.SLOW_CONSUMER, process.getIndex(), "");
+    Runnable lift = () -> process.sendCommand(new Command.UnthrottleDelivery());
+    holdFault(occurrence, process, Fault.Kind.SLOW_CONSUMER_END, lift);
+  }
+
+  private void setNetwork(Occurrence occurrence, MemberProcess process, Scenario.Network network)
+      throws InterruptedException {
+    Links.Conditions conditions = Testbeds.toConditions(network);
+    links.overrideConditions(process.getIndex(), conditions);
+    occurrence.logFault(Fault.Kind.SET_NETWORK, process.getIndex(), "");
+    Runnable lift = () -> links.restoreConditions(process.getIndex(), conditions);
+    holdFault(occurrence, process, Fault.Kind.SET_NETWORK_END, lift);
+  }
+
+  private void holdFault(
+      Occurrence occurrence, MemberProcess process, Fault.Kind endKind, Runnable lift)
+      throws InterruptedException {
+    try {
+      awaitEnd(occurrence);
+    } finally {
+      occurrence.logFault(endKind, process.getIndex(), "");
+      lift.run();
+    }
+  }
+
+  private void awaitEnd(Occurrence occurrence) throws InterruptedException {
+    Optional<Duration> duration = occurrence.event().duration();
+    if (duration.isPresent()) {
+      Thread.sleep(duration.get());
+    } else {
+      var healed = new CountDownLatch(1);
+      openEndedFaults.add(healed);
+      healed.await();
+    }
+  }
+
+  private void restartMember(Occurrence occurrence, MemberProcess process)
+      throws IOException, InterruptedException {
+    if (group.isRemoved(process)) {
+      group.waitUntil(() -> !process.isLive(), TERMINATION_TIMEOUT);
+    }
+    if (process.isLive()) {
+      killMember(occurrence, process, Action.KillMode.PROCESS);
+    }
+    // The process of a terminated member still holds its address.
+    process.kill();
+    process.awaitExit();
+    links.setDisconnected(process.getIndex(), false);
+    occurrence.logFault(Fault.Kind.RESTART, process.getIndex(), "");
+    group.startMember(process.getIndex());
+  }
+
+  private void joinMembers(Occurrence occurrence) {
+    int viewSize = group.listView().size();
+    int count = TargetSelector.countJoiners(occurrence.event().selection(), scenario, viewSize);
+    int firstIndex = nextIndex.getAndAdd(count);
+    for (int i = 0; i < count; i++) {
+      int index = firstIndex + i;
+      startStaggered(
+          occurrence,
+          i,
+          count,
+          () -> {
+            occurrence.logFault(Fault.Kind.JOIN, index, "");
+            group.startMember(index);
+          });
+    }
+    List<Integer> indexes = IntStream.range(firstIndex, firstIndex + count).boxed().toList();
+    display.printEvent("start %s", LiveDisplay.formatMembers(indexes));
+  }
+
+  private synchronized void partitionGroup(Occurrence occurrence, Action.Partition partition) {
+    List<List<Integer>> sides = occurrence.selector().selectSides(partition.sides());
+    List<Integer> largest = Collections.max(sides.reversed(), Comparator.comparingInt(List::size));
+    minority = sides.stream().filter(s -> !s.equals(largest)).flatMap(List::stream).toList();
+    String description =
+        sides.stream().map(LiveDisplay::formatMembers).collect(Collectors.joining(" | "));
+    // A member that starts during the partition must not bridge it.
+    Set<Integer> placed = new HashSet<>(group.listView());
+    sides.forEach(placed::addAll);
+    IntStream.range(0, Testbeds.countIndexes(scenario))
+        .filter(index -> !placed.contains(index))
+        .forEach(largest::add);
+    links.setPartition(sides, partition.oneWay());
+    occurrence.logFault(Fault.ofPartition(System.nanoTime(), sides, partition.oneWay()), "");
+    activePartition = occurrence;
+    display.printEvent("partition %s", description);
+    tasks.startTask(
+        () -> {
+          try {
+            awaitEnd(occurrence);
+          } finally {
+            endPartition(occurrence);
+          }
+        });
+  }
+
+  /** Heals the partition of {@code occurrence}, unless it is already healed or replaced. */
+  private synchronized void endPartition(Occurrence occurrence) {
+    if (occurrence.equals(activePartition)) {
+      healPartition(occurrence);
+    }
+  }
+
+  private synchronized void healPartition(Occurrence occurrence) {
+    activePartition = null;
+    occurrence.logFault(Fault.of(System.nanoTime(), Fault.Kind.HEAL), "");
+    links.healPartition();
+    display.printEvent("heal");
+  }
+}

@@ -1,0 +1,256 @@
+package org.baton.scenario.run;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.Termination;
+import org.baton.scenario.control.Command;
+import org.baton.scenario.control.MemberNames;
+import org.baton.scenario.control.Report;
+
+/**
+ * The member processes, and the state of their group as they report it. One monitor guards the
+ * state, and every report wakes the threads in {@link #waitUntil}, so no trigger polls.
+ */
+final class Group implements Closeable {
+  private static final int SEED_COUNT = 5;
+
+  private final MemberLauncher launcher;
+  private final LiveDisplay display;
+  private final Consumer<List<ModuleSpec>> activationListener;
+  private final List<MemberProcess> allProcesses = new CopyOnWriteArrayList<>();
+  private final Map<Integer, MemberProcess> currentProcesses = new TreeMap<>();
+  private final Map<String, SwapProgress> swaps = new LinkedHashMap<>();
+  private final Set<String> reportedOutcomes = new HashSet<>();
+  private long viewId = Long.MIN_VALUE;
+  private BitSet view = new BitSet();
+  private Report.RolesChanged roles = new Report.RolesChanged(-1, List.of());
+  private int leaderChangeCount;
+  private List<Integer> lastDonor = List.of();
+  private long lastSnapshotNanos = Long.MIN_VALUE;
+  private OptionalLong loadStartNanos = OptionalLong.empty();
+  private volatile boolean closed;
+
+  Group(MemberLauncher launcher, LiveDisplay display, Consumer<List<ModuleSpec>> onActivation) {
+    this.launcher = launcher;
+    this.display = display;
+    activationListener = onActivation;
+  }
+
+  /** Starts the next incarnation of {@code index}. The first process ever founds the group. */
+  MemberProcess startMember(int index) throws IOException {
+    int incarnation = findProcess(index).map(old -> old.getIncarnation() + 1).orElse(0);
+    MemberProcess process = launcher.launchMember(index, incarnation, selectSeeds(index));
+    allProcesses.add(process);
+    if (closed) {
+      process.kill();
+    }
+    synchronized (this) {
+      currentProcesses.put(index, process);
+      loadStartNanos.ifPresent(nanos -> process.sendCommand(new Command.StartLoad(nanos)));
+    }
+    process.startReading(report -> onReport(process, report), () -> onExit(process));
+    return process;
+  }
+
+  private synchronized List<Integer> selectSeeds(int index) {
+    // Members that are not live come last, so that a joiner never founds a second group.
+    return Stream.concat(listView().stream(), currentProcesses.keySet().stream())
+        .distinct()
+        .sorted(Comparator.comparing(seed -> seed == index))
+        .limit(SEED_COUNT)
+        .toList();
+  }
+
+  synchronized void startLoad(long startNanos) {
+    loadStartNanos = OptionalLong.of(startNanos);
+    broadcastCommand(new Command.StartLoad(startNanos));
+  }
+
+  void broadcastCommand(Command command) {
+    listLiveProcesses().forEach(process -> process.sendCommand(command));
+  }
+
+  /** Evaluates {@code condition} under the monitor, after each report. False means a timeout. */
+  synchronized boolean waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return true;
+  }
+
+  synchronized SwapProgress registerSwap(String requestId, String eventId, int initiatorIndex) {
+    var progress = new SwapProgress(eventId, initiatorIndex, leaderChangeCount);
+    swaps.put(requestId, progress);
+    return progress;
+  }
+
+  /** Returns the requests of the swap event {@code eventId}, or all if it is empty. */
+  synchronized List<SwapProgress> listSwaps(String eventId) {
+    return swaps.values().stream()
+        .filter(swap -> eventId.isEmpty() || swap.eventId.equals(eventId))
+        .toList();
+  }
+
+  synchronized Optional<MemberProcess> findProcess(int index) {
+    return Optional.ofNullable(currentProcesses.get(index));
+  }
+
+  synchronized List<MemberProcess> listLiveProcesses() {
+    return currentProcesses.values().stream().filter(MemberProcess::isLive).toList();
+  }
+
+  /** Returns every incarnation that was ever started. */
+  List<MemberProcess> listAllProcesses() {
+    return allProcesses;
+  }
+
+  /** Returns the indexes of the live members of the latest view. */
+  synchronized List<Integer> listView() {
+    return listLiveProcesses().stream()
+        .filter(process -> process.hasJoined() && view.get(process.getIndex()))
+        .map(MemberProcess::getIndex)
+        .toList();
+  }
+
+  synchronized int getViewSize() {
+    return view.cardinality();
+  }
+
+  /** Returns whether the latest view is exactly the live members, and all have installed it. */
+  synchronized boolean isViewStable() {
+    List<MemberProcess> live = listLiveProcesses();
+    return live.size() == view.cardinality()
+        && live.stream()
+            .map(process -> process.findLastReport(Report.ViewInstalled.class))
+            .allMatch(
+                last -> last.filter(v -> v.viewId() == viewId && v.containsSelf()).isPresent());
+  }
+
+  /** Returns whether {@code process} has ended, or the latest view has dropped it. */
+  synchronized boolean isRemoved(MemberProcess process) {
+    return !process.isLive()
+        || (process.getFirstViewId() <= viewId && !view.get(process.getIndex()));
+  }
+
+  synchronized int getLeaderChangeCount() {
+    return leaderChangeCount;
+  }
+
+  synchronized long getLastSnapshotNanos() {
+    return lastSnapshotNanos;
+  }
+
+  /**
+   * Returns what target selection needs, at one instant.
+   *
+   * @param swapEventId the swap that targets refer to; empty for the most recent one
+   */
+  synchronized TargetSelector.GroupState captureState(String swapEventId) {
+    Optional<SwapProgress> swap = listSwaps(swapEventId).reversed().stream().findFirst();
+    return new TargetSelector.GroupState(
+        listView(),
+        roles.coordinators(),
+        listIndexes(this::isRemoved),
+        listIndexes(MemberProcess::isPaused),
+        swap.stream().map(progress -> progress.initiatorIndex).toList(),
+        swap.stream().flatMap(progress -> progress.activatedIndexes.stream()).toList(),
+        lastDonor);
+  }
+
+  private List<Integer> listIndexes(Predicate<MemberProcess> filter) {
+    return currentProcesses.values().stream().filter(filter).map(MemberProcess::getIndex).toList();
+  }
+
+  private synchronized void onReport(MemberProcess process, Report report) {
+    switch (report) {
+      case Report.ViewInstalled installed when installed.viewId() > viewId -> {
+        BitSet newView = BitSet.valueOf(installed.indexBits());
+        display.printViewChange(view, newView);
+        viewId = installed.viewId();
+        view = newView;
+      }
+      case Report.RolesChanged changed when changed.deliveredIndex() >= roles.deliveredIndex() ->
+          onRoles(changed);
+      case Report.SwapSubmitted(String id, long timeNanos) ->
+          Objects.requireNonNull(swaps.get(id)).submittedNanos = OptionalLong.of(timeNanos);
+      case Report.SwapReported reported -> onSwap(process, reported);
+      case Report.SnapshotTaken() -> {
+        lastDonor = List.of(process.getIndex());
+        lastSnapshotNanos = System.nanoTime();
+      }
+      case Report.Terminated(Termination termination) ->
+          display.printEvent(
+              "%s terminated (%s): %s",
+              process, LiveDisplay.formatName(termination.cause()), termination.detail());
+      default -> {}
+    }
+    notifyAll();
+  }
+
+  private void onRoles(Report.RolesChanged changed) {
+    int leader = changed.coordinators().getFirst();
+    if (roles.coordinators().indexOf(leader) != 0) {
+      leaderChangeCount++;
+      display.printEvent("%s is the leader", MemberNames.formatName(leader));
+    }
+    roles = changed;
+  }
+
+  private void onSwap(MemberProcess process, Report.SwapReported report) {
+    SwapRecord swap = report.swap();
+    SwapProgress progress = swaps.get(swap.id());
+    if (progress != null) {
+      progress.recordReport(process.getIndex(), report);
+    }
+    boolean rolledBack = swap.state() == SwapRecord.State.ROLLED_BACK;
+    if ((rolledBack || swap.state() == SwapRecord.State.COMPLETED)
+        && reportedOutcomes.add(swap.state() + swap.id())) {
+      activationListener.accept(swap.modules());
+      if (rolledBack) {
+        display.printEvent("the group rolled back to %s: %s", swap.modules(), swap.reason());
+      }
+    }
+  }
+
+  private synchronized void onExit(MemberProcess process) {
+    if (!process.wasKilled()) {
+      display.printEvent("%s exited by itself; see %s", process, process.getLogFile());
+    }
+    notifyAll();
+  }
+
+  /** Kills every process, paused ones included. A shutdown hook may call this at any time. */
+  @Override
+  public void close() {
+    closed = true;
+    display.close();
+    allProcesses.forEach(MemberProcess::kill);
+    allProcesses.forEach(MemberProcess::awaitExit);
+  }
+}

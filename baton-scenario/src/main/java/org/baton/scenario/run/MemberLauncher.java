@@ -1,0 +1,146 @@
+package org.baton.scenario.run;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.SwapRequest;
+import org.baton.scenario.control.Command;
+import org.baton.scenario.control.MemberNames;
+import org.baton.scenario.member.MemberMain;
+import org.baton.scenario.network.Testbed;
+import org.baton.scenario.report.RunDirectory;
+import org.baton.scenario.workload.Workload;
+
+/**
+ * Starts member processes. Every JVM option of a member is chosen here; the environment variable
+ * BATON_MEMBER_JAVA_OPTIONS overrides them.
+ */
+final class MemberLauncher {
+  private static final long MIB = 1 << 20;
+
+  private final Workload workload;
+  private final double rateFactor;
+  private final RunDirectory directory;
+  private final Testbed testbed;
+  private final Path scratchDirectory;
+  private final long memoryBudgetBytes;
+  // Unique, so that concurrent runs share neither members nor shared memory.
+  private final String groupName = "scenario-" + Long.toHexString(new Random().nextLong());
+
+  MemberLauncher(
+      Workload workload,
+      double rateFactor,
+      RunDirectory directory,
+      Testbed testbed,
+      Path scratchDirectory)
+      throws IOException {
+    this.workload = workload;
+    this.rateFactor = rateFactor;
+    this.directory = directory;
+    this.testbed = testbed;
+    this.scratchDirectory = scratchDirectory;
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    memoryBudgetBytes =
+        Math.clamp(machineBytes * 4 / 5 / workload.scenario().members(), 256 * MIB, 4096 * MIB);
+    Files.createDirectories(directory.path().resolve("logs"));
+    if (workload.scenario().tls()) {
+      Baton.createCredentials(getCredentialsDirectory(), groupName);
+    }
+  }
+
+  /** Returns a directory that is on the class path of the member at {@code index} alone. */
+  static Path getClassPathDirectory(Path scratchDirectory, int index) {
+    return scratchDirectory.resolve("classes-" + index);
+  }
+
+  /** Signs {@code request} as the group's operator, if the group has credentials. */
+  SwapRequest authorizeRequest(SwapRequest request) {
+    return workload.scenario().tls()
+        ? Credentials.inDirectory(getCredentialsDirectory(), "operator").sign(groupName, request)
+        : request;
+  }
+
+  /** Starts a member that joins through {@code seedIndexes}, or founds the group without any. */
+  MemberProcess launchMember(int index, int incarnation, List<Integer> seedIndexes)
+      throws IOException {
+    Path classes = Files.createDirectories(getClassPathDirectory(scratchDirectory, index));
+    List<String> command = new ArrayList<>(testbed.getCommandPrefix(index));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(listJvmOptions());
+    command.add("-cp");
+    command.add(System.getProperty("java.class.path") + File.pathSeparator + classes);
+    command.add(MemberMain.class.getName());
+    Path log =
+        directory
+            .path()
+            .resolve("logs", MemberNames.formatName(index) + "-" + incarnation + ".log");
+    var builder = new ProcessBuilder(command).redirectError(log.toFile());
+    builder.environment().put("MALLOC_ARENA_MAX", "2");
+
+    var process = new MemberProcess(index, incarnation, builder.start(), log);
+    process.sendCommand(
+        new Command.Configure(
+            index,
+            incarnation,
+            groupName,
+            testbed.getAddress(index),
+            seedIndexes.stream().map(testbed::getAddress).toList(),
+            workload.scenario().tls() ? getCredentialsDirectory().toString() : "",
+            directory.path().toString(),
+            workload.scenario().seed(),
+            rateFactor,
+            workload.payloadFile().map(Path::toString).orElse(""),
+            memoryBudgetBytes / 2));
+    return process;
+  }
+
+  private List<String> listJvmOptions() {
+    long budgetMib = memoryBudgetBytes / MIB;
+    List<String> options = new ArrayList<>();
+    options.add("@" + Path.of(System.getProperty("baton.home", "."), "bin", "jvm.options"));
+    options.addAll(
+        List.of(
+            // Members outnumber cores, so none may size its thread pools for the whole machine.
+            "-XX:ActiveProcessorCount=2",
+            "-XX:+UseSerialGC",
+            "-Xmx" + budgetMib + "m",
+            "-Xms" + Math.min(budgetMib, 512) + "m",
+            "-Xmn" + Math.min(budgetMib / 4, 128) + "m",
+            // Otherwise 15 collections in a row copy what startup allocated, at 10 ms each.
+            "-XX:MaxTenuringThreshold=1",
+            // Otherwise loading classes triggers full collections.
+            "-XX:MetaspaceSize=256m",
+            "-XX:+ExitOnOutOfMemoryError",
+            // The counters are a mapped file, whose writeback can stall a safepoint.
+            "-XX:-UsePerfData",
+            // Standard output carries the reports.
+            "-XX:+DisplayVMOutputToStderr",
+            "-Xlog:disable",
+            "-Xlog:all=warning,gc=info:stderr:time",
+            "-XX:ErrorFile=" + directory.path().resolve("logs", "crash-%p.log"),
+            "-Dorg.slf4j.simpleLogger.showDateTime=true",
+            "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
+    if (workload.scenario().limits().resourceGrowth().isPresent()) {
+      // Keeps the resident heap constant, so that the rest of the resident memory is native.
+      options.add("-XX:+AlwaysPreTouch");
+    }
+    Stream.of(System.getenv().getOrDefault("BATON_MEMBER_JAVA_OPTIONS", "").split(" "))
+        .filter(option -> !option.isEmpty())
+        .forEach(options::add);
+    return options;
+  }
+
+  private Path getCredentialsDirectory() {
+    return scratchDirectory.resolve("credentials");
+  }
+}

@@ -1,0 +1,103 @@
+package org.baton.scenario.run;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.baton.scenario.control.Command;
+import org.baton.scenario.control.Report;
+
+/**
+ * Polls the members: once a second for the live display, and then to detect the end of draining.
+ */
+final class ProgressMonitor {
+  private static final Duration REPLY_TIMEOUT = Duration.ofMillis(400);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final Group group;
+  private final LiveDisplay display;
+
+  ProgressMonitor(Group group, LiveDisplay display) {
+    this.group = group;
+    this.display = display;
+  }
+
+  /** Shows the median member's rate and p50, and the worst member's p99, until interrupted. */
+  void displayProgress(long startNanos) throws InterruptedException {
+    Map<MemberProcess, Report.Progress> previous = new HashMap<>();
+    group
+        .listLiveProcesses()
+        .forEach(process -> previous.put(process, new Report.Progress(startNanos, 0, false, 0, 0)));
+    for (long second = 1; ; second++) {
+      Tasks.sleepUntil(startNanos + second * 1_000_000_000);
+      List<Double> rates = new ArrayList<>();
+      List<Double> medians = new ArrayList<>();
+      long worstMicros = 0;
+      for (var entry : pollMembers().entrySet()) {
+        entry.getKey().sampleCpuNanos();
+        Report.Progress now = entry.getValue();
+        Report.Progress before =
+            entry.getKey().hasJoined() ? previous.put(entry.getKey(), now) : null;
+        if (before != null) {
+          double seconds = (double) (now.timeNanos() - before.timeNanos()) / 1e9;
+          rates.add((double) (now.deliveredIndex() - before.deliveredIndex()) / seconds);
+          medians.add((double) now.p50Micros() / 1e3);
+          worstMicros = Math.max(worstMicros, now.p99Micros());
+        }
+      }
+      display.printRow(
+          group.getViewSize(), findMedian(rates), findMedian(medians), (double) worstMicros / 1e3);
+    }
+  }
+
+  /** Returns whether, within 30 s, all live members were idle in one view at one index. */
+  boolean awaitDrain() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    Set<Long> previousIndexes = Set.of();
+    while (System.nanoTime() < deadlineNanos) {
+      Collection<Report.Progress> replies = pollMembers().values();
+      boolean idle =
+          replies.size() == group.listLiveProcesses().size()
+              && replies.stream().allMatch(Report.Progress::isIdle)
+              && (replies.isEmpty() || group.isViewStable());
+      Set<Long> indexes =
+          replies.stream().map(Report.Progress::deliveredIndex).collect(Collectors.toSet());
+      if (idle && indexes.size() <= 1 && indexes.equals(previousIndexes)) {
+        return true;
+      }
+      previousIndexes = indexes;
+      Thread.sleep(DRAIN_POLL_INTERVAL);
+    }
+    return false;
+  }
+
+  /** Returns the replies of the members that answer in time. */
+  private Map<MemberProcess, Report.Progress> pollMembers() throws InterruptedException {
+    long requestNanos = System.nanoTime();
+    List<MemberProcess> processes =
+        group.listLiveProcesses().stream().filter(process -> !process.isPaused()).toList();
+    processes.forEach(process -> process.sendCommand(new Command.GetProgress()));
+    Function<MemberProcess, Optional<Report.Progress>> findReply =
+        process ->
+            process
+                .findLastReport(Report.Progress.class)
+                .filter(reply -> reply.timeNanos() >= requestNanos);
+    group.waitUntil(
+        () -> processes.stream().allMatch(p -> !p.isLive() || findReply.apply(p).isPresent()),
+        REPLY_TIMEOUT);
+    Map<MemberProcess, Report.Progress> replies = new HashMap<>();
+    processes.forEach(p -> findReply.apply(p).ifPresent(reply -> replies.put(p, reply)));
+    return replies;
+  }
+
+  private static double findMedian(List<Double> values) {
+    return values.stream().sorted().skip(values.size() / 2).findFirst().orElse(0.0);
+  }
+}

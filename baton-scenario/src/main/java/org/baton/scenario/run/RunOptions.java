@@ -1,0 +1,32 @@
+package org.baton.scenario.run;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/** What to run. An empty value leaves the scenario file's own in force. */
+public record RunOptions(
+    Path scenarioFile,
+    Path outputDirectory,
+    OptionalLong seed,
+    Optional<Path> payloadFile,
+    double rateFactor,
+    OptionalInt archiveMembers) {
+
+  public RunOptions {
+    if (!(rateFactor > 0 && Double.isFinite(rateFactor))) {
+      throw new IllegalArgumentException("rate factor " + rateFactor + " is not a positive number");
+    }
+  }
+
+  public static RunOptions withoutOverrides(Path scenarioFile, Path outputDirectory) {
+    return new RunOptions(
+        scenarioFile,
+        outputDirectory,
+        OptionalLong.empty(),
+        Optional.empty(),
+        1,
+        OptionalInt.empty());
+  }
+}

@@ -1,0 +1,97 @@
+package org.baton.scenario.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.checker.Fault;
+import org.baton.checker.FaultLog;
+import org.baton.scenario.format.Action;
+import org.baton.scenario.format.Event;
+import org.baton.scenario.format.Scenario;
+import org.baton.scenario.format.ScenarioReader;
+import org.baton.scenario.report.RunDirectory;
+import org.baton.scenario.report.ScenarioChecker;
+import org.baton.scenario.workload.Workload;
+
+/** Runs a scenario file on member processes of this machine. */
+public final class ScenarioRunner {
+  private ScenarioRunner() {}
+
+  /**
+   * Records the run, and its control run if a limit needs one, and checks them.
+   *
+   * @param output receives the live display and the verdict
+   * @return the exit code of {@link ScenarioChecker#check}
+   * @throws IllegalArgumentException for bad input
+   * @throws IOException if the run could not be carried out
+   */
+  public static int runAndCheck(RunOptions options, PrintWriter output)
+      throws IOException, InterruptedException {
+    Scenario file = ScenarioReader.read(options.scenarioFile());
+    Scenario scenario =
+        file.withOverrides(
+            options.seed().orElse(file.seed()),
+            options.rateFactor(),
+            options.archiveMembers().orElse(file.archiveMembers()));
+    if (scenario.archiveMembers() != 0) {
+      throw new IllegalArgumentException(
+          "archive_members is %d, but this version has no archive; pass --archive-members 0"
+              .formatted(scenario.archiveMembers()));
+    }
+    var workload = new Workload(scenario, options.payloadFile().map(Path::toAbsolutePath));
+    workload.validate();
+    var directory = new RunDirectory(options.outputDirectory().toAbsolutePath());
+    requireEmptyDirectory(directory.path());
+
+    FaultLog faults = new GroupRun(options, workload, directory, output).execute(scenario.events());
+    if (scenario.limits().needsControlRun()) {
+      output.println("\nControl run: the same seed, without swaps.");
+      new GroupRun(options, workload, directory.getControlDirectory(), output)
+          .execute(listControlEvents(scenario.events(), faults));
+    }
+    output.println();
+    return ScenarioChecker.check(directory.path(), output);
+  }
+
+  private static void requireEmptyDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      if (!Files.isDirectory(directory)) {
+        throw new IllegalArgumentException(directory + " is not a directory");
+      }
+      try (Stream<Path> entries = Files.list(directory)) {
+        if (entries.findAny().isPresent()) {
+          throw new IllegalArgumentException("the output directory " + directory + " is not empty");
+        }
+      }
+    }
+  }
+
+  /** Drops the swaps. Every other event happens at the time at which it did in the first run. */
+  static List<Event> listControlEvents(List<Event> events, FaultLog log) {
+    List<Event> controlEvents = new ArrayList<>();
+    for (Event event : events) {
+      Optional<Fault> first =
+          log.faults().stream().filter(fault -> fault.eventIndex() == event.index()).findFirst();
+      if (first.isPresent() && !(event.action() instanceof Action.Swap)) {
+        controlEvents.add(
+            new Event(
+                event.index(),
+                new Event.Trigger.At(Duration.ofNanos(first.get().timeNanos() - log.startNanos())),
+                Duration.ZERO,
+                event.action(),
+                event.selection(),
+                event.duration(),
+                event.stagger(),
+                event.repeat(),
+                event.expect()));
+      }
+    }
+    return controlEvents;
+  }
+}

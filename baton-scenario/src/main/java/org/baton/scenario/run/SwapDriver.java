@@ -1,0 +1,165 @@
+package org.baton.scenario.run;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.checker.Fault;
+import org.baton.scenario.control.Command;
+import org.baton.scenario.control.Report;
+import org.baton.scenario.format.Action;
+import org.baton.scenario.format.Scenario;
+import org.baton.scenario.format.Target;
+import org.baton.scenario.report.RunRecord;
+import org.baton.scenario.swap.SwapPlanner;
+
+/** Submits the requests of swap events, follows them to their outcome, and samples resources. */
+final class SwapDriver {
+  private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(60);
+
+  /** How long a request whose initiator died may still turn up in the group's order. */
+  private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Lets the replaced modules retire before a resource sample. */
+  private static final Duration RETIREMENT_DELAY = Duration.ofMillis(500);
+
+  private final Scenario scenario;
+  private final Group group;
+  private final SwapPlanner planner;
+  private final MemberLauncher launcher;
+  private final LiveDisplay display;
+  private final AtomicInteger completedCount = new AtomicInteger();
+  private final Queue<RunRecord.ResourceSample> samples = new ConcurrentLinkedQueue<>();
+
+  SwapDriver(
+      Scenario scenario,
+      Group group,
+      SwapPlanner planner,
+      MemberLauncher launcher,
+      LiveDisplay display) {
+    this.scenario = scenario;
+    this.group = group;
+    this.planner = planner;
+    this.launcher = launcher;
+    this.display = display;
+  }
+
+  /** Waits until every member knows each request's outcome. Returns false if one is stuck. */
+  boolean runSwap(Occurrence occurrence, Action.Swap swap)
+      throws IOException, InterruptedException {
+    List<Integer> view = group.listView();
+    // Concurrent requests come from different members: the event's targets, then random ones.
+    List<Target> targets = new ArrayList<>();
+    occurrence.selectTargets().forEach(index -> targets.add(new Target.Index(index)));
+    targets.addAll(Collections.nCopies(swap.concurrentRequestCount(), Target.Role.RANDOM));
+    targets.add(Target.Role.ALL);
+    List<MemberProcess> initiators =
+        occurrence.selector().selectMembers(targets).stream()
+            .filter(view::contains)
+            .flatMap(index -> group.findProcess(index).stream())
+            .toList();
+    if (initiators.isEmpty()) {
+      display.printEvent("%s has no live member to request it", swap.id());
+      return false;
+    }
+    SwapRequest template =
+        planner.planRequest(
+            swap,
+            occurrence.repetition(),
+            view.size(),
+            occurrence.selector().withNextSeed().selectMembers(swap.faultyTargets()));
+    List<Command.Swap> commands = new ArrayList<>();
+    for (int i = 0; i < swap.concurrentRequestCount(); i++) {
+      String id =
+          swap.id()
+              + (occurrence.event().repeat().count() > 1 ? "." + occurrence.repetition() : "")
+              + (swap.concurrentRequestCount() > 1 ? "/" + i : "");
+      commands.add(Command.Swap.fromRequest(launcher.authorizeRequest(template.withId(id))));
+    }
+
+    Map<String, SwapProgress> requests = new LinkedHashMap<>();
+    for (Command.Swap command : commands) {
+      MemberProcess initiator = initiators.get(requests.size() % initiators.size());
+      requests.put(command.id(), group.registerSwap(command.id(), swap.id(), initiator.getIndex()));
+      display.printEvent("%s: %s requests %s", command.id(), initiator, describeModules(command));
+      occurrence.logFault(Fault.Kind.SWAP, initiator.getIndex(), command.id());
+      initiator.sendCommand(command);
+    }
+    boolean ended = true;
+    for (var request : requests.entrySet()) {
+      ended &= awaitOutcome(request.getValue());
+      reportOutcome(request.getKey(), request.getValue());
+    }
+    return ended;
+  }
+
+  private static String describeModules(Command.Swap command) {
+    return command.modules().stream()
+        .map(module -> LiveDisplay.formatName(module.kind()) + " -> " + module)
+        .collect(Collectors.joining(", "));
+  }
+
+  private boolean awaitOutcome(SwapProgress progress) throws InterruptedException {
+    BooleanSupplier settled = () -> progress.isSettled(group.listView());
+    BooleanSupplier orphaned =
+        () -> !progress.isOrdered() && !group.listView().contains(progress.initiatorIndex);
+    return group.waitUntil(settled, ORPHAN_TIMEOUT)
+        || group.waitUntil(
+            () -> settled.getAsBoolean() || orphaned.getAsBoolean(), OUTCOME_TIMEOUT);
+  }
+
+  private void reportOutcome(String id, SwapProgress progress) throws InterruptedException {
+    SwapRecord outcome = progress.outcome.orElse(null);
+    if (outcome == null) {
+      display.printEvent("%s has no outcome", id);
+    } else if (outcome.state() == SwapRecord.State.COMPLETED) {
+      long nowNanos = System.nanoTime();
+      display.printEvent(
+          "%s completed on %d members in %d ms",
+          id,
+          progress.activatedIndexes.size(),
+          (nowNanos - progress.submittedNanos.orElse(nowNanos)) / 1_000_000);
+      sampleResources(completedCount.incrementAndGet());
+    } else {
+      display.printEvent(
+          "%s %s: %s", id, LiveDisplay.formatName(outcome.state()), outcome.reason());
+    }
+  }
+
+  /** Samples every member, if a resource limit refers to {@code swapCount} completed swaps. */
+  void sampleResources(int swapCount) throws InterruptedException {
+    if (scenario.limits().resourceGrowth().stream()
+        .noneMatch(g -> g.baselineSwapCount() == swapCount || g.finalSwapCount() == swapCount)) {
+      return;
+    }
+    Thread.sleep(RETIREMENT_DELAY);
+    display.printEvent("sample resources after %d swaps", swapCount);
+    group.broadcastCommand(new Command.SampleResources(swapCount));
+    for (MemberProcess process : group.listLiveProcesses()) {
+      Supplier<Optional<RunRecord.ResourceSample>> sample =
+          () ->
+              process
+                  .findLastReport(Report.Resources.class)
+                  .map(Report.Resources::sample)
+                  .filter(last -> last.swapCount() == swapCount);
+      group.waitUntil(() -> sample.get().isPresent() || !process.isLive(), OUTCOME_TIMEOUT);
+      sample.get().ifPresent(samples::add);
+    }
+  }
+
+  List<RunRecord.ResourceSample> getResourceSamples() {
+    return List.copyOf(samples);
+  }
+}

@@ -1,0 +1,149 @@
+package org.baton.scenario.run;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.baton.checker.Fault;
+import org.baton.scenario.format.Action;
+import org.baton.scenario.format.Event;
+import org.baton.scenario.format.Scenario;
+import org.baton.scenario.workload.Seeds;
+import org.baton.scenario.workload.Workload;
+
+/** Decides when each event fires. Every event waits for its trigger on a thread of its own. */
+final class Timeline {
+  private static final Duration NO_TIMEOUT = Duration.ofDays(365);
+
+  private final Workload workload;
+  private final Group group;
+  private final Tasks tasks;
+  private final FaultInjector injector;
+  private final SwapDriver swaps;
+  private final long startNanos;
+  private final Queue<Fault> log = new ConcurrentLinkedQueue<>();
+  // By event index, how far its serialized repetitions have fallen behind their schedule.
+  private final Map<Integer, LongSupplier> shifts = new ConcurrentHashMap<>();
+
+  Timeline(
+      Workload workload,
+      Group group,
+      Tasks tasks,
+      FaultInjector injector,
+      SwapDriver swaps,
+      long startNanos) {
+    this.workload = workload;
+    this.group = group;
+    this.tasks = tasks;
+    this.injector = injector;
+    this.swaps = swaps;
+    this.startNanos = startNanos;
+  }
+
+  /** Starts {@code events}, and returns at the end of the scenario's duration. */
+  void runEvents(List<Event> events) throws IOException, InterruptedException {
+    tasks.startTask(() -> swaps.sampleResources(0));
+    events.forEach(event -> tasks.startTask(() -> runEvent(event)));
+    long durationNanos = workload.scenario().duration().toNanos();
+    for (long endNanos;
+        (endNanos = shiftTime(durationNanos, Integer.MAX_VALUE)) > System.nanoTime(); ) {
+      tasks.superviseUntil(endNanos);
+    }
+  }
+
+  List<Fault> getFaults() {
+    return List.copyOf(log);
+  }
+
+  private void runEvent(Event event) throws IOException, InterruptedException {
+    long firstNanos = awaitTrigger(event) + event.delay().toNanos();
+    for (int repetition = 0; repetition < event.repeat().count(); repetition++) {
+      long dueNanos = firstNanos + repetition * event.repeat().interval().toNanos();
+      Tasks.sleepUntil(dueNanos);
+      var occurrence = new Occurrence(event, repetition, createSelector(event, repetition), log);
+      if (!(event.action() instanceof Action.Swap swap)) {
+        injector.injectFault(occurrence);
+      } else if (!event.repeat().serialize()) {
+        tasks.startTask(() -> swaps.runSwap(occurrence, swap));
+      } else if (!runSerializedSwap(occurrence, swap, dueNanos)) {
+        return;
+      }
+    }
+  }
+
+  private boolean runSerializedSwap(Occurrence occurrence, Action.Swap swap, long dueNanos)
+      throws IOException, InterruptedException {
+    long nextDueNanos = dueNanos + occurrence.event().repeat().interval().toNanos();
+    shifts.put(occurrence.event().index(), () -> Math.max(0, System.nanoTime() - nextDueNanos));
+    boolean ended = swaps.runSwap(occurrence, swap);
+    long shiftNanos = Math.max(0, System.nanoTime() - nextDueNanos);
+    shifts.put(occurrence.event().index(), () -> shiftNanos);
+    return ended;
+  }
+
+  /** Converts a scenario time, which the serialized swaps of earlier events may have shifted. */
+  private long shiftTime(long scenarioNanos, int eventIndex) {
+    return startNanos
+        + scenarioNanos
+        + shifts.entrySet().stream()
+            .filter(shift -> shift.getKey() < eventIndex)
+            .mapToLong(shift -> shift.getValue().getAsLong())
+            .sum();
+  }
+
+  /** Returns the time at which the trigger fired. */
+  private long awaitTrigger(Event event) throws InterruptedException {
+    switch (event.trigger()) {
+      case Event.Trigger.At(Duration time) -> {
+        for (long dueNanos;
+            (dueNanos = shiftTime(time.toNanos(), event.index())) > System.nanoTime(); ) {
+          Tasks.sleepUntil(dueNanos);
+        }
+        return System.nanoTime();
+      }
+      case Event.Trigger.On trigger -> {
+        long notBeforeNanos = startNanos + trigger.notBefore().toNanos();
+        Tasks.sleepUntil(notBeforeNanos);
+        group.waitUntil(() -> hasFired(trigger, notBeforeNanos), NO_TIMEOUT);
+        return System.nanoTime();
+      }
+    }
+  }
+
+  private boolean hasFired(Event.Trigger.On trigger, long notBeforeNanos) {
+    Stream<SwapProgress> requests = group.listSwaps(trigger.swapId()).stream();
+    return switch (trigger.condition()) {
+      case SWAP_REQUESTED -> requests.anyMatch(swap -> swap.submittedNanos.isPresent());
+      case SWAP_FIRST_ACTIVATED -> requests.anyMatch(swap -> !swap.activatedIndexes.isEmpty());
+      case SWAP_HALF_ACTIVATED ->
+          requests.anyMatch(swap -> 2 * swap.activatedIndexes.size() >= group.getViewSize());
+      case SWAP_COMPLETED ->
+          requests.anyMatch(swap -> swap.activatedIndexes.containsAll(group.listView()));
+      case LEADER_CHANGED ->
+          requests.anyMatch(swap -> group.getLeaderChangeCount() > swap.leaderChangeCountAtRequest);
+      case STATE_TRANSFER_STARTED -> group.getLastSnapshotNanos() >= notBeforeNanos;
+    };
+  }
+
+  private TargetSelector createSelector(Event event, int repetition) {
+    Scenario scenario = workload.scenario();
+    TargetSelector.GroupState state =
+        group.captureState(event.trigger() instanceof Event.Trigger.On on ? on.swapId() : "");
+    var view = new BitSet();
+    state.view().forEach(view::set);
+    // The complement keeps these seeds apart from those of the workload.
+    long seed = Seeds.derive(Seeds.derive(~scenario.seed(), event.index()), repetition);
+    return new TargetSelector(
+        state,
+        workload.rankSenders(view, System.nanoTime() - startNanos),
+        injector.getMinority(),
+        scenario.membersPerHost(),
+        seed);
+  }
+}
