@@ -16,7 +16,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description = "Watch a local group replace its protocols under load, and survive a crash.")
-@SuppressWarnings("NullAway.Init") // picocli sets the field.
+@SuppressWarnings({"NullAway.Init", "InlineFormatString"}) // picocli sets the field.
 final class DemoCommand implements Callable<Integer> {
   private static final String INTRODUCTION =
       """
