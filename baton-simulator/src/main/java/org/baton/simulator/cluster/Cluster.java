@@ -15,6 +15,7 @@ import org.baton.api.Artifact;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.checker.Invariant;
@@ -112,6 +113,15 @@ public final class Cluster {
             .orElse(List.of());
     return coordinators.stream()
         .flatMap(peer -> listRunning().stream().filter(member -> member.getSelf().equals(peer)))
+        .toList();
+  }
+
+  /** Returns the final record of each swap and automatic rollback that any member has seen. */
+  public List<SwapRecord> listSwapOutcomes() {
+    return incarnations.stream()
+        .flatMap(member -> member.getApplication().getSwaps().stream())
+        .filter(swap -> swap.state() != SwapRecord.State.PREPARING)
+        .distinct()
         .toList();
   }
 

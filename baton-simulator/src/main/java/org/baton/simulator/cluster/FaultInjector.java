@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.baton.checker.Fault;
+import org.baton.checker.TimeSpan;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SerialExecutor;
 import org.baton.simulator.platform.SimulatedNetwork;
@@ -23,7 +24,10 @@ public final class FaultInjector {
   /** A fault of the whole network is also logged for this many nodes that may join during it. */
   private static final int MAX_LATER_NODES = 32;
 
+  private static final Duration TOLERATED_PAUSE = Duration.ofSeconds(1);
+
   private final Cluster cluster;
+  private final List<TimeSpan> severeSpans = new ArrayList<>();
   private final SimulatedNetwork network;
   private final List<Fault> log = new ArrayList<>();
   private final Set<Runnable> pendingLifts = new LinkedHashSet<>();
@@ -142,6 +146,7 @@ public final class FaultInjector {
       scheduleLift(
           "partition",
           duration,
+          true,
           () -> {
             record(Fault.Kind.HEAL, List.of());
             network.unblock(links);
@@ -184,9 +189,9 @@ public final class FaultInjector {
     List.copyOf(pendingLifts).forEach(Runnable::run);
   }
 
-  /** Tells whether a fault with a duration is in effect. */
-  public boolean hasActiveFault() {
-    return !pendingLifts.isEmpty();
+  /** Returns the spans of all lifted faults, except pauses of up to 1 s. */
+  List<TimeSpan> getSevereSpans() {
+    return TimeSpan.merge(severeSpans, 0);
   }
 
   List<Fault> getLog() {
@@ -239,6 +244,7 @@ public final class FaultInjector {
       scheduleLift(
           key,
           duration,
+          effect != Effect.PAUSE || duration.compareTo(TOLERATED_PAUSE) > 0,
           () -> {
             record(effect.end, updateDepths(effect, affectedNodes, -1));
             end.run();
@@ -262,13 +268,17 @@ public final class FaultInjector {
     return IntStream.range(0, cluster.getMembers().size() + MAX_LATER_NODES).boxed().toList();
   }
 
-  private void scheduleLift(String key, Duration duration, Runnable action) {
+  private void scheduleLift(String key, Duration duration, boolean isSevere, Runnable action) {
+    long startNanos = cluster.getWorld().getNanos();
     Runnable lift =
         new Runnable() {
           @Override
           public void run() {
             if (pendingLifts.remove(this)) {
               busyTargets.remove(key);
+              if (isSevere) {
+                severeSpans.add(new TimeSpan(startNanos, cluster.getWorld().getNanos()));
+              }
               cluster.print(Trace.SIMULATOR, "lifts " + key);
               action.run();
             }

@@ -9,5 +9,7 @@ public enum Milestone {
   ROLES_CHANGED,
   SNAPSHOT_TAKEN,
   SNAPSHOT_RESTORED,
-  OWN_MESSAGE_DELIVERED
+  OWN_MESSAGE_DELIVERED,
+  /** A member sends a kind of control frame that is not routine, such as a step of a recovery. */
+  RARE_FRAME
 }

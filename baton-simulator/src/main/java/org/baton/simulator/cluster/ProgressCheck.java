@@ -1,10 +1,8 @@
 package org.baton.simulator.cluster;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,6 +16,13 @@ import org.baton.checker.Invariant;
 
 /** The liveness checks, for a group whose faults have been lifted. */
 public final class ProgressCheck {
+  /** The states in which a correct group can end. */
+  enum Ending {
+    CONVERGED,
+    MAJORITY_CRASHED,
+    MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED
+  }
+
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
 
   /** Long enough to finish a decided view change, and then to notice a missing majority. */
@@ -41,10 +46,8 @@ public final class ProgressCheck {
   /**
    * Demands that the group converges and then accepts a message from every member. If crashes have
    * destroyed the majority of its view, demands that it accepts nothing instead.
-   *
-   * @return whether the group has a majority
    */
-  boolean demandProgress() {
+  Ending demandProgress() {
     long lossDeadlineNanos = cluster.getWorld().getNanos() + MAJORITY_LOSS_TIMEOUT.toNanos();
     cluster.runUntil(
         () ->
@@ -56,7 +59,14 @@ public final class ProgressCheck {
         throw abortWithoutProgress();
       }
       demandRefusals();
-      return false;
+      View lastAnnounced =
+          cluster.getIncarnations().stream()
+              .map(member -> member.getApplication().getView())
+              .max(Comparator.comparingLong(View::id))
+              .orElseThrow();
+      return hasCrashedMajority(lastAnnounced)
+          ? Ending.MAJORITY_CRASHED
+          : Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED;
     }
     for (SimulatedMember member : cluster.listRunning()) {
       long result = member.send(new byte[PROBE_BYTES]);
@@ -67,7 +77,7 @@ public final class ProgressCheck {
       }
     }
     awaitConvergence();
-    return true;
+    return Ending.CONVERGED;
   }
 
   private void demandRefusals() {
@@ -101,20 +111,19 @@ public final class ProgressCheck {
             .mapToLong(member -> member.getStatus().view().id())
             .max()
             .orElse(0);
-    Set<Peer> crashed = new HashSet<>();
-    Map<Long, View> views = new HashMap<>();
-    for (SimulatedMember member : cluster.getIncarnations()) {
-      View view = member.getStatus().view();
-      if (view.id() >= latestViewId && !view.members().isEmpty()) {
-        views.put(view.id(), view);
-      }
-      if (member.getProcess().isCrashed()) {
-        crashed.add(member.getSelf());
-      }
-    }
-    return views.values().stream()
-        .map(View::members)
-        .anyMatch(voters -> 2 * voters.stream().filter(crashed::contains).count() >= voters.size());
+    return cluster.getIncarnations().stream()
+        .map(member -> member.getStatus().view())
+        .filter(view -> view.id() >= latestViewId && !view.members().isEmpty())
+        .distinct()
+        .anyMatch(this::hasCrashedMajority);
+  }
+
+  private boolean hasCrashedMajority(View view) {
+    long crashedCount =
+        cluster.getIncarnations().stream()
+            .filter(it -> it.getProcess().isCrashed() && view.members().contains(it.getSelf()))
+            .count();
+    return 2 * crashedCount >= view.members().size();
   }
 
   private Optional<String> findObstacle() {

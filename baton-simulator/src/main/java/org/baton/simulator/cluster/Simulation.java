@@ -5,17 +5,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.baton.api.SwapRecord;
-import org.baton.checker.Checker;
 import org.baton.checker.FaultLog;
 import org.baton.checker.Invariant;
-import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryEvent;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.simulator.platform.SimulatedProcess;
@@ -25,13 +21,22 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: it forms a group, executes a script, heals all faults, and checks the result. */
 public final class Simulation {
-  /** Invariants that can be judged only when the group has had a majority and time to drain. */
-  private static final Set<Invariant> LIVENESS_INVARIANTS = EnumSet.of(Invariant.NO_DEADLOCK);
+  private static final List<String> REPORTED_COUNTERS =
+      List.of(
+          "recoveries_opened",
+          "elections_opened",
+          "blocks_repaired",
+          "runs_resent",
+          "log_repair_requests",
+          "module_faults",
+          "snapshots_taken",
+          "snapshot_donors_replaced");
 
   private final long seed;
   private final World world;
   private final Cluster cluster;
   private long startNanos;
+  private Set<Invariant> skippedInvariants = HistoryCheck.LIVENESS_INVARIANTS;
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
   public Simulation(long seed, ClusterSettings settings, @Nullable Consumer<String> traceOutput) {
@@ -53,26 +58,23 @@ public final class Simulation {
   }
 
   private void runAndCheck(Consumer<Cluster> script) {
-    boolean drained = false;
+    runStep(() -> runAndDrain(script));
+    runStep(this::checkHistories);
+    runStep(this::countActivity);
+    runStep(this::checkShutdown);
+  }
+
+  private void runStep(Runnable step) {
     try {
-      drained = runAndDrain(script);
+      step.run();
     } catch (Cluster.Abort _) {
       cluster.print(Trace.SIMULATOR, "ends the run early");
     } catch (RuntimeException exception) {
       reportException(exception);
     }
-    try {
-      checkHistories(drained);
-      countActivity();
-      checkShutdown();
-    } catch (Cluster.Abort _) {
-      cluster.print(Trace.SIMULATOR, "skips the shutdown");
-    } catch (RuntimeException exception) {
-      reportException(exception);
-    }
   }
 
-  private boolean runAndDrain(Consumer<Cluster> script) {
+  private void runAndDrain(Consumer<Cluster> script) {
     ProgressCheck progress = new ProgressCheck(cluster);
     cluster.startInitialMembers();
     progress.awaitConvergence();
@@ -82,44 +84,34 @@ public final class Simulation {
     cluster.setObserver((_, _) -> {});
     cluster.getWorkload().stop();
     cluster.getFaults().liftAll();
-    boolean hasMajority = progress.demandProgress();
-    cluster.getTotals().add("runs", hasMajority ? "converged" : "majority_crashed", 1);
-    return hasMajority;
+    ProgressCheck.Ending ending = progress.demandProgress();
+    cluster.getTotals().add("runs", ending.name(), 1);
+    cluster.listRunning().forEach(SimulatedMember::finishHistory);
+    // The checker knows only the views that applications saw, so it would expect progress.
+    if (ending != ProgressCheck.Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED) {
+      skippedInvariants = Set.of();
+    }
   }
 
-  private void checkHistories(boolean drained) {
+  private void checkHistories() {
     FaultLog faults = new FaultLog(startNanos, world.getNanos(), cluster.getFaults().getLog());
-    if (drained) {
-      cluster.listRunning().forEach(SimulatedMember::finishHistory);
-    }
-    List<History> histories =
-        cluster.getIncarnations().stream().map(SimulatedMember::readHistory).toList();
-    Checker.check(histories, faults)
-        .forEach(
-            (invariant, result) -> {
-              if (drained || !LIVENESS_INVARIANTS.contains(invariant)) {
-                cluster.getTotals().add("checks", invariant.getKey(), result.checkedCount());
-                result.violations().forEach(it -> cluster.reportViolation(invariant.getKey(), it));
-              }
-            });
+    new HistoryCheck(cluster, faults).run(skippedInvariants);
   }
 
   private void countActivity() {
     Totals totals = cluster.getTotals();
-    Set<SwapRecord> swaps = new HashSet<>();
+
     Set<Long> viewIds = new HashSet<>();
     for (SimulatedMember member : cluster.getIncarnations()) {
-      swaps.addAll(member.getApplication().getSwaps());
+
       member
           .readHistory()
           .getEvents(HistoryEvent.ViewInstalled.class)
           .forEach(view -> viewIds.add(view.viewId()));
-      member.getStatus().counters().forEach((name, count) -> totals.add("counters", name, count));
     }
-    swaps.stream()
-        .filter(swap -> swap.state() != SwapRecord.State.PREPARING)
-        .forEach(swap -> totals.add("swaps", swap.state().name(), 1));
-    totals.add("activity", "views", viewIds.size());
+    cluster.listSwapOutcomes().forEach(swap -> totals.add("swaps", swap.state().name(), 1));
+    REPORTED_COUNTERS.forEach(name -> totals.add("protocol", name, cluster.sumCounter(name)));
+    totals.add("protocol", "views", viewIds.size());
     totals.add("activity", "frames", world.getNetwork().getFrameCount());
     totals.add("activity", "events", world.getEvents().getExecutedCount());
     totals.add("activity", "virtual_seconds", NANOSECONDS.toSeconds(world.getNanos()));

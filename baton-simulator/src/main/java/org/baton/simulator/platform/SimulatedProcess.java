@@ -208,7 +208,7 @@ public final class SimulatedProcess implements Platform, Network {
     }
     StackMember running = requireNonNull(member);
     world.setActiveGuard(running.getGuard());
-    world.getTrace().setActiveMember(name);
+    world.getTrace().setActiveMember(crashed ? null : name);
     try {
       for (int count = inbox.size(); count > 0 && !shutDown; count--) {
         inbox.remove().run();
@@ -250,7 +250,7 @@ public final class SimulatedProcess implements Platform, Network {
   }
 
   private void runTask(Runnable task) {
-    world.getTrace().setActiveMember(name);
+    world.getTrace().setActiveMember(crashed ? null : name);
     task.run();
   }
 

@@ -13,7 +13,7 @@ public final class Trace {
 
   private final EventQueue events;
   private final @Nullable Consumer<String> output;
-  private String activeMember = SIMULATOR;
+  private @Nullable String activeMember = SIMULATOR;
   private long hash;
 
   /** {@code output} receives the lines, or is null to compute only the hash. */
@@ -57,11 +57,14 @@ public final class Trace {
     }
   }
 
-  void setActiveMember(String name) {
+  /** {@code name} is the source of the following log lines, or null to drop them. */
+  void setActiveMember(@Nullable String name) {
     activeMember = name;
   }
 
   void printLog(String text) {
-    print(activeMember, text);
+    if (activeMember != null) {
+      print(activeMember, text);
+    }
   }
 }

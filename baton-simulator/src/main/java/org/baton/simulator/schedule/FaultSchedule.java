@@ -15,12 +15,16 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.FaultInjector;
 import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.SeededRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Injects faults at random times, or just after a milestone, mostly on members that have roles. */
 final class FaultSchedule {
   private static final long TRIGGER_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /** Skipping most rare frames lets a trigger reach the later steps of an exchange. */
+  private static final double RARE_FRAME_SHARE = 0.2;
 
   /** A pause that follows another this closely forms one longer silence with it. */
   private static final long MILD_PAUSE_GAP_NANOS = MILLISECONDS.toNanos(1500);
@@ -31,6 +35,7 @@ final class FaultSchedule {
   private final SeededRandom random;
   private final long endNanos;
   private final Map<Milestone, Long> triggerDeadlines = new EnumMap<>(Milestone.class);
+  private final RareFrameFilter rareFrames = new RareFrameFilter();
   private long nextMildPauseNanos;
 
   FaultSchedule(Cluster cluster, RunSettings settings, long endNanos) {
@@ -43,6 +48,7 @@ final class FaultSchedule {
 
   void start() {
     cluster.setObserver(this::onMilestone);
+    cluster.getWorld().getNetwork().setInterceptor(this::observeFrame);
     scheduleNext();
   }
 
@@ -66,6 +72,13 @@ final class FaultSchedule {
         triggerDeadlines.put(milestone, getNanos() + TRIGGER_TIMEOUT_NANOS);
       }
     }
+  }
+
+  private Frame observeFrame(Frame frame) {
+    if (rareFrames.recordAndTest(frame, getNanos()) && random.nextBoolean(RARE_FRAME_SHARE)) {
+      onMilestone(Milestone.RARE_FRAME, cluster.getMembers().get(frame.source().getNodeIndex()));
+    }
+    return frame;
   }
 
   private void onMilestone(Milestone milestone, SimulatedMember member) {
@@ -93,6 +106,8 @@ final class FaultSchedule {
     // A second fault at the time when the first one's recovery is under way.
     if (settings.profile() != Profile.MILD && random.nextBoolean(0.3)) {
       scheduleBeforeEnd(random.nextNanos(1, 500), () -> injectFault(null));
+    } else if (random.nextBoolean(settings.triggerRate() / 3)) {
+      triggerDeadlines.put(Milestone.RARE_FRAME, getNanos() + TRIGGER_TIMEOUT_NANOS);
     }
   }
 

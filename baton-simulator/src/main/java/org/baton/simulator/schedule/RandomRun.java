@@ -46,8 +46,10 @@ public final class RandomRun {
     }
     long endNanos = world.getNanos() + settings.duration().toNanos();
     cluster.getWorkload().start(settings.workload());
-    new SwapSchedule(cluster, settings.meanSwapInterval(), endNanos).scheduleNext();
+    SwapSchedule swaps = new SwapSchedule(cluster, settings.meanSwapInterval(), endNanos);
+    swaps.scheduleNext();
     new FaultSchedule(cluster, settings, endNanos).start();
     cluster.runFor(settings.duration());
+    swaps.checkModuleHealth(settings.profile() == Profile.MILD);
   }
 }

@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -15,10 +17,13 @@ import org.baton.simulator.platform.SeededRandom;
 
 /** Requests swaps at random times: of one or several modules, and some that must not succeed. */
 final class SwapSchedule {
+  private static final String UNKNOWN_PARAMETER = "no_such_parameter";
+
   private final Cluster cluster;
   private final SeededRandom random;
   private final Duration meanInterval;
   private final long endNanos;
+  private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
 
   SwapSchedule(Cluster cluster, Duration meanInterval, long endNanos) {
     this.cluster = cluster;
@@ -36,13 +41,35 @@ final class SwapSchedule {
     return module;
   }
 
+  /**
+   * Reports faults of the built-in modules, which the stack would otherwise mask. Without severe
+   * faults, it also reports a rollback, since then the stack has no reason to blame a module.
+   */
+  void checkModuleHealth(boolean forbidsRollback) {
+    if (cluster.sumCounter("module_faults") > 0) {
+      cluster.reportViolation("module_fault", "a running module threw or broke a contract");
+    }
+    for (SwapRecord swap : cluster.listSwapOutcomes()) {
+      boolean trialThrew =
+          swap.state() == SwapRecord.State.ABORTED
+              && swap.reason().contains(" failed ")
+              && !swap.reason().contains(UNKNOWN_PARAMETER);
+      if (trialThrew || (forbidsRollback && swap.state() == SwapRecord.State.ROLLED_BACK)) {
+        cluster.reportViolation("module_fault", swap.state() + " " + swap.reason());
+      }
+    }
+  }
+
   void scheduleNext() {
     long delayNanos = random.nextExponential((double) meanInterval.toNanos());
     if (cluster.getWorld().getNanos() + delayNanos < endNanos) {
       cluster.schedule(
           delayNanos,
           () -> {
-            requestSwaps();
+            // A request during another swap is only rejected, so most wait for the next turn.
+            if (lastResult.isDone() || random.nextBoolean(0.2)) {
+              requestSwaps();
+            }
             scheduleNext();
           });
     }
@@ -54,7 +81,7 @@ final class SwapSchedule {
         cluster.listActive().stream().filter(SimulatedMember::canCall).toList();
     SwapRequest request = drawRequest();
     for (SimulatedMember member : random.sample(candidates, random.nextBoolean(0.15) ? 3 : 1)) {
-      var _ = member.swap(request);
+      lastResult = member.swap(request);
       if (random.nextBoolean(0.8)) {
         request = drawRequest();
       }
@@ -71,7 +98,7 @@ final class SwapSchedule {
     for (ModuleKind kind : random.sample(List.of(ModuleKind.values()), kindCount)) {
       ModuleSpec module = drawModule(random, kind, cluster.getMembers().size());
       if (random.nextBoolean(0.03)) {
-        module = module.withParameters(Map.of("unknown_parameter", "1"));
+        module = module.withParameters(Map.of(UNKNOWN_PARAMETER, "1"));
       }
       if (random.nextBoolean(0.25)) {
         jars.add(cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories()));
