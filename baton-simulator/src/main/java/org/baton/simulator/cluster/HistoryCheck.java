@@ -17,25 +17,43 @@ import org.baton.checker.history.History;
 
 /** Runs the {@link Checker} on the histories of a run, and reports the violations that apply. */
 final class HistoryCheck {
-  /** The invariants with a liveness part, which the checker judges from the fault log. */
-  static final Set<Invariant> LIVENESS_INVARIANTS =
-      Set.of(
-          Invariant.NO_DEADLOCK, Invariant.CRASH_REMOVAL_WITHIN_5_S, Invariant.MAJORITY_REQUIRED);
+  private static final Set<Invariant> TIMED_INVARIANTS =
+      Set.of(Invariant.CRASH_REMOVAL_WITHIN_5_S, Invariant.MAJORITY_REQUIRED);
 
   private final Cluster cluster;
   private final List<History> histories;
-  private final FaultLog log;
+  private final List<Integer> nodes;
+  private final long startNanos;
+  private final long endNanos;
 
-  HistoryCheck(Cluster cluster, FaultLog log) {
+  HistoryCheck(Cluster cluster, long startNanos) {
     this.cluster = cluster;
     this.histories = cluster.getIncarnations().stream().map(SimulatedMember::readHistory).toList();
-    this.log = log;
+    this.nodes = cluster.getMembers().stream().map(SimulatedMember::getIndex).toList();
+    this.startNanos = startNanos;
+    this.endNanos = cluster.getWorld().getNanos();
   }
 
-  void run(Set<Invariant> skippedInvariants) {
-    Map<Invariant, InvariantResult> results = new EnumMap<>(Checker.check(histories, log));
-    results.keySet().removeAll(skippedInvariants);
+  void checkAll() {
+    Map<Invariant, InvariantResult> results = runChecker(cluster.getFaults().getLog());
     results.computeIfPresent(Invariant.CRASH_REMOVAL_WITHIN_5_S, this::excuseSevereFaults);
+    report(results);
+  }
+
+  /** For a run that has not drained: no member counts as a survivor that must have everything. */
+  void checkSafety() {
+    List<Fault> faults = new ArrayList<>(cluster.getFaults().getLog());
+    faults.add(Fault.of(endNanos, Fault.Kind.PAUSE, nodes));
+    Map<Invariant, InvariantResult> results = runChecker(faults);
+    results.keySet().removeAll(TIMED_INVARIANTS);
+    report(results);
+  }
+
+  private Map<Invariant, InvariantResult> runChecker(List<Fault> faults) {
+    return new EnumMap<>(Checker.check(histories, new FaultLog(startNanos, endNanos, faults)));
+  }
+
+  private void report(Map<Invariant, InvariantResult> results) {
     results.forEach(
         (invariant, result) -> {
           cluster.getTotals().add("checks", invariant.getKey(), result.checkedCount());
@@ -54,21 +72,19 @@ final class HistoryCheck {
     if (strictResult.passed()) {
       return strictResult;
     }
-    List<Fault> faults = new ArrayList<>(log.faults());
+    List<Fault> faults = new ArrayList<>(cluster.getFaults().getLog());
     faults.removeIf(
         it -> it.kind() == Fault.Kind.SLOW_CONSUMER || it.kind() == Fault.Kind.SLOW_CONSUMER_END);
     for (TimeSpan span : cluster.getFaults().getSevereSpans()) {
       for (History history : histories) {
-        long startNanos = Math.max(span.startNanos(), history.getStartNanos());
-        if (startNanos <= span.endNanos()) {
-          faults.add(Fault.of(startNanos, Fault.Kind.SLOW_CONSUMER, history.getMemberIndex()));
+        long slowNanos = Math.max(span.startNanos(), history.getStartNanos());
+        if (slowNanos <= span.endNanos()) {
+          faults.add(Fault.of(slowNanos, Fault.Kind.SLOW_CONSUMER, history.getMemberIndex()));
         }
       }
-      List<Integer> members = histories.stream().map(History::getMemberIndex).distinct().toList();
-      faults.add(Fault.of(span.endNanos(), Fault.Kind.SLOW_CONSUMER_END, members));
+      faults.add(Fault.of(span.endNanos(), Fault.Kind.SLOW_CONSUMER_END, nodes));
     }
-    FaultLog lenientLog = new FaultLog(log.startNanos(), log.endNanos(), faults);
-    InvariantResult result = requireNonNull(Checker.check(histories, lenientLog).get(invariant));
+    InvariantResult result = requireNonNull(runChecker(faults).get(invariant));
     if (result.passed()) {
       cluster.getTotals().add("runs", "with_removal_delayed_by_severe_faults", 1);
     }

@@ -36,7 +36,7 @@ public final class Simulation {
   private final World world;
   private final Cluster cluster;
   private long startNanos;
-  private Set<Invariant> skippedInvariants = HistoryCheck.LIVENESS_INVARIANTS;
+  private boolean checksLiveness;
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
   public Simulation(long seed, ClusterSettings settings, @Nullable Consumer<String> traceOutput) {
@@ -88,14 +88,12 @@ public final class Simulation {
     cluster.getTotals().add("runs", ending.name(), 1);
     cluster.listRunning().forEach(SimulatedMember::finishHistory);
     // The checker knows only the views that applications saw, so it would expect progress.
-    if (ending != ProgressCheck.Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED) {
-      skippedInvariants = Set.of();
-    }
+checksLiveness = ending != ProgressCheck.Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED;
   }
 
   private void checkHistories() {
-    FaultLog faults = new FaultLog(startNanos, world.getNanos(), cluster.getFaults().getLog());
-    new HistoryCheck(cluster, faults).run(skippedInvariants);
+    HistoryCheck check = new HistoryCheck(cluster, startNanos);
+if (checksLiveness) { check.checkAll(); } else { check.checkSafety(); }
   }
 
   private void countActivity() {

@@ -124,7 +124,12 @@ final class FaultSchedule {
     return random.nextBoolean(0.5) ? coordinators.getFirst() : random.choose(coordinators);
   }
 
-  private void inject(FaultKind kind, SimulatedMember target, List<SimulatedMember> running) {
+  private SimulatedMember choosePeer(SimulatedMember member, List<SimulatedMember> running) {
+SimulatedMember peer = chooseTarget(null, running);
+return peer.equals(member) ? running.get((running.indexOf(peer) + 1) % running.size()) : peer;
+}
+
+private void inject(FaultKind kind, SimulatedMember target, List<SimulatedMember> running) {
     Duration duration = drawDuration(settings.maxFaultMillis() / 20, settings.maxFaultMillis());
     switch (kind) {
       case CRASH, SILENT_CRASH -> crash(target, kind == FaultKind.SILENT_CRASH, running);
@@ -143,7 +148,7 @@ final class FaultSchedule {
       case PARTITION, ONE_WAY_PARTITION ->
           faults.partition(drawGroup(target, running), kind != FaultKind.PARTITION, duration);
       case BROKEN_LINK ->
-          faults.breakLink(target, chooseTarget(null, running), random.nextBoolean(0.5), duration);
+          faults.breakLink(target, choosePeer(target, running), random.nextBoolean(0.5), duration);
       case MUTE ->
           faults.partition(
               cluster.getMembers().stream().filter(member -> !member.equals(target)).toList(),
