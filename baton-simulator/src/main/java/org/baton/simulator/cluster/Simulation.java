@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.baton.checker.FaultLog;
 import org.baton.checker.Invariant;
 import org.baton.checker.history.HistoryEvent;
 import org.baton.core.stack.HandlerGuard;
@@ -88,12 +87,16 @@ public final class Simulation {
     cluster.getTotals().add("runs", ending.name(), 1);
     cluster.listRunning().forEach(SimulatedMember::finishHistory);
     // The checker knows only the views that applications saw, so it would expect progress.
-checksLiveness = ending != ProgressCheck.Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED;
+    checksLiveness = ending != ProgressCheck.Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED;
   }
 
   private void checkHistories() {
     HistoryCheck check = new HistoryCheck(cluster, startNanos);
-if (checksLiveness) { check.checkAll(); } else { check.checkSafety(); }
+    if (checksLiveness) {
+      check.checkAll();
+    } else {
+      check.checkSafety();
+    }
   }
 
   private void countActivity() {

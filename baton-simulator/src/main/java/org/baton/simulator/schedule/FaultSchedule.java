@@ -125,11 +125,11 @@ final class FaultSchedule {
   }
 
   private SimulatedMember choosePeer(SimulatedMember member, List<SimulatedMember> running) {
-SimulatedMember peer = chooseTarget(null, running);
-return peer.equals(member) ? running.get((running.indexOf(peer) + 1) % running.size()) : peer;
-}
+    SimulatedMember peer = chooseTarget(null, running);
+    return peer.equals(member) ? running.get((running.indexOf(peer) + 1) % running.size()) : peer;
+  }
 
-private void inject(FaultKind kind, SimulatedMember target, List<SimulatedMember> running) {
+  private void inject(FaultKind kind, SimulatedMember target, List<SimulatedMember> running) {
     Duration duration = drawDuration(settings.maxFaultMillis() / 20, settings.maxFaultMillis());
     switch (kind) {
       case CRASH, SILENT_CRASH -> crash(target, kind == FaultKind.SILENT_CRASH, running);
