@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.baton.api.Member;
 import org.baton.api.MessageId;
 import org.baton.api.Refusal;
@@ -29,6 +30,7 @@ final class SendQueue {
 
   private final long senderId;
   private final int capacityBytes;
+  private final LongSupplier clock;
   private final Executor resultExecutor;
   private final Runnable wakeConsumer;
   private final ArrayDeque<TakenRun> takenRuns = new ArrayDeque<>();
@@ -51,9 +53,15 @@ final class SendQueue {
   private boolean hasMajority = true;
 
   /** {@code wakeConsumer} runs after the first send that follows an empty {@link #pollRun}. */
-  SendQueue(long senderId, int capacityBytes, Executor resultExecutor, Runnable wakeConsumer) {
+  SendQueue(
+      long senderId,
+      int capacityBytes,
+      LongSupplier clock,
+      Executor resultExecutor,
+      Runnable wakeConsumer) {
     this.senderId = senderId;
     this.capacityBytes = capacityBytes;
+    this.clock = clock;
     this.resultExecutor = resultExecutor;
     this.wakeConsumer = wakeConsumer;
   }
@@ -135,14 +143,13 @@ final class SendQueue {
   synchronized boolean awaitCapacity(int payloadBytes, Duration timeout)
       throws InterruptedException {
     long remainingNanos = NANOSECONDS.convert(timeout);
-    // This is the caller's real time, which no protocol decision depends on.
-    long deadlineNanos = System.nanoTime() + remainingNanos;
+    long deadlineNanos = clock.getAsLong() + remainingNanos;
     while (findRefusal(payloadBytes) == Refusal.BACKPRESSURE) {
       if (remainingNanos <= 0) {
         return false;
       }
       NANOSECONDS.timedWait(this, remainingNanos);
-      remainingNanos = deadlineNanos - System.nanoTime();
+      remainingNanos = deadlineNanos - clock.getAsLong();
     }
     return true;
   }

@@ -82,6 +82,7 @@ public final class StackMember implements Member {
         new SendQueue(
             self.id(),
             local.config().sendBufferBytes(),
+            platform::nanoTime,
             platform.getResultExecutor(),
             () -> platform.getProtocolExecutor().execute(notifyStack));
     deliveryQueue =
@@ -159,12 +160,8 @@ public final class StackMember implements Member {
     long delayNanos = stack.runOnce();
     if (leaveRequested && !leaveSubmitted && sendQueue.isFullyAccepted()) {
       leaveSubmitted = true;
-      if (statusPublisher.isAdmitted()) {
-        stack.leave();
-        delayNanos = stack.runOnce();
-      } else {
-        requestTermination(new Termination(Termination.Cause.LEFT, "left before its admission"));
-      }
+      stack.leave();
+      delayNanos = stack.runOnce();
     }
     return delayNanos;
   }

@@ -37,7 +37,6 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
   private volatile MemberStatus status = INITIAL_STATUS;
   private volatile long orderedIndex;
   private boolean stale = true;
-  private boolean admitted;
   private long publishedNanos;
 
   StatusPublisher(ModuleContext context) {
@@ -46,7 +45,6 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
 
   @Override
   public void onState(GroupState state, Roster roster) {
-    admitted = true;
     markStale();
   }
 
@@ -61,10 +59,6 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
 
   void setOrderedIndex(long index) {
     orderedIndex = index;
-  }
-
-  boolean isAdmitted() {
-    return admitted;
   }
 
   void publishIfStale(ProtocolStack stack, long nowNanos) {

@@ -11,7 +11,6 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.ProtocolStack;
-import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
@@ -62,7 +61,7 @@ final class SwapRequests {
     try {
       String requester = platform.getModuleLoader().authorize(request).orElse(self.name());
       protocolExecutor.execute(() -> submit(request, requester, future));
-    } catch (ModuleLoader.Refused | RuntimeException failure) {
+    } catch (Throwable failure) {
       String reason = JarLibrary.describeFailure(failure);
       protocolExecutor.execute(() -> reject(request, self.name(), reason, future));
     }

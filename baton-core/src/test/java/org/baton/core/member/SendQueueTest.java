@@ -32,7 +32,8 @@ class SendQueueTest {
 
   private final AtomicInteger wakeCount = new AtomicInteger();
   private final SendQueue queue =
-      new SendQueue(SENDER_ID, CAPACITY_BYTES, Runnable::run, wakeCount::incrementAndGet);
+      new SendQueue(
+          SENDER_ID, CAPACITY_BYTES, System::nanoTime, Runnable::run, wakeCount::incrementAndGet);
 
   private long offerBytes(int length) {
     return queue.offer(ByteBuffer.allocate(length));

@@ -1,0 +1,110 @@
+package org.baton.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.runtime.LocalGroup.waitUntil;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import org.baton.api.Application;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.Message;
+import org.baton.api.MessageId;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Refusal;
+import org.baton.api.SendResult;
+import org.baton.api.Snapshot;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the samples of docs/api.md. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ApiGuideTest {
+  static final class Total implements Application {
+    final AtomicLong sum = new AtomicLong();
+
+    @Override
+    public void onMessage(Message message) {
+      sum.addAndGet(message.payload().getLong());
+    }
+
+    @Override
+    public Snapshot takeSnapshot() {
+      long copy = sum.get();
+      return output -> new DataOutputStream(output).writeLong(copy);
+    }
+
+    @Override
+    public void restore(long index, InputStream snapshot) throws IOException {
+      sum.set(new DataInputStream(snapshot).readLong());
+    }
+  }
+
+  @Test
+  void samplesRun(@TempDir Path directory) throws Exception {
+    Total founderTotal = new Total();
+    Total joinerTotal = new Total();
+
+    Baton.createCredentials(directory, "orders");
+    MemberConfig.Builder settings =
+        MemberConfig.builder("orders", "127.0.0.1:0")
+            .credentials(Credentials.inDirectory(directory, "member"));
+
+    Member founder = Baton.found(settings.build(), founderTotal);
+    List<String> seeds = List.of(founder.getSelf().address());
+    Member member = Baton.join(settings.seeds(seeds).build(), joinerTotal);
+    member.whenJoined().get();
+
+    try (founder;
+        member) {
+      ByteBuffer payload = ByteBuffer.allocate(8).putLong(0, 21);
+      String outcome =
+          switch (member.multicast(payload).get()) {
+            case SendResult.Accepted(MessageId id) -> "accepted as number " + id.sequence();
+            case SendResult.Refused(Refusal reason) -> "safe to send again: " + reason;
+            case SendResult.Unknown(MessageId id) -> "resolve " + id + " after rejoining";
+          };
+      assertThat(outcome).isEqualTo("accepted as number 1");
+
+      long sequence;
+      while ((sequence = member.offer(payload)) == Refusal.BACKPRESSURE.code()) {
+        member.awaitCapacity(payload.remaining(), Duration.ofSeconds(1));
+      }
+      assertThat(sequence).isEqualTo(2);
+
+      SwapRequest request = SwapRequest.of(ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos"));
+      Credentials operator = Credentials.inDirectory(directory, "operator");
+      SwapRecord swap = member.swap(operator.sign("orders", request)).get();
+      assertThat(swap.state()).isEqualTo(SwapRecord.State.COMPLETED);
+
+      member.leave().get();
+      assertThat(joinerTotal.sum).hasValue(42);
+      waitUntil(() -> founderTotal.sum.get() == 42);
+    }
+  }
+
+  @Test
+  void everySampleOfTheGuideIsInThisFile() throws IOException {
+    String guide = Files.readString(Path.of("../docs/api.md"));
+    String source = Files.readString(Path.of("src/test/java/org/baton/runtime/ApiGuideTest.java"));
+
+    assertThat(Pattern.compile("(?s)```java(.*?)```").matcher(guide).results())
+        .isNotEmpty()
+        .allSatisfy(sample -> assertThat(source).containsIgnoringWhitespaces(sample.group(1)));
+  }
+}

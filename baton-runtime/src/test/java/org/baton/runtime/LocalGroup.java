@@ -1,0 +1,182 @@
+package org.baton.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.baton.api.Baton;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.Peer;
+import org.baton.api.Refusal;
+import org.baton.core.member.StackMember;
+import org.baton.core.platform.Platform;
+import org.baton.runtime.loader.JarModuleLoader;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** Members in this JVM, on loopback sockets. After a test, it closes them and checks for leaks. */
+final class LocalGroup implements AfterEachCallback {
+  static final String NAME = "test";
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Applies to members that start later. */
+  UnaryOperator<MemberConfig.Builder> settings = MemberConfig.Builder::disableSecurity;
+
+  private final List<RecordingApplication> applications = new ArrayList<>();
+  private final Map<Peer, Platform> platforms = new HashMap<>();
+
+  static void waitUntil(Callable<Boolean> condition) {
+    Awaitility.await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(condition);
+  }
+
+  /** Blocks like a defective callback or handler: an interrupt does not end the wait. */
+  static void blockUntil(CompletableFuture<?> release) {
+    release.join();
+  }
+
+  /** Sends {@code count} messages, waiting for capacity, and returns the last sequence number. */
+  static long sendMessages(Member sender, int count, int payloadBytes) throws InterruptedException {
+    long sequence = 0;
+    byte[] payload = new byte[payloadBytes];
+    for (int i = 0; i < count; i++) {
+      ThreadLocalRandom.current().nextBytes(payload);
+      while ((sequence = sender.offer(ByteBuffer.wrap(payload))) == Refusal.BACKPRESSURE.code()) {
+        sender.awaitCapacity(payloadBytes, TIMEOUT);
+      }
+      assertThat(sequence).isPositive();
+    }
+    return sequence;
+  }
+
+  /** Checks that all have the same {@code count} deliveries, without gaps and in FIFO order. */
+  static void assertSameDeliveries(List<? extends RecordingApplication> receivers, int count) {
+    waitUntil(() -> receivers.stream().allMatch(it -> it.getDeliveryCount() >= count));
+    List<RecordingApplication.Delivery> expected = receivers.getFirst().getDeliveries();
+    assertThat(expected.size()).isEqualTo(count);
+    Map<Long, Long> sequences = new HashMap<>();
+    long index = 0;
+    for (RecordingApplication.Delivery delivery : expected) {
+      assertThat(delivery.index()).isEqualTo(++index);
+      assertThat(delivery.sequence())
+          .isEqualTo(sequences.merge(delivery.senderId(), 1L, Long::sum));
+    }
+    receivers.forEach(it -> assertThat(it.getDeliveries()).isEqualTo(expected));
+  }
+
+  static void waitForView(List<? extends RecordingApplication> members) {
+    Set<Peer> expected =
+        members.stream().map(it -> it.getMember().getSelf()).collect(Collectors.toSet());
+    waitUntil(
+        () ->
+            members.stream()
+                .allMatch(it -> it.view != null && Set.copyOf(it.view.members()).equals(expected)));
+  }
+
+  List<RecordingApplication> startMembers(int count) {
+    return startMembers(count, RecordingApplication::new);
+  }
+
+  <A extends RecordingApplication> List<A> startMembers(int count, Supplier<A> factory) {
+    List<A> started = Stream.generate(factory).limit(count).toList();
+    started.forEach(this::addMember);
+    waitForView(started);
+    return started;
+  }
+
+  /** Starts a member, and waits until it has joined. */
+  <A extends RecordingApplication> A addMember(A application) {
+    startMember(application, "127.0.0.1:0").whenJoined().join();
+    return application;
+  }
+
+  Member startMember(RecordingApplication application, String bindAddress) {
+    MemberConfig config = createConfig(bindAddress);
+    Member member =
+        applications.isEmpty() ? Baton.found(config, application) : Baton.join(config, application);
+    return register(application, member);
+  }
+
+  /** Adds a member that {@link #pauseMember} can stop. */
+  RecordingApplication addPausableMember() {
+    RecordingApplication application = new RecordingApplication();
+    MemberConfig config = createConfig("127.0.0.1:0");
+    Member member =
+        RuntimeMember.start(
+            config,
+            new JarModuleLoader(config),
+            (self, platform) -> {
+              platforms.put(self, platform);
+              return StackMember.join(self, config, application, platform);
+            });
+    register(application, member).whenJoined().join();
+    return application;
+  }
+
+  /** Blocks the member's protocol thread, outside any handler, until the result is completed. */
+  CompletableFuture<Void> pauseMember(Member member) {
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    CompletableFuture<Void> resume = new CompletableFuture<>();
+    platforms
+        .get(member.getSelf())
+        .getProtocolExecutor()
+        .execute(
+            () -> {
+              paused.complete(null);
+              blockUntil(resume);
+            });
+    paused.join();
+    return resume;
+  }
+
+  private MemberConfig createConfig(String bindAddress) {
+    List<String> seeds =
+        applications.stream()
+            .filter(it -> !it.termination.isDone())
+            .map(it -> it.getMember().getSelf().address())
+            .toList();
+    return settings
+        .apply(MemberConfig.builder(NAME, bindAddress))
+        .name("m" + applications.size())
+        .seeds(seeds)
+        .build();
+  }
+
+  private Member register(RecordingApplication application, Member member) {
+    application.member.complete(member);
+    applications.add(application);
+    return member;
+  }
+
+  void closeMembers() {
+    applications.forEach(it -> it.getMember().close());
+    for (RecordingApplication application : applications) {
+      assertThat(application.termination).succeedsWithin(TIMEOUT);
+      String threadSuffix = application.getMember().getSelf().toString();
+      waitUntil(
+          () ->
+              Thread.getAllStackTraces().keySet().stream()
+                  .noneMatch(thread -> thread.getName().endsWith(threadSuffix)));
+      assertThat(application.calledAfterTermination).as("calledAfterTermination").isFalse();
+    }
+    applications.clear();
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    closeMembers();
+  }
+}

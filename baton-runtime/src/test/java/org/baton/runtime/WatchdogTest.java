@@ -1,0 +1,80 @@
+package org.baton.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.baton.core.stack.ModuleIdentity;
+import org.baton.core.stack.ServiceStack;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Service;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class WatchdogTest {
+  private static final Service<Runnable, Service.None, Service.None> SERVICE =
+      Service.of(Runnable.class, Service.None.class, Service.None.class);
+
+  private final ServiceStack stack = new ServiceStack(System::nanoTime);
+  private final List<Throwable> faults = new CopyOnWriteArrayList<>();
+  private final Watchdog watchdog =
+      new Watchdog(stack.getGuard(), Thread.ofPlatform(), stack::runPending);
+
+  /** Launches a supervised module that runs {@code handler} {@code callCount} times. */
+  private void launchModule(int callCount, Runnable handler) {
+    stack.declareSwappable(SERVICE);
+    stack.launch(
+        new ModuleIdentity(1, "module"),
+        SERVICE,
+        context -> {
+          context.provide(SERVICE, handler);
+          Runnable self = context.require(SERVICE);
+          return new ProtocolModule() {
+            @Override
+            public void start() {
+              IntStream.range(0, callCount).forEach(_ -> self.run());
+            }
+          };
+        },
+        faults::add);
+  }
+
+  @Test
+  void stuckHandlerIsInterruptedAndRemovedByANewThread() {
+    CompletableFuture<Void> interrupted = new CompletableFuture<>();
+    launchModule(
+        2,
+        () -> {
+          while (!Thread.interrupted()) {
+            LockSupport.park();
+          }
+          interrupted.complete(null);
+        });
+    watchdog.run();
+
+    interrupted.join();
+    assertThat(watchdog.getAbandonedThreadCount()).isEqualTo(1);
+    assertThat(faults).singleElement().asString().contains("did not return");
+  }
+
+  @Test
+  void consecutiveShortHandlersDoNotAddUp() {
+    int callCount = 8 * Watchdog.TIMEOUT_TICKS;
+    AtomicInteger completedCount = new AtomicInteger();
+    launchModule(
+        callCount,
+        () -> {
+          LockSupport.parkNanos(Watchdog.TICK.toNanos() / 5);
+          completedCount.incrementAndGet();
+        });
+    watchdog.run();
+
+    assertThat(completedCount).hasValue(callCount);
+    assertThat(faults).isEmpty();
+  }
+}

@@ -1,0 +1,57 @@
+# Transfer of snapshots and jars
+
+## Problem
+
+A joiner needs the application's state at an exact index: from nothing, for 400 members at
+start-up, to 1 GB. All members need a new jar within a fraction of a second. Sources crash, frames
+are lost, and neither transfer may stall delivery.
+
+## Decisions
+
+**One mechanism.** Both are byte strings in 256 KiB chunks with a CRC32C each. The receiver requests
+a window of 8 chunks and repeats what gets no answer. A source that pushes would need a timer and
+a window per receiver; this one holds only the requests that it cannot answer yet.
+
+**The donor selects the slot.** A snapshot at an ordered marker would cost a command per joiner, and
+either a snapshot on every member or a new marker after each donor failure. Instead, a learner
+queues every slot after the one at which it entered, accepts a snapshot at any later boundary, and
+skips the slots in it. One snapshot then serves every joiner that entered before it. The cost is
+that blocks are retained for the length of the transfer.
+
+**Spool on both sides.** Piping the download into `restore` would save the joiner's file, but a donor's
+crash would leave half a state in the application. Piping `writeTo` into the network would tie the
+donor's copy of its state to the slowest joiner. The first MiB stays in memory, so an empty snapshot
+needs no file and one round trip.
+
+**Serve while writing.** If the donor answered only when its spool was complete, the joiner could not
+tell a large snapshot from a blocked one. With chunks served as they appear, 2 s without a chunk is
+a stall. That timeout doubles with each donor, for applications that are slow to start writing.
+
+**A snapshot error does not terminate the donor.** Every other callback error does. But a joiner tries
+one donor after another, so one defect in `takeSnapshot` would end the whole group. The joiner fails
+instead, after 8 errors, and reports the last.
+
+**Jars use a tree with a fan-out of 8**, rooted at the initiator, with chunks relayed as they arrive. A
+star would send a 300 KB jar 399 times over one link: 120 MB, or about 2 s at 57 MB/s. A member
+whose parent is silent for 500 ms continues at the same chunk from a random voter or the initiator.
+
+A hazard found on paper: a duplicated first request can reach a donor after its snapshot has failed
+or expired, and start a second one. Each chunk therefore names its snapshot, and the receiver keeps
+to the first name that it sees.
+
+## Measurements
+
+Donor and joiner in one JVM with a 96 MiB heap, loopback without TLS, on a 32-core machine with a
+load average of 18. The donor sent a 200-byte message about every 2 ms. The restored bytes had the
+donor's checksum in every run.
+
+| Snapshot | From `join` to `restore`, ms | To `whenJoined`, ms | Slowest send, ms |
+| --- | --- | --- | --- |
+| empty, first run in the JVM | 273 | 328 | 52 |
+| empty | 53, 56, 56 | 174, 189, 178 | 16, 17, 10 |
+| 1 GiB | 2,213, 1,690, 1,649 | 2,664, 2,160, 2,150 | 13, 7, 7 |
+
+No chunk was sent twice. The times of the empty snapshot are mostly admission and promotion: in
+virtual time its transfer takes one round trip. Also in virtual time, with 1 ms per hop and no
+bandwidth limit, a jar of two chunks is loaded on 400 members in under 10 ms, and no member uploads
+more than 8 copies. The alternatives above were rejected by reasoning, and not built.

@@ -1,0 +1,66 @@
+# Threads, and a handler that never returns
+
+## Problem
+
+400 members share one 32-core machine, so every thread and every wake-up is paid 400 times. A
+swappable module can also block in a handler on all members at once, and a JVM cannot stop a thread.
+
+Measurements are from a 32-core machine that other builds were loading (load average 18 to 21),
+JDK 25. They are good for orders of magnitude.
+
+## Containing a stuck handler
+
+A module requested its own service in a chain, so that each call is one dispatch. Five alternating
+rounds: 3,000,000 calls through the stack, 20,000 through the executor.
+
+| Option | ns per handler, five rounds |
+| --- | --- |
+| No containment, as for a fixed module | 61, 54, 65, 53, 47 |
+| Watchdog: publish the running handler, one compare-and-set per call into the stack | 137, 118, 108, 97, 87 |
+| One executor per instance; the protocol thread waits with a timeout | 76,000, 82,000, 104,000, 101,000, 148,000 |
+
+The executor costs two thread wake-ups per handler, about a thousand times the watchdog's cost
+here. The load inflates that figure, but a machine with 400 members is loaded too. It also needs
+three more threads per member, six in a trial, and still cannot stop the stuck one. An executor
+that the protocol thread does not wait for was not built: queries would need locks, and the
+simulator would no longer run the production schedule.
+
+We chose the watchdog. After 1 s it takes the stack from the stuck thread with a compare-and-set,
+interrupts that thread, and starts a new one, which adopts the sockets. The costs: the member does
+nothing for that second, which is below the 2 s that an eviction needs, and a handler that spins
+and never calls a service keeps a core until the process ends.
+
+A timeout on the clock would mistake SIGSTOP or a long collection for a stuck handler, and roll
+back a correct module for the whole group. The watchdog therefore counts its own 100 ms ticks. In a
+process that ran 200 ms handlers and was stopped three times for 3 s, the longest handler took
+3,240 ms by the clock, and none was abandoned.
+
+## Threads of a member
+
+| Thread | Exists | Work |
+| --- | --- | --- |
+| protocol | always | sockets, alarms, all modules |
+| watchdog | always | 10 wake-ups a second; keeps the JVM alive |
+| delivery | from the first slot | callbacks |
+| result | on demand, until idle for 10 s | futures |
+| background | on demand, until idle for 10 s | spool files, snapshots, class loading |
+
+There is no I/O thread, because each hop would cost a wake-up per frame. A sender wakes the protocol
+thread only after that thread found the send queue empty. Slots go to the delivery thread once per
+turn of the loop, after the status is published, so a callback never sees an older status.
+
+The send queue is one buffer behind a monitor. With one sender at 300,000 messages/s of 400 zero
+bytes in a group of one, `offer` took 224, 240, 105 and 64 ns in four consecutive seconds, and
+allocated under 0.1 byte per message after the first. The budget is 3,300 ns, so we did not try a
+lock-free ring. A ring of `sendBufferBytes` would also reserve 12.5 GiB for 400 idle members.
+
+## Termination
+
+The first design let the protocol thread wait for the delivery thread, release the blocks, and then
+close the network. It needs a timeout for a blocked callback, and after the timeout it must either
+leak the blocks or free memory that the callback is reading. It also keeps the port bound during
+`onTerminated`, which is where an evicted application rejoins.
+
+Now the protocol thread completes the futures, closes the network and ends. The delivery thread
+releases the blocks after its last read, and calls `onTerminated`. Nothing waits, so no timeout
+affects safety.
