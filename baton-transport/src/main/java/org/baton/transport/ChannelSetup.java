@@ -31,6 +31,14 @@ final class ChannelSetup implements AutoCloseable {
     sharedReadBuffer = settings.allocator().directBuffer(ReadBufferSelector.SHARED_BUFFER_BYTES);
   }
 
+  /**
+   * The limit on connects, and on accepts. The key exchange of a TLS handshake runs on the event
+   * loop, so hundreds in one poll would delay frames long enough to raise suspicion.
+   */
+  int getMaxNewChannelsPerPoll() {
+    return tls == null ? 16 : 4;
+  }
+
   ChannelInitializer<Channel> createInitializer(Supplier<HandshakeHandler> handshake) {
     return new ChannelInitializer<>() {
       @Override

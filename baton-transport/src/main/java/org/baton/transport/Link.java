@@ -77,7 +77,7 @@ final class Link implements Connector.Listener {
       connection.writeFrames(queue);
     } else if (!connecting && !closed && needsConnection()) {
       connecting = true;
-      table.connect(this);
+      table.addPendingConnect(this);
     }
   }
 

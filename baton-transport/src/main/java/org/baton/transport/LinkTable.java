@@ -45,6 +45,7 @@ final class LinkTable {
     final Map<String, Link> linksByAddress = new HashMap<>();
 
     final ArrayDeque<Link> pendingFlushes = new ArrayDeque<>();
+    final ArrayDeque<Link> pendingConnects = new ArrayDeque<>();
     final SendQueue.Budget budget;
 
     PriorityClass(QueueLimits limits) {
@@ -122,9 +123,21 @@ final class LinkTable {
     bulk.flushLinks();
   }
 
-  void connect(Link link) {
-    var hello = new Hello(Purpose.of(link.priority), link.peer.id(), group, self);
-    connector.connect(link.peer.address(), hello, link);
+  void addPendingConnect(Link link) {
+    getPriorityClass(link.priority).pendingConnects.add(link);
+  }
+
+  /** Starts at most {@code maxCount} connection attempts, and returns whether more are pending. */
+  boolean startConnects(int maxCount) {
+    for (int count = 0; count < maxCount; count++) {
+      Link link = (control.pendingConnects.isEmpty() ? bulk : control).pendingConnects.poll();
+      if (link == null) {
+        return false;
+      }
+      var hello = new Hello(Purpose.of(link.priority), link.peer.id(), group, self);
+      connector.connect(link.peer.address(), hello, link);
+    }
+    return !control.pendingConnects.isEmpty() || !bulk.pendingConnects.isEmpty();
   }
 
   /** Runs {@code retry} after a failed connection attempt. */

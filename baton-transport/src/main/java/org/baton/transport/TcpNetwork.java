@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -89,6 +90,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
             .channelFactory(factory)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .maxMessagesPerRead(setup.getMaxNewChannelsPerPoll()))
             .childHandler(
                 setup.createInitializer(
                     () ->
@@ -147,7 +152,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
     if (loop.isShutdown()) {
       return;
     }
-    loop.runOnce(events.isEmpty() ? timeoutNanos : 0);
+    boolean hasPendingConnects = getLinks().startConnects(setup.getMaxNewChannelsPerPoll());
+    loop.runOnce(hasPendingConnects || !events.isEmpty() ? 0 : timeoutNanos);
     flush();
     events.dispatchTo(getSession().receiver());
   }

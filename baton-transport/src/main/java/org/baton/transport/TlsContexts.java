@@ -140,7 +140,12 @@ final class TlsContexts {
 
   private static SslContext buildContext(SslContextBuilder builder, LoadedCredentials source) {
     try {
-      return builder.trustManager(source.authorities()).protocols("TLSv1.3").build();
+      return builder
+          .trustManager(source.authorities())
+          .protocols("TLSv1.3")
+          // Netty passes the key through a store in memory. PKCS #12 would run PBKDF2 on it.
+          .keyStoreType("JKS")
+          .build();
     } catch (SSLException e) {
       throw new IllegalArgumentException(
           "TLS cannot use the credentials of '" + source + "': " + describeFailure(e), e);
