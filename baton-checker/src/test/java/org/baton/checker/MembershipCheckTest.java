@@ -1,0 +1,270 @@
+package org.baton.checker;
+
+import static org.baton.checker.Invariant.CRASH_REMOVAL_WITHIN_5_S;
+import static org.baton.checker.Invariant.MAJORITY_REQUIRED;
+import static org.baton.checker.Invariant.REJOIN_AS_NEW_MEMBER;
+import static org.baton.checker.Invariant.SWAP_ATOMICITY;
+import static org.baton.checker.Invariant.VIRTUAL_SYNCHRONY;
+
+import java.util.List;
+import org.baton.api.Member;
+import org.baton.api.Refusal;
+import org.baton.api.SwapRecord.State;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.checker.fixture.ScriptedGroup.Sent;
+import org.baton.checker.fixture.ScriptedMember;
+import org.junit.jupiter.api.Test;
+
+/** Tests the invariants about views, swaps, majorities, removals and joins. */
+class MembershipCheckTest extends CheckerTestBase {
+  private View createNextView() {
+    return new View(
+        ++group.viewId, group.lastIndex, group.active.stream().map(Member::getSelf).toList());
+  }
+
+  @Test
+  void viewAfterDifferentMessagesViolatesVirtualSynchrony() {
+    View view = createNextView();
+    group.select(0, 1, 2, 3).forEach(member -> member.callbacks.onView(view));
+    group.runTraffic(5, 1);
+    group.get(4).callbacks.onView(view);
+    assertOnlyViolation(VIRTUAL_SYNCHRONY, "after delivering index " + group.lastIndex);
+  }
+
+  @Test
+  void skippedViewViolatesVirtualSynchrony() {
+    View view = createNextView();
+    group.select(0, 1, 2, 3).forEach(member -> member.callbacks.onView(view));
+    group.runTraffic(5, 1);
+    assertOnlyViolation(VIRTUAL_SYNCHRONY, "without view " + view.id());
+  }
+
+  @Test
+  void viewWithDifferentMembersViolatesVirtualSynchrony() {
+    View view = createNextView();
+    group.select(0, 1, 2, 3).forEach(member -> member.callbacks.onView(view));
+    group.get(4).callbacks.onView(new View(view.id(), view.index(), view.members().subList(1, 5)));
+    assertOnlyViolation(VIRTUAL_SYNCHRONY, "view " + view.id() + " is [");
+  }
+
+  @Test
+  void swapThatACrashedMemberCompletedCannotAbort() {
+    group.reportSwap("split", State.PREPARING, group.active);
+    group.reportSwap("split", State.COMPLETED, group.select(4));
+    group.kill(4);
+    group.reportSwap("split", State.ABORTED, group.active);
+    assertOnlyViolation(SWAP_ATOMICITY, "the outcome of swap split is");
+  }
+
+  @Test
+  void swapMustCompleteOnEverySurvivor() {
+    group.reportSwap("partial", State.PREPARING, group.active);
+    group.reportSwap("partial", State.COMPLETED, group.select(0, 1, 2, 3));
+    group.runTraffic(5, 1);
+    assertOnlyViolation(SWAP_ATOMICITY, "without the outcome of swap partial");
+  }
+
+  @Test
+  void swapsMustNotOverlap() {
+    group.reportSwap("outer", State.PREPARING, group.active);
+    group.runSwap("inner", State.COMPLETED, 10, 1);
+    group.reportSwap("outer", State.COMPLETED, group.active);
+    assertOnlyViolation(SWAP_ATOMICITY, "while swap outer had no outcome");
+  }
+
+  @Test
+  void rejectionDuringAnotherSwapIsAllowed() {
+    group.reportSwap("outer", State.PREPARING, group.active);
+    group.requestSwap("inner", group.get(1));
+    group.get(1).swapResult.complete(group.reportSwap("inner", State.REJECTED, group.active));
+    group.reportSwap("outer", State.COMPLETED, group.active);
+    assertNoViolation();
+  }
+
+  @Test
+  void completedSwapMustBindItsModules() {
+    group.runSwap("ignored", State.COMPLETED, 10, 1);
+    group.active.forEach(member -> member.modules.clear());
+    assertOnlyViolation(SWAP_ATOMICITY, "but its swaps installed");
+  }
+
+  @Test
+  void resultOfRequestMustMatchTheOutcome() {
+    group.requestSwap("swap", group.get(0));
+    group.reportSwap("swap", State.ABORTED, group.active);
+    group.get(0).swapResult.complete(group.reportSwap("swap", State.COMPLETED, List.of()));
+    assertOnlyViolation(SWAP_ATOMICITY, "but the group's outcome is");
+  }
+
+  @Test
+  void minorityMustNotAccept() {
+    group.partition(4);
+    List<Sent> pending = group.runStalled(100, group.select(4), null);
+    group.get(4).acceptAll();
+    group.advance(100);
+    heal(4);
+    group.deliverAndAccept(pending);
+    assertOnlyViolation(MAJORITY_REQUIRED, "had it accepted");
+  }
+
+  @Test
+  void minorityMayLearnThatAnEarlierSendWasAccepted() {
+    group.deliver(group.send(group.get(4), 0), group.active);
+    group.partition(4);
+    group.advance(100);
+    group.get(4).acceptAll();
+    group.advance(100);
+    heal(4);
+    assertNoViolation();
+  }
+
+  private void heal(Integer... isolated) {
+    group.logFault(Fault.Kind.HEAL);
+    group.active.addAll(group.select(isolated));
+  }
+
+  private void runEvenSplit(long numberingMilliseconds, long refusalMillisecondsAfterHeal) {
+    startGroup(4);
+    List<ScriptedMember> all = group.select(0, 1, 2, 3);
+    group.partition(0, 1);
+    List<Sent> pending = group.runStalled(numberingMilliseconds, all, null);
+    group.runStalled(2000, all, Refusal.NO_MAJORITY);
+    heal(0, 1);
+    group.runStalled(refusalMillisecondsAfterHeal, all, Refusal.NO_MAJORITY);
+    group.deliverAndAccept(pending);
+  }
+
+  @Test
+  void evenSplitThatStopsAndResumesPasses() {
+    runEvenSplit(4900, 1000);
+    assertNoViolation();
+  }
+
+  @Test
+  void sendsMustBeRefusedWithinFiveSeconds() {
+    runEvenSplit(5200, 1000);
+    assertOnlyViolation(MAJORITY_REQUIRED, "did not refuse a send");
+  }
+
+  @Test
+  void groupMustResumeAfterHealing() {
+    runEvenSplit(3000, 6000);
+    assertOnlyViolation(MAJORITY_REQUIRED, "although it had had a majority");
+  }
+
+  @Test
+  void minorityMustNotRemoveACrashedMajority() {
+    group.kill(2, 3, 4);
+    group.advance(10);
+    group.installView(group.active);
+    assertOnlyViolation(MAJORITY_REQUIRED, "committed view");
+  }
+
+  @Test
+  void groupMayShrinkOneMajorityAtATime() {
+    for (Integer[] crashed : List.of(new Integer[] {3, 4}, new Integer[] {2})) {
+      group.kill(crashed);
+      group.runTraffic(3000, 1);
+      group.installView(group.active);
+      group.runTraffic(10, 1);
+    }
+    assertNoViolation();
+  }
+
+  @Test
+  void minorityMustNotCommitASwap() {
+    group.kill(2, 3, 4);
+    group.advance(10);
+    group.runSwap("alone", State.COMPLETED, 0, 1);
+    assertOnlyViolation(MAJORITY_REQUIRED, "committed swap alone");
+  }
+
+  @Test
+  void removalAfterFiveSecondsIsLate() {
+    group.kill(4);
+    group.runTraffic(5100, 1);
+    group.installView(group.active);
+    assertOnlyViolation(CRASH_REMOVAL_WITHIN_5_S, "installed a view without it: 6.101 s");
+  }
+
+  @Test
+  void crashedMemberMustBeRemoved() {
+    group.kill(4);
+    group.runTraffic(6000, 1);
+    assertOnlyViolation(CRASH_REMOVAL_WITHIN_5_S, "installed a view without it: never");
+  }
+
+  @Test
+  void removalWaitsForAMajority() {
+    group.kill(4);
+    group.partition(0, 1);
+    group.advance(8000);
+    heal(0, 1);
+    group.runTraffic(4000, 1);
+    group.installView(group.active);
+    assertNoViolation();
+  }
+
+  private ScriptedMember evictAfterPause(long milliseconds) {
+    ScriptedMember paused = group.active.removeLast();
+    group.logFault(Fault.Kind.PAUSE, paused.index);
+    group.runTraffic(milliseconds, 1);
+    group.installView(group.active);
+    group.logFault(Fault.Kind.RESUME, paused.index);
+    return paused;
+  }
+
+  @Test
+  void pauseOfOneSecondMustNotEvict() {
+    evictAfterPause(1000).terminate(Termination.Cause.EVICTED);
+    assertOnlyViolation(CRASH_REMOVAL_WITHIN_5_S, "after a pause of at most 1 s");
+  }
+
+  @Test
+  void longPauseMayEvict() {
+    evictAfterPause(3000).terminate(Termination.Cause.EVICTED);
+    assertNoViolation();
+  }
+
+  @Test
+  void evictedMemberMustBeTold() {
+    ScriptedMember evicted = evictAfterPause(3000);
+    group.runTraffic(11_000, 1);
+    evicted.recorder.finish();
+    assertOnlyViolation(REJOIN_AS_NEW_MEMBER, "did not terminate with EVICTED");
+  }
+
+  @Test
+  void identityMustNotReturn() {
+    long id = group.get(4).getSelf().id();
+    group.kill(4);
+    group.installView(group.active);
+    group.runTraffic(100, 1);
+    ScriptedMember joiner = group.startMember(4, id);
+    group.restore(joiner, group.lastIndex);
+    group.admit(joiner);
+    assertViolation(REJOIN_AS_NEW_MEMBER, "with the id of the earlier");
+    assertViolation(REJOIN_AS_NEW_MEMBER, "but is in view " + group.viewId);
+  }
+
+  @Test
+  void snapshotMustHaveItsExactIndex() {
+    ScriptedMember joiner = group.startMember(5);
+    group.restore(joiner, group.lastIndex - 1);
+    assertViolation(REJOIN_AS_NEW_MEMBER, "restored a snapshot of index " + group.lastIndex);
+  }
+
+  @Test
+  void joinerMustRestoreASnapshot() {
+    group.admit(group.startMember(5));
+    assertViolation(REJOIN_AS_NEW_MEMBER, "before it restored a snapshot");
+  }
+
+  @Test
+  void joinerMustAdoptTheCurrentModules() {
+    group.runSwap("current", State.COMPLETED, 10, 1);
+    group.restart(5, 10).modules.clear();
+    assertViolation(REJOIN_AS_NEW_MEMBER, "joined and ended with modules []");
+  }
+}

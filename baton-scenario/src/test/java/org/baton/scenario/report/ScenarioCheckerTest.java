@@ -1,0 +1,303 @@
+package org.baton.scenario.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.baton.api.Refusal;
+import org.baton.api.SwapRecord.State;
+import org.baton.api.Termination;
+import org.baton.checker.Fault;
+import org.baton.checker.FaultLog;
+import org.baton.checker.TimeSpan;
+import org.baton.checker.fixture.ScriptedGroup;
+import org.baton.checker.fixture.ScriptedMember;
+import org.baton.checker.history.FileHistorySink;
+import org.baton.scenario.report.RunRecord.ResourceSample;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Checks scripted runs, whose latencies are known, through the files of an output directory. */
+class ScenarioCheckerTest {
+  private static final String SWAP_EVENT =
+      "{'at_s': 12, 'action': 'swap', 'module': 'total_order', 'expect': {'outcome': 'complete'}}";
+
+  @TempDir Path path;
+  private final StringWriter output = new StringWriter();
+  private final List<ResourceSample> samples = new ArrayList<>();
+  private String rate = "{'at_s': 0, 'messages_per_s': 200}";
+  private RunDirectory directory;
+  private ScriptedGroup group;
+  private JsonNode report;
+
+  @BeforeEach
+  void startRun() {
+    directory = new RunDirectory(path);
+    group = startGroup(directory);
+  }
+
+  /** Runs 12 s, of which the warm-up is so slow that it would miss every limit. */
+  private static ScriptedGroup startGroup(RunDirectory files) {
+    ScriptedGroup started =
+        new ScriptedGroup(
+            4,
+            (index, incarnation) -> {
+              try {
+                return new FileHistorySink(files.getHistoryFile(index, incarnation));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    started.eventIndex = 0;
+    started.runTraffic(5000, 900);
+    started.runTraffic(7000, 2);
+    return started;
+  }
+
+  private int check(String events, String expect) throws IOException {
+    FaultLog faultLog = group.finish();
+    directory.writeRunRecord(
+        0, new RunRecord(faultLog, 1, 1, 2, samples, Map.of("compression_ratio", 2.5)));
+    Files.writeString(
+        directory.getScenarioFile(),
+        "{'name': '<b>', 'members': 4, 'duration_s': %d, 'rate': [%s], 'events': [%s], 'expect': {%s}}"
+            .formatted(
+                (faultLog.endNanos() - faultLog.startNanos()) / TimeSpan.SECOND,
+                rate,
+                events,
+                expect)
+            .replace('\'', '"'));
+    int exitCode = ScenarioChecker.check(path, new PrintWriter(output));
+    if (exitCode != ScenarioChecker.BAD_INPUT) {
+      report = RunDirectory.JSON.readTree(path.resolve("report.json"));
+    }
+    return exitCode;
+  }
+
+  private void assertLimit(String name, boolean passed, double expected) {
+    JsonNode limit = report.get("limits").get(name);
+    assertThat(limit.get("passed").asBoolean()).as("%s", limit).isEqualTo(passed);
+    assertThat(limit.get("measured").asDouble())
+        .as("%s", limit)
+        .isCloseTo(expected, within(0.01 * expected + 0.001));
+  }
+
+  private List<String> listMissedLimits() {
+    return report.get("limits").properties().stream()
+        .filter(e -> !e.getValue().get("passed").asBoolean())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  @Test
+  void swapIsComparedWithTheControlRun() throws IOException {
+    group.runSwap("swap", State.COMPLETED, 500, 9);
+    group.advance(20);
+    group.runTraffic(3000, 2);
+    ScriptedGroup control = startGroup(directory.getControlDirectory());
+    control.runTraffic(3500, 3);
+    directory
+        .getControlDirectory()
+        .writeRunRecord(0, new RunRecord(control.finish(), 1, 1, 0, List.of(), Map.of()));
+
+    assertThat(
+            check(
+                SWAP_EVENT,
+                "'p99_latency_ms': 10, 'swap_added_p99_ms': 5, 'swap_added_p999_ms': 7, 'swap_added_max_latency_ms': 7,"
+                    + "'swap_added_delivery_gap_ms': 25, 'max_swap_duration_s': 1, 'max_refused_fraction': 0"))
+        .isEqualTo(ScenarioChecker.LIMIT_MISSED);
+    assertThat(listMissedLimits()).containsExactly("swap_added_p99_ms");
+    assertLimit("p99_latency_ms", true, 9);
+    assertLimit("swap_added_p99_ms", false, 6);
+    assertLimit("swap_added_delivery_gap_ms", true, 20);
+    assertLimit("max_swap_duration_s", true, 0.5);
+    assertThat(report.at("/metrics/swap_window_p99_ms").asDouble()).isEqualTo(9);
+    assertThat(report.at("/metrics/delivered_messages_per_s").asDouble())
+        .isCloseTo(200, within(2.0));
+    assertThat(report.at("/metrics/compression_ratio").asDouble()).isEqualTo(2.5);
+    assertThat(report.at("/invariants/total_order/checked_count").asLong())
+        .isEqualTo(4 * group.lastIndex);
+    assertThat(path.resolve("report.html"))
+        .content()
+        .contains("<h1>&lt;b&gt;</h1>", "<rect class='swap'");
+  }
+
+  @Test
+  void limitsThatCannotBeMeasuredFail() throws IOException {
+    assertThat(
+            check(
+                SWAP_EVENT
+                    + ", {'at_s': 1, 'action': 'kill', 'expect': {'max_stall_ms': 1e6, 'eviction': 'allowed'}}",
+                "'invariants': ['swap_atomicity'], 'burst_p99_latency_ms': 1e6, 'swap_added_p99_ms': 1e6, 'max_swap_duration_s': 1e6,"
+                    + "'max_join_duration_s': 1e6, 'max_recovery_s': 1e6, 'max_refusal_delay_s': 1e6,"
+                    + "'resource_growth': {'baseline_swap_count': 1, 'final_swap_count': 2, 'max_thread_count': 1e6}"))
+        .isEqualTo(ScenarioChecker.LIMIT_MISSED);
+    assertThat(listMissedLimits()).hasSize(12).hasSize(report.get("limits").size());
+  }
+
+  @Test
+  void worstMemberDecidesAndBurstsHaveTheirOwnLimit() throws IOException {
+    rate += ", {'at_s': 14, 'messages_per_s': 400}";
+    ScriptedMember slow = group.get(3);
+    for (int i = 0; i < 20; i++) {
+      ScriptedGroup.Sent message = group.send(group.get(0), 2);
+      group.deliver(message, group.select(0, 1, 2));
+      group.advance(i < 10 ? 30 : 0);
+      slow.callbacks.onMessage(message.withIndex(group.lastIndex));
+    }
+    group.runTraffic(2000, 2);
+    group.runTraffic(2000, 200);
+    check("", "'p99_latency_ms': 25, 'burst_p99_latency_ms': 250");
+    assertLimit("p99_latency_ms", false, 32);
+    assertLimit("burst_p99_latency_ms", true, 200);
+  }
+
+  @Test
+  void stallExcludesTheMessagesOfThePausedMemberOnly() throws IOException {
+    group.logFault(Fault.Kind.PAUSE, 3);
+    group.advance(80);
+    group.multicast(group.get(0), 72);
+    group.advance(920);
+    group.logFault(Fault.Kind.RESUME, 3);
+    group.multicast(group.get(3), 950);
+    group.runTraffic(7000, 2);
+    assertThat(
+            check(
+                "{'at_s': 12, 'action': 'pause', 'expect': {'max_stall_ms': 100}}",
+                "'p99_latency_ms': 3"))
+        .isEqualTo(ScenarioChecker.PASSED);
+    assertLimit("events[0].max_stall_ms", true, 70);
+  }
+
+  @Test
+  void killRecoveryAndJoinAreMeasured() throws IOException {
+    group.requestSwap("swap", group.get(0));
+    group.reportSwap("swap", State.PREPARING, group.active);
+    group.eventIndex = 1;
+    group.kill(3);
+    group.runTraffic(2150, 150);
+    group.installView(group.active);
+    group.get(0).swapResult.complete(group.reportSwap("swap", State.ABORTED, group.active));
+    group.runTraffic(6000, 2);
+    group.eventIndex = 2;
+    group.restart(3, 1500);
+    group.runTraffic(2000, 2);
+    check(
+        SWAP_EVENT
+            + ", {'at_s': 12, 'action': 'kill', 'expect': {'eviction': 'required'}}, {'at_s': 20, 'action': 'restart'}",
+        "'max_recovery_s': 1, 'max_join_duration_s': 2, 'max_unexpected_evictions': 0");
+    assertThat(listMissedLimits()).containsExactly("max_recovery_s", "events[0].outcome");
+    assertLimit("max_recovery_s", false, 2.1);
+    assertLimit("max_join_duration_s", true, 1.5);
+    assertThat(report.at("/faults/0/swap_phase").asString()).isEqualTo("swap: preparing");
+  }
+
+  private void evictMinority() {
+    group.partition(3);
+    group.runTraffic(3000, 2);
+    group.installView(group.active);
+    group.logFault(Fault.Kind.HEAL);
+    group.get(3).terminate(Termination.Cause.EVICTED);
+    group.runTraffic(1000, 2);
+  }
+
+  private static String createPartitionEvent(String expect) {
+    return "{'at_s': 12, 'action': 'partition', 'sides': [{'count': 1}, {'remainder': true}], 'expect': {"
+        + expect
+        + "}}";
+  }
+
+  @Test
+  void expectedEvictionOfTheMinorityPasses() throws IOException {
+    evictMinority();
+    assertThat(
+            check(
+                createPartitionEvent("'available_side': 1, 'eviction': 'required'"),
+                "'max_unexpected_evictions': 0"))
+        .as("%s", output)
+        .isEqualTo(ScenarioChecker.PASSED);
+  }
+
+  @Test
+  void otherEvictionAndWrongSideFail() throws IOException {
+    evictMinority();
+    check(createPartitionEvent("'available_side': null"), "'max_unexpected_evictions': 0");
+    assertLimit("max_unexpected_evictions", false, 1);
+    assertLimit("events[0].available_side", false, 1);
+  }
+
+  @Test
+  void evenSplitIsMeasuredAndItsRefusalsAreExempt() throws IOException {
+    List<ScriptedMember> all = group.select(0, 1, 2, 3);
+    group.partition(0, 1);
+    List<ScriptedGroup.Sent> pending = group.runStalled(3500, all, null);
+    group.runStalled(2000, all, Refusal.NO_MAJORITY);
+    group.eventIndex = 1;
+    group.logFault(Fault.Kind.HEAL);
+    group.active.addAll(group.select(0, 1));
+    group.runStalled(1500, all, Refusal.NO_MAJORITY);
+    group.deliverAndAccept(pending);
+    group.runTraffic(5000, 2);
+    check(
+        createPartitionEvent("'available_side': null, 'eviction': 'required'")
+            + ", {'at_s': 17, 'action': 'heal', 'expect': {'max_resume_s': 1}}",
+        "'max_refusal_delay_s': 5, 'max_refused_fraction': 0, 'max_recovery_s': 5");
+    assertThat(listMissedLimits()).containsExactly("events[0].eviction", "events[1].max_resume_s");
+    assertLimit("max_refusal_delay_s", true, 3.5);
+    assertLimit("events[1].max_resume_s", false, 1.52);
+  }
+
+  @Test
+  void refusalWithAMajorityIsCounted() throws IOException {
+    group.runStalled(100, group.select(0), Refusal.BACKPRESSURE);
+    check("", "'max_refused_fraction': 0");
+    assertLimit("max_refused_fraction", false, 0.01);
+  }
+
+  @Test
+  void rolledBackSwapIsNotComplete() throws IOException {
+    group.runSwap("swap", State.COMPLETED, 100, 2);
+    group.reportSwap("automatic", State.ROLLED_BACK, group.active);
+    assertThat(check(SWAP_EVENT, "")).isEqualTo(ScenarioChecker.LIMIT_MISSED);
+    assertThat(check(SWAP_EVENT.replace("complete", "abort_or_rollback"), ""))
+        .isEqualTo(ScenarioChecker.PASSED);
+  }
+
+  @Test
+  void resourceGrowthIsThatOfTheWorstMember() throws IOException {
+    for (int member = 0; member < 4; member++) {
+      samples.add(new ResourceSample(0, member, 5, 1000, 1000, 1000, 20, 30));
+      samples.add(new ResourceSample(0, member, 50, 1000 + 50 * member, 1000, 1000, 21, 30));
+    }
+    check(
+        "",
+        "'resource_growth': {'baseline_swap_count': 5, 'final_swap_count': 50, 'max_live_heap_percent': 10, 'max_thread_count': 2}");
+    assertThat(listMissedLimits()).containsExactly("max_live_heap_percent", "resource_growth");
+    assertLimit("max_live_heap_percent", false, 15);
+    assertLimit("max_thread_count", true, 1);
+  }
+
+  @Test
+  void violatedInvariantTakesPrecedenceOverMissedLimit() throws IOException {
+    group.send(group.get(0), 0);
+    assertThat(check("", "'p99_latency_ms': 1")).isEqualTo(ScenarioChecker.INVARIANT_FAILED);
+    assertThat(report.at("/invariants/no_deadlock/passed").asBoolean()).isFalse();
+  }
+
+  @Test
+  void missingHistoryIsBadInput() throws IOException {
+    Files.delete(directory.getHistoryFile(2, 2));
+    assertThat(check("", "")).isEqualTo(ScenarioChecker.BAD_INPUT);
+    assertThat(output.toString()).contains("has no history of member 2");
+  }
+}
