@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Decides from the fault log whether a member could reach a majority of a view. */
 final class Connectivity {
@@ -23,7 +24,7 @@ final class Connectivity {
     }
   }
 
-  private record Query(long changeNanos, long viewId, int side, boolean certain) {}
+  private record Query(long changeNanos, Set<Long> ids, int side, boolean certain) {}
 
   private final Map<Long, Incarnation> membersById;
   private final List<Partition> partitions = new ArrayList<>();
@@ -69,36 +70,58 @@ final class Connectivity {
     return partitions.stream().map(Partition::span).toList();
   }
 
+  /** Returns the members of {@code view} that {@code member} can hear, even indirectly. */
+  Set<Long> findAudible(Incarnation member, GroupView view, long timeNanos) {
+    Set<Long> audible = new HashSet<>(view.memberIds());
+    findUnreachable(member, view.memberIds(), timeNanos, true).forEach(audible::remove);
+    return audible;
+  }
+
+  /** Returns whether a partition ends, so that members can relay votes from its other sides. */
+  boolean endsPartition(long timeNanos) {
+    return partitions.stream().anyMatch(partition -> partition.span().endNanos() == timeNanos);
+  }
+
   /**
-   * Returns whether {@code member} lacks a majority of {@code view}.
-   *
-   * @param certain true to count a member that it hears one-way or through a third one as
-   *     reachable, as a safety check must; false to count only two-way links, as liveness needs
+   * Returns whether {@code member} lacks two-way links to a majority of {@code view}, or of any
+   * view that results from adding some of {@code joinerIds} and removing some of {@code leaverIds}.
    */
-  boolean lacksMajority(Incarnation member, GroupView view, long timeNanos, boolean certain) {
+  boolean mayLackMajority(
+      Incarnation member,
+      GroupView view,
+      Set<Long> joinerIds,
+      Set<Long> leaverIds,
+      long timeNanos) {
+    long lostJoinerCount = findUnreachable(member, joinerIds, timeNanos, false).count();
+    long reachableLeaverCount =
+        leaverIds.size() - findUnreachable(member, leaverIds, timeNanos, false).count();
+    long lostCount =
+        findUnreachable(member, view.memberIds(), timeNanos, false).count() + lostJoinerCount;
+    return lostCount > 0
+        && 2 * lostCount >= view.memberIds().size() + lostJoinerCount - reachableLeaverCount;
+  }
+
+  /** With {@code certain}, a peer heard one-way or through a third member is reachable. */
+  private Stream<Long> findUnreachable(
+      Incarnation member, Set<Long> ids, long timeNanos, boolean certain) {
     Long changeNanos = changeTimes.floor(timeNanos);
-    if (changeNanos == null) {
-      return false;
+    if (changeNanos == null || ids.isEmpty()) {
+      return Stream.empty();
     }
     Optional<Partition> partition =
         partitions.stream().filter(p -> p.span().contains(timeNanos)).findFirst();
     Query query =
         new Query(
-            changeNanos,
-            view.id(),
-            partition.map(p -> p.getSide(member)).orElse(UNLISTED),
-            certain);
-    Set<Long> unreachable =
-        unreachableIds.computeIfAbsent(query, _ -> findUnreachable(query, view, partition));
-    int unreachableCount = unreachable.size() - (unreachable.contains(member.getId()) ? 1 : 0);
-    return 2 * unreachableCount >= view.memberIds().size();
+            changeNanos, ids, partition.map(p -> p.getSide(member)).orElse(UNLISTED), certain);
+    return unreachableIds.computeIfAbsent(query, _ -> computeUnreachable(query, partition)).stream()
+        .filter(id -> id != member.getId());
   }
 
-  private Set<Long> findUnreachable(Query query, GroupView view, Optional<Partition> partition) {
+  private Set<Long> computeUnreachable(Query query, Optional<Partition> partition) {
     Set<Long> unreachable = new HashSet<>();
     Set<Long> partitioned = new HashSet<>();
     boolean hasIndirectPath = partition.filter(p -> p.oneWay() && query.side() != 0).isPresent();
-    for (long id : view.memberIds()) {
+    for (long id : query.ids()) {
       Incarnation peer = membersById.get(id);
       if (peer == null) {
         continue;

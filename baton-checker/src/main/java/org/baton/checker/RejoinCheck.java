@@ -110,6 +110,7 @@ final class RejoinCheck {
     }
     if (history.getStartNanos() > timeline.getFaultLog().startNanos()) {
       findings.addChecked(1);
+      checkModules(member);
     }
     if (!(firstCallback.get() instanceof Restored restored)) {
       findings.addViolation(
@@ -127,7 +128,6 @@ final class RejoinCheck {
           "as index",
           restored.index());
     }
-    checkModules(member);
   }
 
   private void checkModules(Incarnation joiner) {

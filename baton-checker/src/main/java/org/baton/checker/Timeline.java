@@ -7,20 +7,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
 import org.baton.api.Termination;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryEvent.ViewInstalled;
@@ -39,6 +38,8 @@ public final class Timeline {
   private final Map<Long, GroupView> removals = new HashMap<>();
   private final Map<Incarnation, List<TimeSpan>> outages = new ConcurrentHashMap<>();
   private final Connectivity connectivity;
+  private final Transitions transitions;
+  private final NavigableSet<Long> stepTimes = new TreeSet<>();
   private final Set<Incarnation> survivors = new LinkedHashSet<>();
 
   public Timeline(List<History> histories, FaultLog log) {
@@ -59,6 +60,8 @@ public final class Timeline {
     }
     collectViews();
     connectivity = new Connectivity(log, membersById);
+    transitions = new Transitions(members, admissions, removals);
+    collectStepTimes();
     members.stream().filter(this::survives).forEach(survivors::add);
   }
 
@@ -87,6 +90,19 @@ public final class Timeline {
           .filter(id -> !view.memberIds().contains(id))
           .forEach(id -> removals.putIfAbsent(id, view));
       previousIds = view.memberIds();
+    }
+  }
+
+  private void collectStepTimes() {
+    stepTimes.addAll(connectivity.getChangeTimes());
+    if (!stepTimes.isEmpty()) {
+      long firstFaultNanos = stepTimes.first();
+      stepTimes.addAll(transitions.listChangeTimes(firstFaultNanos));
+      viewsByTime
+          .tailMap(firstFaultNanos)
+          .keySet()
+          .forEach(
+              viewNanos -> stepTimes.addAll(List.of(viewNanos - VIEW_DELIVERY_NANOS, viewNanos)));
     }
   }
 
@@ -160,71 +176,108 @@ public final class Timeline {
     return connectivity.getPartitionSpans();
   }
 
-  /** Returns the spans in which {@code member} had no two-way links to a majority of the view. */
+  /**
+   * Returns the spans in which no progress can be demanded of {@code member}: it had no two-way
+   * links to a majority of the last announced view, or of a view that may have been about to be
+   * announced.
+   */
   public List<TimeSpan> getOutages(Incarnation member) {
     return outages.computeIfAbsent(
         member,
         _ ->
-            collectSpans(
-                member,
-                timeNanos ->
-                    findViewAt(timeNanos)
-                        .filter(view -> connectivity.lacksMajority(member, view, timeNanos, false))
-                        .isPresent()));
+            TimeSpan.merge(
+                listSteps(member).stream()
+                    .filter(step -> mayLackMajority(member, step.startNanos()))
+                    .toList(),
+                0));
+  }
+
+  private boolean mayLackMajority(Incarnation member, long timeNanos) {
+    return findViewAt(timeNanos)
+        .filter(
+            view ->
+                connectivity.mayLackMajority(
+                    member,
+                    view,
+                    transitions.listJoiners(timeNanos),
+                    transitions.listLeavers(timeNanos),
+                    timeNanos))
+        .isPresent();
   }
 
   /**
-   * Returns the spans in which {@code member} could not hear from a majority of any view that it
-   * may have been in: the last one that it installed, or a later one that contains it.
+   * Returns spans over which all the members that {@code member} heard at any time are a minority
+   * of every view that it may have been in. Votes accumulate, so a minority at each instant is too
+   * weak.
    */
-  public List<TimeSpan> findCertainOutages(Incarnation member) {
-    if (getOutages(member).isEmpty()) {
-      return List.of();
-    }
-    return collectSpans(
-        member,
-        timeNanos -> {
-          long ownId = member.getViewIdAt(timeNanos);
-          long latestId =
-              findViewAt(timeNanos + VIEW_DELIVERY_NANOS).map(GroupView::id).orElse(ownId);
-          List<GroupView> candidates =
-              views.subMap(ownId, true, Math.max(ownId, latestId), true).values().stream()
-                  .filter(view -> view.contains(member))
-                  .toList();
-          return !candidates.isEmpty()
-              && candidates.stream()
-                  .allMatch(view -> connectivity.lacksMajority(member, view, timeNanos, true));
-        });
-  }
-
-  /**
-   * Returns since when {@code member} has certainly lacked a majority of {@code view}, if it does.
-   */
-  OptionalLong findOutageStart(Incarnation member, GroupView view, long timeNanos) {
-    return connectivity.getChangeTimes().headSet(timeNanos, true).descendingSet().stream()
-        .mapToLong(Long::longValue)
-        .takeWhile(changeNanos -> connectivity.lacksMajority(member, view, changeNanos, true))
-        .min();
-  }
-
-  private List<TimeSpan> collectSpans(Incarnation member, LongPredicate condition) {
-    NavigableSet<Long> times = new TreeSet<>(connectivity.getChangeTimes());
-    if (times.isEmpty()) {
-      return List.of();
-    }
-    for (long viewNanos : viewsByTime.tailMap(times.first()).keySet()) {
-      times.addAll(List.of(viewNanos - VIEW_DELIVERY_NANOS, viewNanos));
-    }
-    long startNanos = member.getHistory().getStartNanos();
-    times.addAll(List.of(startNanos, NEVER));
+  List<TimeSpan> findCertainOutages(Incarnation member) {
     List<TimeSpan> spans = new ArrayList<>();
-    for (long timeNanos : times.subSet(startNanos, Math.max(startNanos, member.getStopNanos()))) {
-      if (condition.test(timeNanos)) {
-        long nextNanos = Objects.requireNonNull(times.higher(timeNanos));
-        spans.add(new TimeSpan(timeNanos, Math.min(nextNanos, member.getStopNanos())));
+    Set<Long> heard = new HashSet<>();
+    for (TimeSpan step : listSteps(member)) {
+      long timeNanos = step.startNanos();
+      if (!TimeSpan.anyContains(getOutages(member), timeNanos)) {
+        continue;
+      }
+      List<GroupView> candidates = listCandidateViews(member, timeNanos);
+      Set<Long> audible = new HashSet<>();
+      candidates.forEach(view -> audible.addAll(connectivity.findAudible(member, view, timeNanos)));
+      if (candidates.isEmpty() || candidates.stream().anyMatch(view -> view.isMajority(audible))) {
+        continue;
+      }
+      heard.addAll(audible);
+      if (!spans.isEmpty()
+          && spans.getLast().endNanos() == timeNanos
+          && !connectivity.endsPartition(timeNanos)
+          && candidates.stream().noneMatch(view -> view.isMajority(heard))) {
+        spans.add(new TimeSpan(spans.removeLast().startNanos(), step.endNanos()));
+      } else {
+        spans.add(step);
+        heard.retainAll(audible);
       }
     }
-    return TimeSpan.merge(spans, 0);
+    return spans;
+  }
+
+  /** Returns the last view that {@code member} installed, and the later ones that contain it. */
+  private List<GroupView> listCandidateViews(Incarnation member, long timeNanos) {
+    long ownId = member.getViewIdAt(timeNanos);
+    long latestId = findViewAt(timeNanos + VIEW_DELIVERY_NANOS).map(GroupView::id).orElse(ownId);
+    return views.subMap(ownId, true, Math.max(ownId, latestId), true).values().stream()
+        .filter(view -> view.contains(member))
+        .toList();
+  }
+
+  /** Returns since when {@code member} has heard only a minority of {@code view}, if that is so. */
+  OptionalLong findOutageStart(Incarnation member, GroupView view, long timeNanos) {
+    OptionalLong startNanos = OptionalLong.empty();
+    Set<Long> heard = new HashSet<>();
+    for (long changeNanos :
+        connectivity.getChangeTimes().headSet(timeNanos, true).descendingSet()) {
+      heard.addAll(connectivity.findAudible(member, view, changeNanos));
+      if (view.isMajority(heard)) {
+        break;
+      }
+      startNanos = OptionalLong.of(changeNanos);
+      if (connectivity.endsPartition(changeNanos)) {
+        break;
+      }
+    }
+    return startNanos;
+  }
+
+  /** Divides the life of {@code member} into spans without any change. */
+  private List<TimeSpan> listSteps(Incarnation member) {
+    long startNanos = member.getHistory().getStartNanos();
+    if (stepTimes.isEmpty() || member.getStopNanos() <= startNanos) {
+      return List.of();
+    }
+    List<TimeSpan> steps = new ArrayList<>();
+    for (long timeNanos : stepTimes.subSet(startNanos, false, member.getStopNanos(), false)) {
+      steps.add(new TimeSpan(startNanos, timeNanos));
+      startNanos = timeNanos;
+    }
+    steps.add(new TimeSpan(startNanos, member.getStopNanos()));
+    return steps;
   }
 
   /** Formats a time as seconds from the start of the run. */

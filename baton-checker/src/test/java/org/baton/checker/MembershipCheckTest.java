@@ -119,6 +119,20 @@ class MembershipCheckTest extends CheckerTestBase {
     assertNoViolation();
   }
 
+  @Test
+  void votesMayAccumulateAcrossSuccessivePauses() {
+    group.logFault(Fault.Kind.PAUSE, 2, 3, 4);
+    List<Sent> pending = group.runStalled(100, group.select(0), null);
+    group.advance(400);
+    group.logFault(Fault.Kind.PAUSE, 1);
+    group.logFault(Fault.Kind.RESUME, 2);
+    group.advance(100);
+    group.deliverAndAccept(pending);
+    group.advance(100);
+    group.logFault(Fault.Kind.RESUME, 1, 3, 4);
+    assertNoViolation();
+  }
+
   private void heal(Integer... isolated) {
     group.logFault(Fault.Kind.HEAL);
     group.active.addAll(group.select(isolated));
@@ -203,6 +217,39 @@ class MembershipCheckTest extends CheckerTestBase {
     heal(0, 1);
     group.runTraffic(4000, 1);
     group.installView(group.active);
+    assertNoViolation();
+  }
+
+  /** Crashes a restored joiner and, after {@code trafficMilliseconds}, one of three voters. */
+  private void stallAfterCrashOfJoinerAndVoter(long trafficMilliseconds) {
+    startGroup(3);
+    group.restore(group.startMember(3), group.lastIndex);
+    group.kill(3);
+    group.runTraffic(trafficMilliseconds, 1);
+    group.kill(2);
+    group.runStalled(3000, group.active, null);
+    group.runStalled(7000, group.active, Refusal.NO_MAJORITY);
+  }
+
+  @Test
+  void joinerThatCrashesAroundItsPromotionMayCostTheMajority() {
+    stallAfterCrashOfJoinerAndVoter(0);
+    assertNoViolation();
+  }
+
+  @Test
+  void joinerThatWasNeverPromotedDoesNotExcuseALaterStall() {
+    stallAfterCrashOfJoinerAndVoter(1500);
+    assertViolation(CRASH_REMOVAL_WITHIN_5_S, "never");
+  }
+
+  @Test
+  void crashDuringALeaveMayCostTheMajority() {
+    startGroup(3);
+    var _ = group.get(1).recorder.leave();
+    group.kill(2);
+    group.runStalled(3000, group.select(0), null);
+    group.runStalled(9000, group.select(0), Refusal.NO_MAJORITY);
     assertNoViolation();
   }
 

@@ -65,6 +65,18 @@ public final class SendLog {
         (segment, offset, _) -> visitor.visit(segment.getLong(offset), segment.getInt(offset + 8)));
   }
 
+  /** Returns when a send made at or after {@code timeNanos} was first seen to be accepted. */
+  public long findFirstAcceptanceOfSendAfter(long timeNanos) {
+    LongSummaryStatistics sequences = new LongSummaryStatistics();
+    forEachSend(
+        send -> {
+          if (send.timeNanos() >= timeNanos && send.result() > 0) {
+            sequences.accept(send.result());
+          }
+        });
+    return findAcceptanceTime(sequences.getMin());
+  }
+
   /** Returns when {@code sequence} was first seen to be accepted, or {@link Long#MAX_VALUE}. */
   public long findAcceptanceTime(long sequence) {
     LongSummaryStatistics times = new LongSummaryStatistics();

@@ -114,7 +114,8 @@ final class FileLimits {
               run.getStartNanos() + segments.get(i).start().toNanos(),
               run.getStartNanos() + end.toNanos());
       nanosByRate.merge(segments.get(i).messagesPerSecond(), span.getDurationNanos(), Long::sum);
-      if (span.overlaps(interval)) {
+      // Serialized swaps can extend the last segment beyond the duration.
+      if (span.extend(0, i + 1 < segments.size() ? 0 : NEVER / 2).overlaps(interval)) {
         highestRate = Math.max(highestRate, segments.get(i).messagesPerSecond());
       }
     }

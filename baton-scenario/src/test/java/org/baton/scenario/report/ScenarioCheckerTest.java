@@ -155,7 +155,7 @@ class ScenarioCheckerTest {
       group.advance(i < 10 ? 30 : 0);
       slow.callbacks.onMessage(message.withIndex(group.lastIndex));
     }
-    group.runTraffic(2000, 2);
+    group.runTraffic(2200, 2);
     group.runTraffic(2000, 200);
     check("", "'p99_latency_ms': 25, 'burst_p99_latency_ms': 250");
     assertLimit("p99_latency_ms", false, 32);
@@ -197,7 +197,7 @@ class ScenarioCheckerTest {
             + ", {'at_s': 12, 'action': 'kill', 'expect': {'eviction': 'required'}}, {'at_s': 20, 'action': 'restart'}",
         "'max_recovery_s': 1, 'max_join_duration_s': 2, 'max_unexpected_evictions': 0");
     assertThat(listMissedLimits()).containsExactly("max_recovery_s", "events[0].outcome");
-    assertLimit("max_recovery_s", false, 2.1);
+    assertLimit("max_recovery_s", false, 2);
     assertLimit("max_join_duration_s", true, 1.5);
     assertThat(report.at("/faults/0/swap_phase").asString()).isEqualTo("swap: preparing");
   }
