@@ -69,6 +69,7 @@ public final class AdminConnection implements AutoCloseable {
       String address, String group, Optional<Credentials> credentials, Duration timeout)
       throws IOException {
     Addresses.parse(address);
+    Handshake.checkNameLengths(group, OPERATOR);
     var settings = TransportSettings.createDefaults();
     var setup =
         new ChannelSetup(

@@ -31,6 +31,7 @@ final class Handshake {
   static final int WIRE_VERSION = 1;
   static final int MAX_FRAME_BYTES = 16 << 10;
 
+  private static final int MAX_NAME_CHARACTERS = 4096;
   private static final int MAX_REASON_LENGTH = 1000;
   private static final int STATUS_ACCEPTED = 0;
   private static final int STATUS_REFUSED = 1;
@@ -74,6 +75,16 @@ final class Handshake {
   static final class PeerAbsentException extends IOException {
     PeerAbsentException(String reason) {
       super(reason);
+    }
+  }
+
+  /** Checks that the names in a hello fit into a handshake frame, at 3 bytes per character. */
+  static void checkNameLengths(String group, Peer peer) {
+    int length = (group + peer.name() + peer.host() + peer.address()).length();
+    if (length > MAX_NAME_CHARACTERS) {
+      throw new IllegalArgumentException(
+          "group, name, host and address have %d characters together; the limit is %d"
+              .formatted(length, MAX_NAME_CHARACTERS));
     }
   }
 

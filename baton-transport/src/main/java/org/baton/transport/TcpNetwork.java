@@ -119,6 +119,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     if (session != null) {
       throw new IllegalStateException("the network was already started as " + session.self());
     }
+    Handshake.checkNameLengths(group, self);
     session =
         new Session(self, receiver, new LinkTable(self, group, loop, setup, events, counters));
     serverChannel.config().setAutoRead(true);

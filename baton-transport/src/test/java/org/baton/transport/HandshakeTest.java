@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import org.baton.api.MemberConfig;
+import org.baton.api.Peer;
 import org.baton.transport.Handshake.Purpose;
 import org.baton.transport.Handshake.RefusedException;
 import org.junit.jupiter.api.AutoClose;
@@ -57,6 +59,15 @@ class HandshakeTest {
     ByteBuf hello = RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 2);
     assertRefused(hello.writeBytes(RawClient.createHello(Purpose.CONTROL)), "wire version 2");
     assertThat(server.getCounter("connections_established")).isZero();
+  }
+
+  @Test
+  void refusesNamesThatExceedHandshakeFrame() {
+    MemberConfig config = MemberConfig.builder("g", "127.0.0.1:0").disableSecurity().build();
+    try (TcpNetwork network = TcpNetwork.bind(config)) {
+      assertThatThrownBy(() -> network.start(new Peer(1, "n".repeat(5000), "", ""), server))
+          .hasMessageContaining("5001 characters together; the limit is 4096");
+    }
   }
 
   private void assertRefused(ByteBuf hello, String reason) throws IOException {
