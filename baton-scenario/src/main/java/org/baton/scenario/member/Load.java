@@ -57,7 +57,8 @@ final class Load {
   }
 
   void sendFromCallback() {
-    if (callbackSender != null) {
+    // After backpressure, the stream's own thread waits for capacity and retries.
+    if (callbackSender != null && !callbackSender.isBackpressured()) {
       callbackSender.sendDueMessages(System.nanoTime());
     }
   }

@@ -36,7 +36,7 @@ import org.baton.scenario.workload.Workload;
 
 /**
  * One incarnation of a member. It carries out the commands on standard input, reports on standard
- * output, and halts when its input ends, which it does when the orchestrator dies.
+ * output, and exits when its input ends, which it does when the orchestrator dies.
  */
 public final class MemberMain {
   private final Command.Configure settings;
@@ -94,7 +94,7 @@ public final class MemberMain {
         process.executeCommand(command);
       }
     }
-    Runtime.getRuntime().halt(0);
+    System.exit(0);
   }
 
   /** Reports go through a thread, to keep encoding and a full pipe away from the callbacks. */

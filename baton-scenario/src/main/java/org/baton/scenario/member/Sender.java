@@ -83,6 +83,10 @@ final class Sender {
     }
   }
 
+  boolean isBackpressured() {
+    return refusedPayload != null;
+  }
+
   void stopAt(long loadEndNanos) {
     endNanos = loadEndNanos;
   }

@@ -33,6 +33,7 @@ import org.baton.scenario.control.Report;
  */
 final class Group implements Closeable {
   private static final int SEED_COUNT = 5;
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
   private final MemberLauncher launcher;
   private final LiveDisplay display;
@@ -243,6 +244,17 @@ final class Group implements Closeable {
       display.printEvent("%s exited by itself; see %s", process, process.getLogFile());
     }
     notifyAll();
+  }
+
+  /** Lets the members that have finished their histories exit in order. */
+  void stopFinishedMembers() throws InterruptedException {
+    display.close();
+    List<MemberProcess> finished =
+        listLiveProcesses().stream()
+            .filter(process -> process.findLastReport(Report.Finished.class).isPresent())
+            .toList();
+    finished.forEach(MemberProcess::requestExit);
+    waitUntil(() -> finished.stream().allMatch(MemberProcess::hasExited), EXIT_TIMEOUT);
   }
 
   /** Kills every process, paused ones included. A shutdown hook may call this at any time. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +27,7 @@ import org.baton.scenario.report.RunRecord;
 import org.baton.scenario.swap.SwapPlanner;
 import org.baton.scenario.workload.Workload;
 
-/** The life of one group: it forms, carries the load and the events, drains, and is killed. */
+/** The life of one group: it forms, carries the load and the events, drains, and exits. */
 final class GroupRun {
   /** Bounds the wait for the next member to join, not for the whole group. */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(90);
@@ -39,19 +40,25 @@ final class GroupRun {
   private final RunOptions options;
   private final Workload workload;
   private final Scenario scenario;
-  private final RunDirectory directory;
+  private final IntFunction<List<String>> jvmOptions;
   private final LiveDisplay display;
 
-  GroupRun(RunOptions options, Workload workload, RunDirectory directory, PrintWriter output) {
+  /** {@code jvmOptions} gives the additional options of each member index. */
+  GroupRun(
+      RunOptions options,
+      Workload workload,
+      IntFunction<List<String>> jvmOptions,
+      PrintWriter output) {
     this.options = options;
     this.workload = workload;
-    this.directory = directory;
+    this.jvmOptions = jvmOptions;
     scenario = workload.scenario();
     display = new LiveDisplay(output);
   }
 
   /** Writes the run's directory, and returns its fault log. */
-  FaultLog execute(List<Event> events) throws IOException, InterruptedException {
+  FaultLog execute(RunDirectory directory, List<Event> events)
+      throws IOException, InterruptedException {
     try (var cleanup = new Cleanup()) {
       // Holds the private keys, which do not belong in the results.
       Path scratchDirectory = cleanup.createTemporaryDirectory();
@@ -65,7 +72,8 @@ final class GroupRun {
       Files.createDirectories(directory.path());
       Files.write(directory.getScenarioFile(), Files.readAllBytes(options.scenarioFile()));
       var launcher =
-          new MemberLauncher(workload, options.rateFactor(), directory, testbed, scratchDirectory);
+          new MemberLauncher(
+              workload, options.rateFactor(), directory, testbed, scratchDirectory, jvmOptions);
       Group group = cleanup.register(new Group(launcher, display, planner::recordActivation));
       formGroup(group);
       warmUp(events, launcher);
@@ -73,6 +81,7 @@ final class GroupRun {
           runLoad(
               events, group, testbed, new SwapDriver(scenario, group, planner, launcher, display));
       directory.writeRunRecord(0, record);
+      group.stopFinishedMembers();
       return record.faultLog();
     }
   }
@@ -111,12 +120,8 @@ final class GroupRun {
     }
     if (!reached) {
       throw new IOException(
-          "the view stayed at %d of %d members for %d s; see the logs in %s"
-              .formatted(
-                  group.getViewSize(),
-                  scenario.members(),
-                  JOIN_TIMEOUT.toSeconds(),
-                  directory.path()));
+          "the view stayed at %d of %d members for %d s; see the members' logs"
+              .formatted(group.getViewSize(), scenario.members(), JOIN_TIMEOUT.toSeconds()));
     }
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -32,6 +33,7 @@ final class MemberLauncher {
   private final RunDirectory directory;
   private final Testbed testbed;
   private final Path scratchDirectory;
+  private final IntFunction<List<String>> extraOptions;
   private final long memoryBudgetBytes;
   // Unique, so that concurrent runs share neither members nor shared memory.
   private final String groupName = "scenario-" + Long.toHexString(new Random().nextLong());
@@ -41,8 +43,10 @@ final class MemberLauncher {
       double rateFactor,
       RunDirectory directory,
       Testbed testbed,
-      Path scratchDirectory)
+      Path scratchDirectory,
+      IntFunction<List<String>> extraOptions)
       throws IOException {
+    this.extraOptions = extraOptions;
     this.workload = workload;
     this.rateFactor = rateFactor;
     this.directory = directory;
@@ -76,6 +80,7 @@ final class MemberLauncher {
     Path classes = Files.createDirectories(getClassPathDirectory(scratchDirectory, index));
     List<String> command = new ArrayList<>(testbed.getCommandPrefix(index));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(extraOptions.apply(index));
     command.addAll(listJvmOptions());
     command.add("-cp");
     command.add(System.getProperty("java.class.path") + File.pathSeparator + classes);

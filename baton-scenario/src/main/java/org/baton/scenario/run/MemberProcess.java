@@ -94,6 +94,23 @@ final class MemberProcess {
     process.toHandle().destroyForcibly();
   }
 
+  /** Ends the input, after which the JVM exits in order and writes what its options ask for. */
+  void requestExit() {
+    killed = true;
+    writer.execute(
+        () -> {
+          try {
+            process.getOutputStream().close();
+          } catch (IOException closed) {
+            // The process has already ended.
+          }
+        });
+  }
+
+  boolean hasExited() {
+    return exited;
+  }
+
   void awaitExit() {
     process.onExit().join();
   }

@@ -17,6 +17,7 @@ import org.baton.scenario.format.Scenario;
 import org.baton.scenario.format.ScenarioReader;
 import org.baton.scenario.report.RunDirectory;
 import org.baton.scenario.report.ScenarioChecker;
+import org.baton.scenario.swap.SwapPlanner;
 import org.baton.scenario.workload.Workload;
 
 /** Runs a scenario file on member processes of this machine. */
@@ -49,11 +50,15 @@ public final class ScenarioRunner {
     var directory = new RunDirectory(options.outputDirectory().toAbsolutePath());
     requireEmptyDirectory(directory.path());
 
-    FaultLog faults = new GroupRun(options, workload, directory, output).execute(scenario.events());
+    // Refuses unknown module names before anything starts.
+    var _ = new SwapPlanner(scenario, List.of());
+
+    List<String> jvmOptions = AotCache.prepareOptions(scenario, output);
+    var run = new GroupRun(options, workload, _ -> jvmOptions, output);
+    FaultLog faults = run.execute(directory, scenario.events());
     if (scenario.limits().needsControlRun()) {
       output.println("\nControl run: the same seed, without swaps.");
-      new GroupRun(options, workload, directory.getControlDirectory(), output)
-          .execute(listControlEvents(scenario.events(), faults));
+      run.execute(directory.getControlDirectory(), listControlEvents(scenario.events(), faults));
     }
     output.println();
     return ScenarioChecker.check(directory.path(), output);

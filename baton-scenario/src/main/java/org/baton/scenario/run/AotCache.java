@@ -1,0 +1,82 @@
+package org.baton.scenario.run;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.scenario.format.Scenario;
+import org.baton.scenario.format.ScenarioReader;
+import org.baton.scenario.report.RunDirectory;
+import org.baton.scenario.workload.Workload;
+
+/**
+ * The JVM's ahead-of-time cache for member processes. It holds their classes loaded and linked, in
+ * memory that they all share. A short training run creates it, once for each build.
+ */
+final class AotCache {
+  /** In smaller groups, training costs more time than it saves. */
+  private static final int MIN_MEMBERS = 32;
+
+  private static final int TRAINED_INDEX = 1;
+  private static final String TRAINING_SCENARIO =
+      """
+      {"members": 3, "duration_s": 4, "payload": "fix",
+       "rate": [{"at_s": 0, "messages_per_s": 10000}],
+       "events": [{"at_s": 1, "action": "swap", "target": 1,
+                   "module": ["total_order", "reliable_multicast", "failure_detector"],
+                   "repeat": {"count": 3, "serialize": true}},
+                  {"at_s": 2, "action": "kill", "target": 0}]}
+      """;
+
+  private AotCache() {}
+
+  /** Returns the JVM options that use the cache, or none if it would not help or has failed. */
+  static List<String> prepareOptions(Scenario scenario, PrintWriter output)
+      throws IOException, InterruptedException {
+    List<Path> classPath =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(Path::of)
+            .toList();
+    if (scenario.members() < MIN_MEMBERS || !classPath.stream().allMatch(Files::isRegularFile)) {
+      return List.of();
+    }
+    // A build replaces the directory of the jars, and the cache with it.
+    Path cache = classPath.getFirst().resolveSibling("member-" + Runtime.version() + ".aot");
+    try {
+      if (!Files.exists(cache)) {
+        output.println("Training the members' AOT cache (needed once after each build) ...");
+        output.flush();
+        createCache(cache);
+      }
+      return List.of("-XX:AOTCache=" + cache);
+    } catch (IOException e) {
+      output.println("Members will start slowly, without an AOT cache: " + e.getMessage());
+      return List.of();
+    }
+  }
+
+  private static void createCache(Path cache) throws IOException, InterruptedException {
+    try (var cleanup = new Cleanup()) {
+      Path directory = cleanup.createTemporaryDirectory();
+      Path file = Files.writeString(directory.resolve("training.json"), TRAINING_SCENARIO);
+      Path trained = directory.resolve("member.aot");
+      var workload = new Workload(ScenarioReader.read(file), Optional.empty());
+      new GroupRun(
+              RunOptions.withoutOverrides(file, directory),
+              workload,
+              index ->
+                  index == TRAINED_INDEX ? List.of("-XX:AOTCacheOutput=" + trained) : List.of(),
+              new PrintWriter(Writer.nullWriter()))
+          .execute(new RunDirectory(directory), workload.scenario().events());
+      // Concurrent runs see either no cache or a complete one.
+      Path partial = cache.resolveSibling(directory.getFileName() + ".partial");
+      Files.move(Files.move(trained, partial), cache, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+}
