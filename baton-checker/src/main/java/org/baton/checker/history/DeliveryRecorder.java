@@ -9,7 +9,6 @@ import java.nio.ByteOrder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.baton.api.Message;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
@@ -62,7 +61,7 @@ final class DeliveryRecorder {
   private final RecordStream checkpoints;
   private final RecordStream senderCells;
   private final ByteBuffer tail;
-  private final CRC32C checksum = new CRC32C();
+  private final PayloadHasher hasher = new PayloadHasher();
   private final Map<Peer, Sender> senders = new LinkedHashMap<>();
   private @Nullable Sender lastSender;
   private long lastIndex;
@@ -102,7 +101,7 @@ final class DeliveryRecorder {
     ByteBuffer payload = message.payload();
     latency.recordDelivery(
         sender.peak, HistoryRecorder.getScheduledTime(payload, nowNanos), nowNanos);
-    int messageHash = Hashes.hashMessage(sequence, Hashes.hashPayload(checksum, payload));
+    int messageHash = Hashes.hashMessage(sequence, hasher.hashPayload(payload));
     runningHash = Hashes.extendRunningHash(runningHash, index, sender.id, messageHash);
     sender.update(sequence, sender.digest + messageHash);
     storeLastIndex(index);

@@ -1,8 +1,5 @@
 package org.baton.checker.history;
 
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-
 /** The hash functions that the recorder and the checker share. */
 public final class Hashes {
   private Hashes() {}
@@ -10,15 +7,6 @@ public final class Hashes {
   /** Returns one message's term of its sender's digest. The digest is the sum of the terms. */
   public static int hashMessage(long sequence, int payloadHash) {
     return (int) mix(sequence << 32 | Integer.toUnsignedLong(payloadHash));
-  }
-
-  /** Returns the CRC32C of the remaining bytes, and leaves the position unchanged. */
-  static int hashPayload(CRC32C checksum, ByteBuffer payload) {
-    int position = payload.position();
-    checksum.reset();
-    checksum.update(payload);
-    payload.position(position);
-    return (int) checksum.getValue();
   }
 
   static long extendRunningHash(long hash, long index, long senderId, int messageHash) {

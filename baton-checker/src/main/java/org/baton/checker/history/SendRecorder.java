@@ -2,7 +2,6 @@ package org.baton.checker.history;
 
 import java.nio.ByteBuffer;
 import java.util.function.LongSupplier;
-import java.util.zip.CRC32C;
 import org.baton.api.Member;
 
 /**
@@ -21,7 +20,7 @@ final class SendRecorder {
   private final LongSupplier clock;
   private final RecordStream sends;
   private final RecordStream acceptances;
-  private final CRC32C checksum = new CRC32C();
+  private final PayloadHasher hasher = new PayloadHasher();
   private volatile long acceptedSequence;
 
   SendRecorder(HistorySink sink, LongSupplier clock) {
@@ -45,7 +44,7 @@ final class SendRecorder {
                   offset + DELAY_OFFSET,
                   Math.clamp(
                       (nowNanos - scheduledNanos) / 1000, Integer.MIN_VALUE, Integer.MAX_VALUE))
-              .putInt(offset + HASH_OFFSET, Hashes.hashPayload(checksum, payload))
+              .putInt(offset + HASH_OFFSET, hasher.hashPayload(payload))
               .putInt(offset + SIZE_OFFSET, payload.remaining())
               .putInt(offset + THREAD_OFFSET, (int) Thread.currentThread().threadId());
       sends.commit(RECORD_BYTES);

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.baton.api.Refusal;
 import org.baton.checker.Checker;
@@ -95,6 +96,22 @@ class HistoryFileTest {
         .forEachSend(send -> sizes.accept(send.result() < 0 ? send.payloadBytes() : -1));
     assertThat(sizes.getCount()).isEqualTo(100_000);
     assertThat(sizes.getSum()).isEqualTo(1000 * 4950);
+  }
+
+  @Test
+  void payloadHashDoesNotDependOnTheKindOfBuffer() {
+    byte[] bytes = new byte[10_000];
+    new Random(1).nextBytes(bytes);
+    ByteBuffer heap = ByteBuffer.wrap(bytes).position(7);
+    ByteBuffer direct = ByteBuffer.allocateDirect(bytes.length).put(bytes).position(7);
+    PayloadHasher hasher = new PayloadHasher();
+    int expected = hasher.hashPayload(heap);
+    assertThat(List.of(heap.asReadOnlyBuffer(), direct, direct.asReadOnlyBuffer()))
+        .allSatisfy(
+            buffer -> {
+              assertThat(hasher.hashPayload(buffer)).isEqualTo(expected);
+              assertThat(buffer.position()).isEqualTo(7);
+            });
   }
 
   @Test
