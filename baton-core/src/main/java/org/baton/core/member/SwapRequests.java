@@ -15,16 +15,10 @@ import org.baton.core.platform.Platform;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.transfer.JarLibrary;
-import org.baton.spi.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
 /** The swaps that this member's application requested, from the call until the outcome. */
 final class SwapRequests {
-  /** A proposal travels in a slot and in the state of every epoch, so it must stay small. */
-  static final int MAX_PROPOSAL_BYTES = 64 << 10;
-
-  private static final Codec<SwapProposal> PROPOSAL_CODEC = Codec.of(SwapProposal.class);
-
   private final Peer self;
   private final Platform platform;
   private final Executor protocolExecutor;
@@ -79,30 +73,24 @@ final class SwapRequests {
         return;
       }
     }
-    SwapProposal proposal =
+    String reason = describeMissingJar(request);
+    if (reason != null) {
+      reject(request, requester, reason, future);
+      return;
+    }
+    submittedFutures.put(request.id(), new ArrayList<>(List.of(future)));
+    library.pinJars(request);
+    stack.requestSwap(
         new SwapProposal(
             request.id(),
             request.mode(),
             request.modules(),
             request.authorization(),
             requester,
-            self.id());
-    String defect = findDefect(request, proposal);
-    if (defect != null) {
-      reject(request, requester, defect, future);
-      return;
-    }
-    submittedFutures.put(request.id(), new ArrayList<>(List.of(future)));
-    library.pinJars(request);
-    stack.requestSwap(proposal);
+            self.id()));
   }
 
-  private @Nullable String findDefect(SwapRequest request, SwapProposal proposal) {
-    int proposalBytes = PROPOSAL_CODEC.encode(proposal).length;
-    if (proposalBytes > MAX_PROPOSAL_BYTES) {
-      return "the request has %s bytes without its jars; the limit is %s"
-          .formatted(proposalBytes, MAX_PROPOSAL_BYTES);
-    }
+  private @Nullable String describeMissingJar(SwapRequest request) {
     for (ModuleSpec spec : request.modules()) {
       String hash = spec.artifactHash();
       if (spec.hasArtifact()

@@ -1,0 +1,120 @@
+package org.baton.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.runtime.LocalGroup.assertSameDeliveries;
+import static org.baton.runtime.LocalGroup.sendMessages;
+import static org.baton.runtime.LocalGroup.waitUntil;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.baton.api.Artifact;
+import org.baton.api.Member;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.protocols.order.Sequencer;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.junit.jupiter.api.Test;
+
+public class JarSwapTest extends GroupTestBase {
+  /** The class loaders of all {@link PackagedFactory} instances. */
+  private static final List<WeakReference<ClassLoader>> LOADERS = new CopyOnWriteArrayList<>();
+
+  public static ModuleFactory createDelegate(ClassLoader jarLoader) {
+    LOADERS.add(new WeakReference<>(jarLoader));
+    return new Sequencer.Factory();
+  }
+
+  /** The only class in the test's jar. */
+  public static final class PackagedFactory implements ModuleFactory {
+    private final ModuleFactory delegate;
+
+    /** A jar cannot link against the class path, so it reaches the test by reflection. */
+    public PackagedFactory() throws ReflectiveOperationException {
+      delegate =
+          (ModuleFactory)
+              Class.forName(
+                      "org.baton.runtime.JarSwapTest", true, ModuleFactory.class.getClassLoader())
+                  .getMethod("createDelegate", ClassLoader.class)
+                  .invoke(null, getClass().getClassLoader());
+    }
+
+    @Override
+    public ModuleDescription describe() {
+      return new ModuleDescription(ModuleKind.TOTAL_ORDER, "packaged", 10);
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      return delegate.create(context, roster, parameters);
+    }
+  }
+
+  @Test
+  void jarReachesMembersAndJoinersAndIsCollectedAfterItsRetirement() throws Exception {
+    List<RecordingApplication> members = new ArrayList<>(group.startMembers(3));
+    Artifact jar = createJar();
+    ModuleSpec spec = jar.selectModule(ModuleKind.TOTAL_ORDER, "packaged");
+    Member initiator = members.getLast().getMember();
+    completeSwap(initiator, SwapRequest.of(spec).withArtifacts(jar));
+    members.add(group.addMember(new RecordingApplication()));
+    Member joiner = members.getLast().getMember();
+    sendMessages(joiner, 100, 100);
+
+    assertSameDeliveries(members, 100);
+    assertThat(joiner.getStatus().modules()).contains(spec);
+    waitUntil(() -> LOADERS.size() == 4);
+    // The first swap keeps the jar for a rollback, and the second releases it.
+    for (String name : List.of("rotating-sequencer", "sequencer")) {
+      completeSwap(joiner, SwapRequest.of(ModuleSpec.of(ModuleKind.TOTAL_ORDER, name)));
+    }
+    waitUntil(
+        () -> {
+          System.gc();
+          return LOADERS.stream().allMatch(loader -> loader.refersTo(null));
+        });
+  }
+
+  private static void completeSwap(Member member, SwapRequest request) {
+    SwapRecord swap = member.swap(request).join();
+    assertThat(swap.state()).as(swap.reason()).isEqualTo(SwapRecord.State.COMPLETED);
+  }
+
+  /** Incompressible padding makes the jar large enough for a spool file. */
+  private static Artifact createJar() throws IOException {
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().putValue("Baton-SPI-Version", "" + ModuleFactory.SPI_VERSION);
+    String classFile = PackagedFactory.class.getName().replace('.', '/') + ".class";
+    byte[] padding = new byte[2 << 20];
+    new Random(1).nextBytes(padding);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JarOutputStream output = new JarOutputStream(bytes, manifest);
+        InputStream classBytes = JarSwapTest.class.getResourceAsStream("/" + classFile)) {
+      output.putNextEntry(new JarEntry("META-INF/services/" + ModuleFactory.class.getName()));
+      output.write(PackagedFactory.class.getName().getBytes(UTF_8));
+      output.putNextEntry(new JarEntry(classFile));
+      classBytes.transferTo(output);
+      output.putNextEntry(new JarEntry("padding"));
+      output.write(padding);
+    }
+    return new Artifact(bytes.toByteArray());
+  }
+}
