@@ -31,6 +31,7 @@ import picocli.CommandLine.ParseResult;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       SimulateCommand.class,
+      ModuleVerifyCommand.Parent.class,
       ClusterCommand.class,
       SwapCommand.class,
       RollbackCommand.class,

@@ -1,8 +1,6 @@
 package org.baton.cli;
 
 import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -10,7 +8,6 @@ import org.baton.simulator.SeedRange;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Totals;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** The options and the report that the simulator's subcommands share. */
@@ -21,7 +18,7 @@ final class SeedOptions {
       names = "--seeds",
       paramLabel = "FIRST..LAST",
       description = "The seeds to run, or one seed. Default: ${DEFAULT-VALUE}.")
-  private String seeds = "1..100";
+  private String seeds;
 
   @Option(
       names = "--threads",
@@ -34,41 +31,51 @@ final class SeedOptions {
       description = "Print the schedule, the events and the members' logs, one seed at a time.")
   private boolean trace;
 
+  SeedOptions(String defaultSeeds) {
+    seeds = defaultSeeds;
+  }
+
   /** Returns the receiver of trace lines, or null without {@code --trace}. */
   @Nullable Consumer<String> getTraceOutput(PrintWriter output) {
     return trace ? output::println : null;
   }
 
-  /** Runs the seeds, prints each failure and the totals, and returns the exit code. */
-  int runSeeds(LongFunction<Outcome> run, String replayCommand, PrintWriter output) {
+  /**
+   * Runs the seeds, and prints each failure and the totals.
+   *
+   * @return whether all seeds passed
+   */
+  boolean runSeeds(
+      LongFunction<Outcome> run, String replayCommand, boolean stopsAtFailure, PrintWriter output) {
     SeedRange range = SeedRange.parse(seeds);
     if (threadCount < 1) {
       throw new IllegalArgumentException("--threads " + threadCount + " is below 1");
     }
     Totals totals = new Totals();
-    List<Long> failedSeeds = new ArrayList<>();
     long startNanos = System.nanoTime();
     range.runAll(
         trace ? 1 : threadCount,
         run,
         outcome -> {
           totals.addAll(outcome.totals());
+          totals.add("seeds", outcome.passed() ? "passed" : "failed", 1);
           if (range.getCount() == 1) {
             output.printf("trace hash: %016x%n", outcome.traceHash());
           }
           if (!outcome.passed()) {
-            failedSeeds.add(outcome.seed());
             printFailure(outcome, replayCommand, output);
           }
+          return outcome.passed() || !stopsAtFailure;
         });
+    long passedCount = totals.get("seeds", "passed");
     output.print(totals);
     output.printf(
         Locale.ROOT,
         "%d of %d seeds passed in %.1f s%n",
-        range.getCount() - failedSeeds.size(),
-        range.getCount(),
+        passedCount,
+        passedCount + totals.get("seeds", "failed"),
         (System.nanoTime() - startNanos) / 1e9);
-    return failedSeeds.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    return passedCount == range.getCount();
   }
 
   private static void printFailure(Outcome outcome, String replayCommand, PrintWriter output) {

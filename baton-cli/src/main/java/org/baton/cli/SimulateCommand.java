@@ -6,6 +6,7 @@ import org.baton.simulator.platform.TraceLoggerProvider;
 import org.baton.simulator.schedule.RandomRun;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -19,7 +20,7 @@ final class SimulateCommand implements Callable<Integer> {
   private static final int MAX_MEMBERS = 1000;
 
   @Spec private CommandSpec command;
-  @Mixin private SeedOptions seeds;
+  @Mixin private final SeedOptions seeds = new SeedOptions("1..100");
 
   @Option(
       names = "--members",
@@ -36,9 +37,12 @@ final class SimulateCommand implements Callable<Integer> {
     }
     TraceLoggerProvider.install();
     PrintWriter output = command.commandLine().getOut();
-    return seeds.runSeeds(
-        seed -> RandomRun.run(seed, memberCount, seeds.getTraceOutput(output)),
-        "bin/baton simulate" + (memberCount == 0 ? "" : " --members " + memberCount),
-        output);
+    boolean passed =
+        seeds.runSeeds(
+            seed -> RandomRun.run(seed, memberCount, seeds.getTraceOutput(output)),
+            "bin/baton simulate" + (memberCount == 0 ? "" : " --members " + memberCount),
+            /* stopsAtFailure= */ false,
+            output);
+    return passed ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

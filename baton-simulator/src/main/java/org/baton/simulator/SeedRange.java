@@ -5,8 +5,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.baton.simulator.cluster.Outcome;
 
 /** The seeds from {@code first} to {@code last}, inclusive. */
@@ -31,20 +31,24 @@ public record SeedRange(long first, long last) {
     return last - first + 1;
   }
 
-  /** Runs each seed on one of {@code threadCount} threads, and reports in the order of seeds. */
-  public void runAll(int threadCount, LongFunction<Outcome> run, Consumer<Outcome> report) {
+  /**
+   * Runs each seed on one of {@code threadCount} threads.
+   *
+   * @param report receives the outcomes in the order of their seeds, and returns false to stop
+   */
+  public void runAll(int threadCount, LongFunction<Outcome> run, Predicate<Outcome> report) {
     // The window bounds memory, and is wide enough that one slow seed leaves no thread idle.
     int windowSize = 64 * threadCount;
     Queue<CompletableFuture<Outcome>> window = new ArrayDeque<>();
     try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
-      for (long next = first; next <= last; next++) {
-        long seed = next;
-        window.add(CompletableFuture.supplyAsync(() -> run.apply(seed), threads));
-        if (window.size() >= windowSize) {
-          report.accept(window.remove().join());
+      long nextSeed = first;
+      do {
+        for (; nextSeed <= last && window.size() < windowSize; nextSeed++) {
+          long seed = nextSeed;
+          window.add(CompletableFuture.supplyAsync(() -> run.apply(seed), threads));
         }
-      }
-      window.forEach(outcome -> report.accept(outcome.join()));
+      } while (!window.isEmpty() && report.test(window.remove().join()));
+      window.forEach(unfinished -> unfinished.cancel(false));
     }
   }
 }

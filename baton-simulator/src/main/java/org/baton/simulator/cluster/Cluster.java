@@ -206,7 +206,8 @@ public final class Cluster {
     return List.copyOf(violations);
   }
 
-  Abort abort(String check, String detail) {
+  /** Reports a violation, and returns the exception that ends the script. */
+  public RuntimeException abort(String check, String detail) {
     reportViolation(check, detail);
     return new Abort();
   }

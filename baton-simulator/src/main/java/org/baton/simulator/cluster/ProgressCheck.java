@@ -177,7 +177,7 @@ public final class ProgressCheck {
     return openSwapIds.stream().findFirst().map(id -> member + " has no outcome of " + id);
   }
 
-  private Cluster.Abort abortWithoutProgress() {
+  private RuntimeException abortWithoutProgress() {
     return cluster.abort(
         Invariant.NO_DEADLOCK.getKey(),
         "after %d s without faults, %s"

@@ -51,6 +51,10 @@ public final class Simulation {
         seed, cluster.getViolations(), cluster.getTotals(), world.getTrace().getHash());
   }
 
+  public long getSeed() {
+    return seed;
+  }
+
   /** Returns the handler of a swappable module that is running, or null. Thread-safe. */
   public HandlerGuard.@Nullable Execution getCurrentExecution() {
     return world.getCurrentExecution();

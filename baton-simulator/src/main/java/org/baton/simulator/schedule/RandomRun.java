@@ -1,12 +1,19 @@
 package org.baton.simulator.schedule;
 
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.Trace;
 import org.baton.simulator.platform.World;
+import org.baton.spi.ModuleFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The run that a seed stands for. */
@@ -22,10 +29,30 @@ public final class RandomRun {
   public static Outcome run(long seed, int memberCount, @Nullable Consumer<String> traceOutput) {
     RunSettings settings = RunSettings.draw(seed, memberCount);
     return new Simulation(seed, settings.cluster(), traceOutput)
-        .run(cluster -> runSchedule(cluster, settings));
+        .run(cluster -> runSchedule(cluster, settings, new SwapSchedule(cluster, settings)));
   }
 
-  private static void runSchedule(Cluster cluster, RunSettings settings) {
+  /** Runs the faults of {@code settings}, with most swaps going to or from one module. */
+  public static void runWithModule(
+      Cluster cluster,
+      RunSettings settings,
+      ModuleFactory factory,
+      Map<String, String> parameters) {
+    Artifact jar = cluster.getCatalog().createJar(List.of(factory));
+    ModuleDescription description = factory.describe();
+    ModuleSpec module =
+        jar.selectModule(description.kind(), description.name()).withParameters(parameters);
+    SwapSchedule swaps = new SwapSchedule(cluster, settings);
+    swaps.favor(module, jar);
+    cluster.await(
+        cluster
+            .getMembers()
+            .getFirst()
+            .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)));
+    runSchedule(cluster, settings, swaps);
+  }
+
+  private static void runSchedule(Cluster cluster, RunSettings settings, SwapSchedule swaps) {
     cluster.print(Trace.SIMULATOR, settings);
     cluster.getTotals().add("profiles", settings.profile().name(), 1);
     World world = cluster.getWorld();
@@ -46,8 +73,7 @@ public final class RandomRun {
     }
     long endNanos = world.getNanos() + settings.duration().toNanos();
     cluster.getWorkload().start(settings.workload());
-    SwapSchedule swaps = new SwapSchedule(cluster, settings.meanSwapInterval(), endNanos);
-    swaps.scheduleNext();
+    swaps.scheduleUntil(endNanos);
     new FaultSchedule(cluster, settings, endNanos).start();
     cluster.runFor(settings.duration());
     swaps.checkModuleHealth(settings.profile() == Profile.MILD);

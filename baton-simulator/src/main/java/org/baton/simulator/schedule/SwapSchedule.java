@@ -14,22 +14,29 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SeededRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Requests swaps at random times: of one or several modules, and some that must not succeed. */
 final class SwapSchedule {
   private static final String UNKNOWN_PARAMETER = "no_such_parameter";
 
+  private record Favorite(ModuleSpec module, Artifact jar) {}
+
   private final Cluster cluster;
   private final SeededRandom random;
   private final Duration meanInterval;
-  private final long endNanos;
+  private @Nullable Favorite favorite;
   private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
 
-  SwapSchedule(Cluster cluster, Duration meanInterval, long endNanos) {
+  SwapSchedule(Cluster cluster, RunSettings settings) {
     this.cluster = cluster;
     this.random = cluster.getWorld().splitRandom();
-    this.meanInterval = meanInterval;
-    this.endNanos = endNanos;
+    this.meanInterval = settings.meanSwapInterval();
+  }
+
+  /** Makes most requests swap to {@code module}, or from it. */
+  void favor(ModuleSpec module, Artifact jar) {
+    favorite = new Favorite(module, jar);
   }
 
   static ModuleSpec drawModule(SeededRandom random, ModuleKind kind, int groupSize) {
@@ -60,7 +67,7 @@ final class SwapSchedule {
     }
   }
 
-  void scheduleNext() {
+  void scheduleUntil(long endNanos) {
     long delayNanos = random.nextExponential((double) meanInterval.toNanos());
     if (cluster.getWorld().getNanos() + delayNanos < endNanos) {
       cluster.schedule(
@@ -70,7 +77,7 @@ final class SwapSchedule {
             if (lastResult.isDone() || random.nextBoolean(0.2)) {
               requestSwaps();
             }
-            scheduleNext();
+            scheduleUntil(endNanos);
           });
     }
   }
@@ -89,6 +96,12 @@ final class SwapSchedule {
   }
 
   private SwapRequest drawRequest() {
+    if (favorite != null && random.nextBoolean(0.8)) {
+      ModuleSpec other = drawModule(random, favorite.module().kind(), cluster.getMembers().size());
+      return random.nextBoolean(0.6)
+          ? cluster.createSwap(SwapRequest.Mode.SWAP, List.of(favorite.module()), favorite.jar())
+          : cluster.createSwap(SwapRequest.Mode.SWAP, List.of(other));
+    }
     if (random.nextBoolean(0.1)) {
       return cluster.createSwap(SwapRequest.Mode.ROLLBACK, List.of());
     }

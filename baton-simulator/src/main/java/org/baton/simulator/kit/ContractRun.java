@@ -1,0 +1,208 @@
+package org.baton.simulator.kit;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SeededRandom;
+import org.baton.simulator.platform.Trace;
+import org.baton.spi.ModuleFactory;
+
+/**
+ * Checks what the invariants cannot show. The stack masks a bad module by repair, recovery and
+ * rollback, so this script watches for those in periods without faults, between single faults.
+ */
+final class ContractRun {
+  private static final Duration MAX_LATENCY = Duration.ofMillis(100);
+  private static final int MAX_FRAMES_PER_MEMBER_PER_SECOND = 5000;
+  private static final Workload.Settings LOAD = new Workload.Settings(50, 4, 2, 1000, 0, 0);
+
+  /** Just below the silence at which the stack evicts, and so replaces the instance. */
+  private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Long enough for a demoted member to be restored. */
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+
+  /** The counters that stay constant in a healthy group, and what an increase means. */
+  private enum Symptom {
+    MODULE_FAULTS("an instance threw, flooded, hung or misused a service"),
+    RECOVERIES_OPENED("the order stalled, and the stack forced a recovery"),
+    BLOCKS_REPAIRED("a block did not arrive on its route, and was pulled"),
+    RUNS_RESENT("a run was not ordered in time, and its sender repeated it"),
+    LOG_REPAIR_REQUESTS("a slot or a decision did not arrive in time, and was pulled");
+
+    final String meaning;
+
+    Symptom(String meaning) {
+      this.meaning = meaning;
+    }
+
+    String getCounterName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private final Cluster cluster;
+  private final SeededRandom random;
+  private final SuspicionRecorder recorder;
+  private final Artifact jar;
+  private final ModuleSpec module;
+
+  ContractRun(Cluster cluster, ModuleFactory factory, Map<String, String> parameters) {
+    this.cluster = cluster;
+    this.random = cluster.getWorld().splitRandom();
+    this.recorder = new SuspicionRecorder(factory);
+    this.jar = cluster.getCatalog().createJar(List.of(recorder));
+    ModuleDescription description = factory.describe();
+    this.module =
+        jar.selectModule(description.kind(), description.name()).withParameters(parameters);
+  }
+
+  void run() {
+    cluster.forbidEvictions();
+    cluster.getWorkload().start(LOAD);
+    cluster.runFor(Duration.ofMillis(500));
+    swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar));
+    checkHealthyPeriod("after the swap", Duration.ofNanos(random.nextNanos(1000, 30_000)));
+
+    cluster.getWorkload().stop();
+    checkHealthyPeriod("without traffic", Duration.ofSeconds(1));
+    cluster.getWorkload().start(LOAD);
+    checkHealthyPeriod("after an idle period", Duration.ofMillis(500));
+
+    checkPause();
+    checkCrash();
+
+    int groupSize = cluster.getMembers().size();
+    ModuleSpec builtIn = random.choose(ModuleCatalog.listBuiltIn(module.kind(), groupSize));
+    swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(builtIn)));
+    swap(cluster.createSwap(SwapRequest.Mode.ROLLBACK, List.of()));
+    checkHealthyPeriod("after a swap back to it", Duration.ofSeconds(1));
+  }
+
+  private void checkPause() {
+    cluster.getFaults().pause(chooseMember(), Duration.ofSeconds(1));
+    cluster.runFor(SETTLING_TIME.plusSeconds(1));
+    checkHealthyPeriod("after a 1 s pause", Duration.ofSeconds(1));
+  }
+
+  private void checkCrash() {
+    SimulatedMember crashed = chooseMember();
+    cluster.getFaults().crash(crashed, true);
+    if (module.kind() == ModuleKind.FAILURE_DETECTOR
+        && !cluster.runUntil(() -> isSuspected(crashed), DETECTION_TIMEOUT)) {
+      throw cluster.abort(
+          "detector_completeness",
+          "no member suspected %s within %d s of its crash"
+              .formatted(crashed, DETECTION_TIMEOUT.toSeconds()));
+    }
+    cluster.runFor(SETTLING_TIME);
+    checkHealthyPeriod("after a crash", Duration.ofSeconds(1));
+    SimulatedMember joiner = cluster.getFaults().restart(crashed);
+    cluster.runUntil(joiner::isActive, SETTLING_TIME);
+    cluster.runFor(Duration.ofSeconds(1));
+    checkHealthyPeriod("after a join", Duration.ofSeconds(1));
+  }
+
+  private void swap(SwapRequest request) {
+    SwapRecord result = cluster.await(random.choose(cluster.listActive()).swap(request));
+    if (result.state() != SwapRecord.State.COMPLETED) {
+      throw cluster.abort(
+          "swap_completes",
+          "the swap to %s was %s: %s".formatted(result.modules(), result.state(), result.reason()));
+    }
+  }
+
+  private void checkHealthyPeriod(String period, Duration duration) {
+    Map<Symptom, Long> counts = new EnumMap<>(Symptom.class);
+    for (Symptom symptom : Symptom.values()) {
+      counts.put(symptom, cluster.sumCounter(symptom.getCounterName()));
+    }
+    long frameCount = cluster.getWorld().getNetwork().getFrameCount();
+    takeMaxLatency();
+    recorder.takeSuspicions();
+    cluster.print(Trace.SIMULATOR, "checks the period " + period);
+    cluster.runFor(duration);
+
+    String prefix = "in %d ms without faults %s, ".formatted(duration.toMillis(), period);
+    checkNoRollback();
+    checkAccuracy(prefix);
+    counts.forEach(
+        (symptom, count) -> {
+          long increase = cluster.sumCounter(symptom.getCounterName()) - count;
+          if (increase > 0) {
+            throw cluster.abort(
+                "no_" + symptom.getCounterName(),
+                prefix + symptom.meaning + " (count: " + increase + ")");
+          }
+        });
+    Duration latency = takeMaxLatency();
+    if (latency.compareTo(MAX_LATENCY) > 0) {
+      throw cluster.abort(
+          "bounded_latency",
+          "%sa message took %d ms; the limit is %d ms"
+              .formatted(prefix, latency.toMillis(), MAX_LATENCY.toMillis()));
+    }
+    checkFrameRate(prefix, cluster.getWorld().getNetwork().getFrameCount() - frameCount, duration);
+    cluster.getTotals().add("checks", "healthy_periods", 1);
+  }
+
+  private void checkNoRollback() {
+    for (SwapRecord swap : cluster.listSwapOutcomes()) {
+      if (swap.state() == SwapRecord.State.ROLLED_BACK) {
+        throw cluster.abort("no_rollback", "the group rolled it back: " + swap.reason());
+      }
+    }
+  }
+
+  private void checkAccuracy(String prefix) {
+    List<String> suspicions = new ArrayList<>(recorder.takeSuspicions());
+    cluster.listRunning().stream()
+        .filter(this::isSuspected)
+        .forEach(member -> suspicions.add(member + " was still suspected"));
+    if (!suspicions.isEmpty()) {
+      throw cluster.abort("detector_accuracy", prefix + suspicions.getFirst());
+    }
+  }
+
+  private void checkFrameRate(String prefix, long frameCount, Duration duration) {
+    long rate = 1000 * frameCount / duration.toMillis() / cluster.listRunning().size();
+    if (rate > MAX_FRAMES_PER_MEMBER_PER_SECOND) {
+      throw cluster.abort(
+          "bounded_traffic",
+          "%seach member sent %d frames per second; the limit is %d"
+              .formatted(prefix, rate, MAX_FRAMES_PER_MEMBER_PER_SECOND));
+    }
+  }
+
+  private boolean isSuspected(SimulatedMember member) {
+    return cluster.listRunning().stream()
+        .anyMatch(observer -> recorder.getSuspects(observer.getSelf()).contains(member.getSelf()));
+  }
+
+  private Duration takeMaxLatency() {
+    long maxNanos = 0;
+    for (SimulatedMember member : cluster.listRunning()) {
+      maxNanos = Math.max(maxNanos, member.getApplication().takeMaxLatencyNanos());
+    }
+    return Duration.ofNanos(maxNanos);
+  }
+
+  private SimulatedMember chooseMember() {
+    return random.nextBoolean(0.5)
+        ? cluster.listCoordinators().getFirst()
+        : random.choose(cluster.listActive());
+  }
+}
