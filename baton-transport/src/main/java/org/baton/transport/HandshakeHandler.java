@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -34,7 +35,10 @@ abstract class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
   void onTlsEstablished(ChannelHandlerContext context) throws IOException {}
 
   /** Leaves the pipeline, whose next frame goes to a handler that the caller adds. */
-  final void finish(ChannelHandlerContext context) {
+  final void finish(ChannelHandlerContext context) throws ClosedChannelException {
+    if (!context.channel().isActive()) {
+      throw new ClosedChannelException(); // A failed write closes the channel synchronously.
+    }
     finished = true;
     context.pipeline().remove(this);
   }

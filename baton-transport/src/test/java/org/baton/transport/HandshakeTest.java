@@ -6,7 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.transport.Handshake.Purpose;
@@ -68,6 +74,38 @@ class HandshakeTest {
       assertThatThrownBy(() -> network.start(new Peer(1, "n".repeat(5000), "", ""), server))
           .hasMessageContaining("5001 characters together; the limit is 4096");
     }
+  }
+
+  @Test
+  void acceptsNoConnectionThatClosesDuringReply() {
+    List<Object> outcomes = new ArrayList<>();
+    var listener =
+        new ServerHandshake.Listener() {
+          @Override
+          public void onAccepted(Channel channel, Handshake.Hello hello) {
+            outcomes.add(hello);
+          }
+
+          @Override
+          public void onRefused(Channel channel, String reason) {
+            outcomes.add(reason);
+          }
+        };
+    var resetOnFlush =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void flush(ChannelHandlerContext context) {
+            context.close();
+          }
+        };
+    var channel =
+        new EmbeddedChannel(
+            resetOnFlush, new ServerHandshake(server.peer, TestCluster.GROUP, false, listener));
+
+    channel.writeInbound(RawClient.createHello(Purpose.BULK).skipBytes(FrameDecoder.PREFIX_BYTES));
+
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(outcomes).isEmpty();
   }
 
   private void assertRefused(ByteBuf hello, String reason) throws IOException {
