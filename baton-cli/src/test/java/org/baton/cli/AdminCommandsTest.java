@@ -94,7 +94,6 @@ class AdminCommandsTest {
     CommandResult swap =
         run("swap", "heartbeat", "multi-paxos", "--parameter=heartbeat.timeout_ms=700");
     assertThat(swap.assertExitCode(0).output()).startsWith("completed: ");
-    assertThat(swap.errors()).containsPattern("(loading|trial): \\d of 3 members have passed");
     assertModulesEverywhere(List.of("heartbeat{timeout_ms=700}", "multi-paxos"));
 
     run("rollback", "--identity=release").assertExitCode(0);

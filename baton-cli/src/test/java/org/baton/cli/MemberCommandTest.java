@@ -1,0 +1,64 @@
+package org.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(120)
+class MemberCommandTest {
+  private static final String BIND = "--bind=127.0.0.1:0";
+  private static final String NO_SECURITY = "--disable-security";
+
+  @Test
+  void runsWithoutSecurityAndExitsWithZeroOnSigterm() throws Exception {
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + System.getProperty("baton.home") + "/bin/jvm.options",
+            BatonCommand.class.getName(),
+            "member",
+            "--found",
+            "--module=swim",
+            "--json",
+            BIND,
+            NO_SECURITY);
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("BATON_GROUP", "orders");
+    Process founder = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      String address =
+          JsonMapper.shared().readTree(founder.inputReader().readLine()).get("address").asString();
+
+      assertThat(run(0, "status", "--address=" + address, "--group=orders").output())
+          .containsPattern("failure detector +swim");
+      run(0, "swap", "heartbeat", "--address=" + address, "--group=orders");
+      assertThat(run(1, "member", BIND, "--seed=" + address, "--group=quotes").errors())
+          .contains("quotes");
+
+      founder.destroy();
+      assertThat(founder.waitFor()).isZero();
+    } finally {
+      founder.destroyForcibly();
+    }
+  }
+
+  @Test
+  void namesTheCauseOfBadOptions() {
+    assertThat(run(2, "member", BIND, "--group=orders").errors()).contains("--found and --seed");
+    assertThat(run(2, "member", BIND, "--found").errors()).contains("--group or BATON_GROUP");
+    assertThat(run(2, "member", BIND, "--found", "--rate=-1").errors()).contains("--rate -1.0");
+    assertThat(CommandResult.execute(List.of("member", BIND, "--found", "--group=orders")).errors())
+        .contains("--credentials", NO_SECURITY);
+  }
+
+  private static CommandResult run(int expectedExitCode, String... arguments) {
+    return CommandResult.execute(
+            Stream.concat(Stream.of(arguments), Stream.of(NO_SECURITY)).toList())
+        .assertExitCode(expectedExitCode);
+  }
+}
