@@ -24,7 +24,7 @@ public final class AdminClient {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-  private static final int MAX_REPORTED_FAILURES = 5;
+  private static final int MAX_REPORTED_CAUSES = 5;
 
   private final String group;
   private final Optional<Credentials> credentials;
@@ -32,20 +32,31 @@ public final class AdminClient {
   /** The configured addresses and those of every view seen, in the order to try them. */
   private final LinkedHashSet<String> addresses;
 
-  /** No member gave the reply. The message has each address with its cause. */
+  /** No member gave the reply. The message names the causes and their addresses. */
   public static final class UnavailableException extends Exception {
     private static final long serialVersionUID = 1;
 
     UnavailableException(Map<String, String> failures) {
-      super(
-          failures.entrySet().stream()
-              .limit(MAX_REPORTED_FAILURES)
-              .map(failure -> prependAddress(failure.getKey(), failure.getValue()))
-              .collect(Collectors.joining("; ")));
+      super(describeFailures(failures));
     }
 
-    private static String prependAddress(String address, String cause) {
-      return cause.contains(address) ? cause : address + ": " + cause;
+    /** Names each cause once, because most causes are the same for every member. */
+    private static String describeFailures(Map<String, String> failures) {
+      Map<String, List<String>> addressesByCause = new LinkedHashMap<>();
+      failures.forEach(
+          (address, failure) -> {
+            String cause = failure.replace("cannot connect to " + address + ": ", "");
+            addressesByCause.computeIfAbsent(cause, _ -> new ArrayList<>()).add(address);
+          });
+      return addressesByCause.entrySet().stream()
+          .limit(MAX_REPORTED_CAUSES)
+          .map(entry -> abbreviateAddresses(entry.getValue()) + ": " + entry.getKey())
+          .collect(Collectors.joining("; "));
+    }
+
+    private static String abbreviateAddresses(List<String> addresses) {
+      int otherCount = addresses.size() - 1;
+      return addresses.getFirst() + (otherCount == 0 ? "" : " and " + otherCount + " more");
     }
   }
 

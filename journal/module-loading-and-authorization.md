@@ -1,0 +1,94 @@
+# Module loading and authorization
+
+## The problem
+
+A new jar arrives every week for years. It can contain a class that the member already has, in another
+version. Its loading must not stall the protocol thread, its retirement must leave nothing behind, and only
+an operator may cause it to run. A member that joins a year later must still accept it.
+
+Options marked "not built" were rejected by reasoning and have no numbers.
+
+## Loading
+
+| Option | Result |
+| --- | --- |
+| `URLClassLoader` on a temporary file (not built) | Holds a descriptor until it is closed, so someone must know when the last instance has retired. Loads lazily, on the protocol thread. Its parent-first order would silently run the member's copy of a built-in module. |
+| A `ModuleLayer` for each jar (not built) | Every author would need a module descriptor, and the member runs on the class path. |
+| A child-first loader over a map of bytes | Chosen. It has nothing to close, so retirement is dropping the factory. |
+
+The loader's parent is the platform loader, and three package prefixes go to the member. A module therefore
+cannot come to depend on Netty or on the core by accident.
+
+All classes are initialized at load, on a thread that is abandoned after 15 s. This refuses a jar with a
+broken class that its factory never uses, and so also a bundled library with an absent optional superclass. We
+prefer that to a `LinkageError` a week after the swap. A missing class that only a method body names is still
+found only when the method runs.
+
+Two details are easy to get wrong:
+
+- An exception's stack trace references the classes of its frames, so a refusal that kept a module's
+  exception as its cause would pin the loader. Such refusals carry text only.
+- `ZipInputStream` reads random bytes as an empty archive, and trusts no size until it has inflated the entry.
+  We check for the end record first, and count inflated bytes, those of directory entries included.
+
+### Measurements
+
+One JVM verified and loaded a signed copy of all built-in modules (55 classes, 81 KB, 90 KB signed) 520
+times, with a full collection before each sample. Three runs, with 4 processors visible to the JVM, on a
+32-core machine that other work had overloaded (load average 250 to 410). The times are upper bounds.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Verify and load the jar, first | 83 ms | 82 ms | 63 ms |
+| Verify and load the jar, median | 18 ms | 13 ms | 19 ms |
+| Verify the request, first | 78 ms | 79 ms | 62 ms |
+| Verify the request, median | 2.6 ms | 1.8 ms | 2.4 ms |
+
+| Run 1, after | Loaded classes | Metaspace | Heap | Threads | Descriptors |
+| --- | --- | --- | --- | --- | --- |
+| 20 loads | 2,149 | 5,793 KiB | 5,077 KiB | 1 | 48 |
+| 270 loads | 2,175 | 6,949 KiB | 5,146 KiB | 1 | 48 |
+| 520 loads | 2,175 | 7,156 KiB | 5,168 KiB | 1 | 48 |
+
+The metaspace looked like a leak, so a fourth run went on: 7,148 KiB after 1,000 loads, 7,189 after 2,000 and
+7,197 after 4,000. It levels off, as the compiler's profile data would. These runs load modules but do not run
+them. At this cost a cache by hash was not worth being one more owner of a loader.
+
+## Authorization
+
+TLS proves who opened the admin connection to one member. The other members see only an ordered command, and an
+application can call `Member.swap` with no connection at all. So the request carries its own signature, and each
+member verifies it. A signature on the jar alone is not enough: it would let a member's key choose parameters,
+built-in modules, rollbacks, or any jar that was ever signed. The authorization is about 810 characters with a
+P-256 certificate.
+
+Jars use the JDK's format, so that a release pipeline can sign with `jarsigner`; such a jar was swapped into a
+five-member cluster with its hash unchanged. `JarInputStream` checks only the entries that are present and
+signed. We add that every entry has an operator's signature and that every entry of the manifest exists. The
+cost of the format is that ECDSA is randomized: a dry run and the swap that follows show different hashes for the
+same unsigned file. A detached signature would keep the hash, but would have to travel with every module spec.
+
+### A jar outlives its signer's certificate
+
+| Option | Result |
+| --- | --- |
+| Require a certificate that is valid now (the first version) | The group runs on, but from the day of expiry no member can join, and nothing warns of it. |
+| Trust the signing time in the signature (not built) | The signer chooses it, so it proves nothing without a timestamp authority, which is one more service to run. |
+| Let joiners skip verification (not built) | The donor's member key could then run code on every joiner. |
+| Verify the chain at the start of its validity, against today's authorities | Chosen. |
+
+The jar's signature says who, and the request's says when. An expired key can still sign a jar, but cannot sign
+the request that names its hash. Removing an authority does invalidate its jars, which is the one means of
+revocation, so replacing an authority includes signing the active jars again.
+
+## The admin protocol
+
+The server uses only the public `Member` interface, on the connection's own thread, and polls the status every
+100 ms for progress. An event subscription would have added a path into the protocol thread for a progress line.
+The polls double as heartbeats. When they stop, the client submits the same signed request to another member, and
+the id makes that safe. A swap that takes less than one poll shows no progress, which a first end-to-end test
+assumed it would; progress is now tested against scripted members.
+
+`cluster down` must never signal a reused process id. A recorded start time is the usual guard, but on Linux
+Java derives it from the boot time, which moves when the clock is set. Each member has a random token on its
+command line instead.
