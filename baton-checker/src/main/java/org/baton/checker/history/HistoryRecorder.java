@@ -136,9 +136,7 @@ public final class HistoryRecorder {
 
   private void flushPendingRecords() {
     recordAcceptedSequence();
-    synchronized (deliveries) {
-      latency.flushBefore(Long.MAX_VALUE);
-    }
+    latency.flushBefore(Long.MAX_VALUE);
   }
 
   private Member getMember() {
@@ -165,9 +163,7 @@ public final class HistoryRecorder {
 
     @Override
     public void onMessage(Message message) {
-      synchronized (deliveries) {
-        deliveries.recordDelivery(message, clock.getAsLong());
-      }
+      deliveries.recordDelivery(message, clock.getAsLong());
       if (message.sender().id() == selfId) {
         recordAcceptedSequence();
       }

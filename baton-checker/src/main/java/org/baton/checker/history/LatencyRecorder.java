@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Records a latency histogram per interval of scheduled send time, and the delivery count and the
  * longest gap per interval of delivery time. High latencies are also recorded per sender, because
  * only the fault log tells which senders' messages a limit excludes.
+ *
+ * <p>The final flush comes from another thread. Only flushes and structural changes take the lock,
+ * so in a run that has not drained, a concurrent delivery can lose its sample, but nothing more.
  */
 final class LatencyRecorder {
   private static final int OPEN_INTERVAL_COUNT = 16;
@@ -51,7 +54,7 @@ final class LatencyRecorder {
     outliers = new RecordStream(sink, RecordStream.Type.OUTLIERS);
   }
 
-  SenderPeak addSender(long senderId) {
+  synchronized SenderPeak addSender(long senderId) {
     peaks.add(new SenderPeak(senderId));
     return peaks.getLast();
   }
@@ -72,7 +75,11 @@ final class LatencyRecorder {
     long latencyNanos = Math.clamp(nowNanos - scheduledNanos, 0, MAX_LATENCY_NANOS);
     long interval = Math.floorDiv(scheduledNanos, INTERVAL_NANOS);
     OpenInterval open = openInterval(interval);
-    open.histogram.recordValue(latencyNanos);
+    if (latencyNanos <= open.histogram.getHighestTrackableValue()) {
+      open.histogram.recordValue(latencyNanos);
+    } else {
+      recordWithResize(open.histogram, latencyNanos);
+    }
     open.maxNanos = Math.max(open.maxNanos, latencyNanos);
     if (latencyNanos > LatencyLog.OUTLIER_NANOS) {
       if (peak.interval != interval) {
@@ -84,7 +91,7 @@ final class LatencyRecorder {
   }
 
   /** Writes the current delivery interval, and the scheduled intervals below {@code limit}. */
-  void flushBefore(long limit) {
+  synchronized void flushBefore(long limit) {
     if (deliveryCount > 0) {
       intervals.append(deliveryInterval, deliveryCount, maxGapNanos);
       deliveryCount = 0;
@@ -102,6 +109,10 @@ final class LatencyRecorder {
     }
   }
 
+  private synchronized void recordWithResize(Histogram histogram, long latencyNanos) {
+    histogram.recordValue(latencyNanos);
+  }
+
   private OpenInterval openInterval(long interval) {
     int slot = (int) (interval & (OPEN_INTERVAL_COUNT - 1));
     OpenInterval open = openIntervals[slot];
@@ -116,7 +127,7 @@ final class LatencyRecorder {
     return open;
   }
 
-  private void flushHistogram(OpenInterval open) {
+  private synchronized void flushHistogram(OpenInterval open) {
     if (open.histogram.getTotalCount() == 0) {
       return;
     }
@@ -135,7 +146,7 @@ final class LatencyRecorder {
     open.maxNanos = 0;
   }
 
-  private void flushPeak(SenderPeak peak) {
+  private synchronized void flushPeak(SenderPeak peak) {
     if (peak.latencyNanos > 0) {
       outliers.append(peak.interval, peak.senderId, peak.latencyNanos);
       peak.latencyNanos = 0;
