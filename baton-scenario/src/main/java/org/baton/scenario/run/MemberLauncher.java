@@ -27,6 +27,7 @@ import org.baton.scenario.workload.Workload;
  */
 final class MemberLauncher {
   private static final long MIB = 1 << 20;
+  private static final int LIGHT_DELIVERIES_PER_CORE = 10_000;
 
   private final Workload workload;
   private final double rateFactor;
@@ -135,6 +136,10 @@ final class MemberLauncher {
             "-XX:ErrorFile=" + directory.path().resolve("logs", "crash-%p.log"),
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
+    if (isLightLoadOnFewCores()) {
+      // The optimizing compiler would take more CPU time from the members than its code saves.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     if (workload.scenario().limits().resourceGrowth().isPresent()) {
       // Keeps the resident heap constant, so that the rest of the resident memory is native.
       options.add("-XX:+AlwaysPreTouch");
@@ -143,6 +148,16 @@ final class MemberLauncher {
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     return options;
+  }
+
+  private boolean isLightLoadOnFewCores() {
+    double membersPerCore =
+        (double) workload.scenario().members() / Runtime.getRuntime().availableProcessors();
+    return membersPerCore >= 0.5
+        && workload.scenario().rate().stream()
+            .allMatch(
+                segment ->
+                    segment.messagesPerSecond() * membersPerCore <= LIGHT_DELIVERIES_PER_CORE);
   }
 
   private Path getCredentialsDirectory() {
