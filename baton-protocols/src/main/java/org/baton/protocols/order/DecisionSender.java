@@ -33,10 +33,11 @@ final class DecisionSender {
     }
   }
 
-  /** Records that the latest decision reaches the destinations by another path. */
-  void skipDecision() {
-    sentIndex = log.getDecidedIndex();
+  /** Omits the known decisions before {@code slotIndex}, which that slot brings to every member. */
+  void skipDecisionsBefore(long slotIndex) {
+    sentIndex = Math.max(sentIndex, Math.min(log.getDecidedIndex(), slotIndex - 1));
     timer.cancel();
+    onDecided();
   }
 
   private void sendDecision() {

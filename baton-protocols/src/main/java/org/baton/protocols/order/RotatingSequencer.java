@@ -105,8 +105,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
     lastSlotIndex = Math.max(lastSlotIndex, slotIndex);
     Peer collector = log.getNextProposer();
     if (!source.equals(self)) {
-      // The slot brings its sender's decision to every member.
-      decisionSender.skipDecision();
+      decisionSender.skipDecisionsBefore(slotIndex);
     }
     if (source.equals(self)) {
       sendSlot(slotIndex, getFirstHops(getRelayIndex(self), getRelayIndex(collector)));
