@@ -1,0 +1,44 @@
+package org.baton.core.platform;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A member's data directory: a flat set of append-only files. Every method blocks. Threads may use
+ * different files at the same time.
+ *
+ * <p>A power loss keeps a file's bytes up to its last {@link File#sync}; later bytes may be missing
+ * or wrong. Each creation, rename or deletion since the last {@link #syncDirectory} may be undone.
+ */
+public interface Disk {
+  List<String> listFiles() throws IOException;
+
+  /** Creates an empty file, or throws {@link java.nio.file.FileAlreadyExistsException}. */
+  File createFile(String name) throws IOException;
+
+  /** Opens a file for reading, or throws {@link java.nio.file.NoSuchFileException}. */
+  File openFile(String name) throws IOException;
+
+  /** Replaces {@code target} atomically. Open files stay usable. */
+  void renameFile(String source, String target) throws IOException;
+
+  /** Does nothing if there is no such file. Open files stay usable. */
+  void deleteFile(String name) throws IOException;
+
+  void syncDirectory() throws IOException;
+
+  /** An open file. */
+  interface File extends Closeable {
+    long getSize() throws IOException;
+
+    /** Fills {@code destination} from {@code offset} on, or throws {@link java.io.EOFException}. */
+    void read(long offset, ByteBuffer destination) throws IOException;
+
+    /** Consumes {@code sources}. After a failure, the file may end with any prefix of them. */
+    void append(ByteBuffer... sources) throws IOException;
+
+    void sync() throws IOException;
+  }
+}
