@@ -137,6 +137,9 @@ final class EventLimits {
                     swap.getId()
                         + " "
                         + swap.describeState()
+                        + swap.findRollbackTime().stream()
+                            .mapToObj(t -> " at " + timeline.formatTime(t))
+                            .collect(Collectors.joining())
                         + swap.getOutcome()
                             .map(o -> o.reason().isEmpty() ? "" : ": " + o.reason())
                             .orElse("")));

@@ -157,6 +157,18 @@ final class HtmlReport {
                 markers.add(
                     createMarker(
                         "swap", swap.getSpan(), swap.getId() + " " + swap.describeState())));
+    run.getSwaps()
+        .values()
+        .forEach(
+            swap ->
+                swap.findRollbackTime()
+                    .ifPresent(
+                        timeNanos ->
+                            markers.add(
+                                createMarker(
+                                    "swap",
+                                    new TimeSpan(timeNanos, timeNanos),
+                                    "rollback of " + swap.getId()))));
     for (TimeSpan span : run.getFaultSpans()) {
       markers.add(
           createMarker(

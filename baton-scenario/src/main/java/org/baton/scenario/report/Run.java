@@ -162,7 +162,8 @@ final class Run {
                               joinTimes.getOrDefault(member, timeNanos), member.getStopNanos()));
           case LEAVE -> targets.stream().map(Incarnation::getStopNanos);
           case SWAP ->
-              Stream.ofNullable(swaps.get(fault.detail())).map(swap -> swap.getSpan().endNanos());
+              Stream.ofNullable(swaps.get(fault.detail()))
+                  .map(swap -> swap.findRollbackTime().orElse(swap.getSpan().endNanos()));
         };
     return Optional.ofNullable(ends)
         .map(

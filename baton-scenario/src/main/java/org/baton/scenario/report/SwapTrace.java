@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRecord.State;
@@ -120,11 +121,15 @@ final class SwapTrace {
         .orElse(isLost() ? "lost" : "unfinished");
   }
 
-  /** Returns the span from the request to the last activation, outcome or rollback. */
+  /** Returns when the group rolled the swap back by itself, if it did. */
+  OptionalLong findRollbackTime() {
+    return rollbackNanos == NEVER ? OptionalLong.empty() : OptionalLong.of(rollbackNanos);
+  }
+
+  /** Returns the span from the request to the last activation or other outcome. */
   TimeSpan getSpan() {
     long lastNanos = outcomeTimes.values().stream().reduce(requestNanos, Math::max);
-    return new TimeSpan(
-        requestNanos, rollbackNanos == NEVER ? lastNanos : Math.max(lastNanos, rollbackNanos));
+    return new TimeSpan(requestNanos, lastNanos);
   }
 
   /** Returns the span from the request to 1 s after the last activation; at least 2 s. */

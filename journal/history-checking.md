@@ -1,0 +1,76 @@
+# History checking
+
+## Problem
+
+Every invariant must be checked for every member, including those that crash, in runs of 400 members at 300,000
+messages/s for 80 s. That is 9.6 billion deliveries. The whole delivery path has 1 µs per message, the machine has
+80 GB of disk, and the record must survive SIGKILL.
+
+All timings below are from a shared 32-core AMD EPYC machine with a load average of 20 to 400, so they are upper bounds
+and vary by a factor of 2.
+
+## What to record of deliveries
+
+Only the last option was built. The sizes of the others are arithmetic.
+
+| Option | Size for that run | Verdict |
+| --- | --- | --- |
+| Every member logs id and hash of every delivery, 16 bytes | 154 GB | Does not fit. |
+| Every member logs one byte of the running hash | 9.6 GB | 120 MB/s of dirty pages beside the run. |
+| Running hash at fixed indexes only | 50 MB | Misses what a crashed member delivered after its last checkpoint, which is exactly where uniform order breaks. |
+| Also, a few fixed members log everything | 100 MB each | A scenario can kill those members, and they become the slowest ones, which is what limits measure. |
+| Also, each chunk of 4,096 indexes is kept by at least 8 members, chosen by rank in the view; everyone keeps its last 4,096 hashes | 0.8 GB | Chosen. The cost is even, and the keepers change with the view. |
+
+A crashed member's last hash is compared with a keeper's hash at the same index. If all keepers of that chunk die in it
+too, the report says that the tail is unverified. Views of up to 15 members keep everything.
+
+Payloads need no reference sequence at all. The sender logs a CRC32C per send. Each receiver keeps, per sender, the last
+sequence number and the sum of a hash of (sequence, CRC), in one aligned 8-byte cell, so a kill cannot tear it. The
+checker compares the cell with a prefix sum of the sender's log. This also catches a payload that is wrong on all
+members alike, which equal running hashes cannot. The cells travel in the snapshot, so joiners are covered from index 1.
+
+A send is logged before the call and its result after it. A lock around both would have been simpler, but would have
+serialized the concurrent sends that the product must be tested with. For sends interrupted by a crash, the checker
+tries their possible orders.
+
+## Cost
+
+One thread, 400 senders in runs of 8, 408-byte payloads, a mapped file, 30 million deliveries per figure.
+
+| Version | Per delivery | Allocation |
+| --- | --- | --- |
+| First version, direct buffers | 120 to 151 ns (177 ns once) | 0 |
+| First version, read-only heap buffers | 183 to 229 ns | 424 bytes |
+| Heap payloads copied to a scratch array | Like direct buffers | 0 |
+| No lock per delivery | 88 to 114 ns (143 ns once) | 0 |
+| The same with a counter as the clock | 52 to 114 ns | 0 |
+
+The allocation was a surprise: `CRC32C.update` copies a read-only heap buffer into a new array. The lock only guarded
+the final flush, yet cost 25 ns or more in alternating runs. The goal of a few tens of nanoseconds is missed. What
+remains is the clock, the CRC, the histogram and the sender lookup. Reading the clock once per batch was rejected,
+because the recorder cannot see where a batch ends, and a stale reading hides the stalls that it is there to find.
+A send costs 140 to 200 ns.
+
+| Synthetic run | Deliveries | Histories | Check and reports, 8 cores, 1 GB heap |
+| --- | --- | --- | --- |
+| 400 members, 30,000/s, 80 s | 960 million | 4.2 GB | 4.4 s |
+| 32 members, 800,000/s, 20 s | 512 million | 1.4 GB | 3.5 s |
+
+## Latency of affected senders
+
+A stall limit excludes the messages of a paused sender, but a receiver does not know who is paused. Letting a sender
+mark its own late messages would also have hidden the product's own pauses. Telling members about faults needs a
+channel that runs on several machines do not have. So receivers record each sender's maximum per 100 ms when it exceeds
+20 ms, and the exclusion is done afterwards from the fault log. The price shows in the first synthetic run above, where
+latencies reach 33 ms for every sender: these records can take up to 3.6 GB of its 4.2 GB.
+
+## Wrong guesses about majorities
+
+The simulator found both as false alarms.
+
+- "A member that never has a majority at any instant gets nothing accepted." Votes accumulate: if one set of members
+  resumes as another is paused, a majority has voted although no instant had one. The check now takes the union of the
+  members heard over a span, and starts a new span when a partition ends, since votes can then be relayed.
+- "The last announced view defines the quorum." A joiner counts, and a leaver stops counting, one commit round before
+  applications are told. Liveness is now waived if either view lacks a majority. To keep that narrow, a crashed joiner
+  stops counting once a message sent a second after its crash is accepted, which proves that it was never promoted.
