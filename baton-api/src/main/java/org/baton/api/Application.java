@@ -20,9 +20,15 @@ public interface Application {
   default void onRoles(Roles roles) {}
 
   /**
-   * Captures the state after all messages delivered so far, for a joining member. Return quickly:
-   * the snapshot is written on another thread while delivery continues. If this method or the
-   * snapshot throws, this member continues, and the joiner asks another.
+   * Reports that this member's generation began with a restart from disk. Called once, when the
+   * state includes {@link Restart#recoveredIndex}, before any view or message of that generation.
+   */
+  default void onRestart(Restart restart) {}
+
+  /**
+   * Captures the state after all messages delivered so far, for a joining member or the archive.
+   * Return quickly: the snapshot is written on another thread while delivery continues. If this
+   * method or the snapshot throws, this member continues, and the group asks another.
    */
   default Snapshot takeSnapshot() {
     return output -> {};
@@ -30,10 +36,11 @@ public interface Application {
 
   /**
    * Replaces the state with a complete snapshot. Called once on a joining member, before any other
-   * callback. The first delivery has the index {@code index + 1}.
+   * callback. The first delivery has the index {@code index + 1}. A member that restarts the group
+   * restores its archived snapshot, and then receives the archived messages and events again.
    */
   default void restore(long index, InputStream snapshot) throws IOException {}
 
-  /** The last callback. To return after an eviction, join again as a new member. */
+  /** The last callback. See {@link Termination#shouldRejoin}. */
   default void onTerminated(Termination termination) {}
 }

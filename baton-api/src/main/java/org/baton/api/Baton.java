@@ -10,7 +10,8 @@ public final class Baton {
 
   /**
    * Starts the first member of a new group. Call this once in the life of a group; every other
-   * member, and this one after a restart, calls {@link #join}.
+   * member calls {@link #join}. With a data directory that has been used, it is the same as {@code
+   * join}, and never founds a second group.
    *
    * @throws java.io.UncheckedIOException if the bind address is unavailable
    */
@@ -20,7 +21,9 @@ public final class Baton {
 
   /**
    * Starts a member that joins an existing group through {@link MemberConfig#seeds()}. Returns at
-   * once; {@link Member#whenJoined()} completes when the member can send.
+   * once; {@link Member#whenJoined()} completes when the member can send. With a data directory
+   * that has been used, the member also contacts its last view, and takes part in a restart from
+   * disk if the group has stopped.
    *
    * @throws java.io.UncheckedIOException if the bind address is unavailable
    */

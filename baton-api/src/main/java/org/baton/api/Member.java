@@ -15,8 +15,8 @@ public interface Member extends AutoCloseable {
   Peer getSelf();
 
   /**
-   * Completes with the first view that contains this member, after the application has restored
-   * its snapshot. Fails if the group refuses the member or the member terminates first.
+   * Completes with the first view that contains this member, after the application has restored its
+   * snapshot. Fails if the group refuses the member or the member terminates first.
    */
   CompletableFuture<View> whenJoined();
 
@@ -58,6 +58,16 @@ public interface Member extends AutoCloseable {
   CompletableFuture<SwapRecord> swap(SwapRequest request);
 
   MemberStatus getStatus();
+
+  /**
+   * Restarts the group from this member's archive although a majority of its last view, or of its
+   * archive members, is gone for good. Accepted messages may be lost, and the missing members must
+   * never start again with their data directories unless they can reach the new generation.
+   *
+   * <p>The future fails with an {@link IllegalStateException} that names the cause, unless {@link
+   * ArchiveStatus#pendingRestart} is present and this member has the longest archive.
+   */
+  CompletableFuture<Restart> forceRestart();
 
   /** Refuses new sends, waits for the results of earlier ones, and leaves the group. */
   CompletableFuture<Void> leave();

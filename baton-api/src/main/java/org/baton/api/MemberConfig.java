@@ -1,5 +1,6 @@
 package org.baton.api;
 
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param credentials empty if TLS and operator authorization are disabled
  * @param sendBufferBytes the limit on bytes sent but not yet accepted
  * @param retentionBytes the limit on bytes retained for a lagging member before it is evicted
+ * @param dataDirectory where this member keeps its views and its archive; empty if memory-only
+ * @param archiveMembers how many members of a new group archive; a joiner adopts the group's number
+ * @param snapshotIntervalBytes the archived bytes after which an archive member takes a snapshot
  */
 public record MemberConfig(
     String group,
@@ -30,7 +34,10 @@ public record MemberConfig(
     List<ModuleSpec> modules,
     Optional<Credentials> credentials,
     int sendBufferBytes,
-    long retentionBytes) {
+    long retentionBytes,
+    Optional<Path> dataDirectory,
+    int archiveMembers,
+    long snapshotIntervalBytes) {
 
   public MemberConfig {
     seeds = List.copyOf(seeds);
@@ -46,6 +53,10 @@ public record MemberConfig(
     require(
         retentionBytes >= sendBufferBytes,
         "retentionBytes " + retentionBytes + " is below sendBufferBytes " + sendBufferBytes);
+    require(archiveMembers > 0, "archiveMembers " + archiveMembers + " is not positive");
+    require(
+        snapshotIntervalBytes > 0,
+        "snapshotIntervalBytes " + snapshotIntervalBytes + " is not positive");
   }
 
   public static Builder builder(String group, String bindAddress) {
@@ -65,7 +76,10 @@ public record MemberConfig(
     }
   }
 
-  /** Collects settings. Either {@link #credentials} or {@link #disableSecurity} is required. */
+  /**
+   * Collects settings. It requires either {@link #credentials} or {@link #disableSecurity}, and
+   * either {@link #dataDirectory} or {@link #memoryOnly}.
+   */
   public static final class Builder {
     private final String group;
     private final String bindAddress;
@@ -78,6 +92,10 @@ public record MemberConfig(
     private boolean securityDisabled;
     private int sendBufferBytes = 32 << 20;
     private long retentionBytes = 2L << 30;
+    private @Nullable Path dataDirectory;
+    private boolean memoryOnly;
+    private int archiveMembers = 3;
+    private long snapshotIntervalBytes = 256 << 20;
 
     private Builder(String group, String bindAddress) {
       requireAddress("bindAddress", bindAddress);
@@ -142,7 +160,39 @@ public record MemberConfig(
       return this;
     }
 
+    /** One running member uses a directory at a time. It is created if it does not exist. */
+    public Builder dataDirectory(Path value) {
+      dataDirectory = value;
+      return this;
+    }
+
+    /**
+     * Disables the archive, on every member of a group or on none. A message is then accepted one
+     * disk sync and one ordering round earlier, but the crash of a majority ends the group and
+     * loses everything. Use it only if the messages can be recreated. See
+     * journal/archive-acceptance.md.
+     */
+    public Builder memoryOnly() {
+      memoryOnly = true;
+      return this;
+    }
+
+    /** Default: 3. */
+    public Builder archiveMembers(int value) {
+      archiveMembers = value;
+      return this;
+    }
+
+    /** Default: 256 MiB. */
+    public Builder snapshotIntervalBytes(long value) {
+      snapshotIntervalBytes = value;
+      return this;
+    }
+
     public MemberConfig build() {
+      require(
+          memoryOnly == (dataDirectory == null),
+          "call exactly one of dataDirectory(...) and memoryOnly()");
       require(
           securityDisabled == (credentials == null),
           "call exactly one of credentials(...) and disableSecurity()");
@@ -156,7 +206,10 @@ public record MemberConfig(
           List.copyOf(modules.values()),
           Optional.ofNullable(credentials),
           sendBufferBytes,
-          retentionBytes);
+          retentionBytes,
+          Optional.ofNullable(dataDirectory),
+          archiveMembers,
+          snapshotIntervalBytes);
     }
   }
 }

@@ -20,4 +20,5 @@ public record MemberStatus(
     long orderedIndex,
     List<SwapRecord> swaps,
     List<Departure> departures,
+    ArchiveStatus archive,
     Map<String, Long> counters) {}

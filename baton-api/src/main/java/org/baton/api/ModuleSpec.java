@@ -31,7 +31,9 @@ public record ModuleSpec(
   @Override
   public String toString() {
     return name
-        + (hasArtifact() ? "@" + artifactHash.substring(0, Math.min(12, artifactHash.length())) : "")
+        + (hasArtifact()
+            ? "@" + artifactHash.substring(0, Math.min(12, artifactHash.length()))
+            : "")
         + (parameters.isEmpty() ? "" : parameters);
   }
 }

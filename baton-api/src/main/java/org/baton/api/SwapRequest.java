@@ -13,7 +13,11 @@ import java.util.UUID;
  *     credentials requires; otherwise empty
  */
 public record SwapRequest(
-    String id, Mode mode, List<ModuleSpec> modules, List<Artifact> artifacts, String authorization) {
+    String id,
+    Mode mode,
+    List<ModuleSpec> modules,
+    List<Artifact> artifacts,
+    String authorization) {
   public enum Mode {
     /** Prepares the modules, runs their trial, and activates them. */
     SWAP,
@@ -36,7 +40,8 @@ public record SwapRequest(
   }
 
   public static SwapRequest of(ModuleSpec... modules) {
-    return new SwapRequest(UUID.randomUUID().toString(), Mode.SWAP, List.of(modules), List.of(), "");
+    return new SwapRequest(
+        UUID.randomUUID().toString(), Mode.SWAP, List.of(modules), List.of(), "");
   }
 
   public static SwapRequest rollback() {

@@ -2,6 +2,11 @@ package org.baton.api;
 
 /** Why a member stopped. */
 public record Termination(Cause cause, String detail) {
+  /** Tells whether the application should join again as a new member. */
+  public boolean shouldRejoin() {
+    return cause == Cause.EVICTED || cause == Cause.RESTARTED;
+  }
+
   public enum Cause {
     /** {@link Member#leave()} completed. */
     LEFT,
@@ -9,6 +14,8 @@ public record Termination(Cause cause, String detail) {
     CLOSED,
     /** The group removed the member. Its identity is never admitted again. */
     EVICTED,
+    /** The group is restarting from disk, or has restarted. Join again with the same directory. */
+    RESTARTED,
     /** The join was refused, a callback threw, or an internal check failed. */
     FAILED
   }

@@ -229,6 +229,7 @@ class AdminCommandsTest {
   private Member startMember(String name) throws Exception {
     MemberConfig config =
         MemberConfig.builder(GROUP, "127.0.0.1:0")
+            .memoryOnly()
             .name(name)
             .seeds(members.stream().map(member -> member.getSelf().address()).toList())
             .credentials(Credentials.inDirectory(credentials, "member"))

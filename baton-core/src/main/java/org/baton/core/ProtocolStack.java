@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.baton.api.ArchiveStatus;
 import org.baton.api.MemberStatus;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -138,7 +139,8 @@ public final class ProtocolStack implements Network.Receiver {
     if (state == null) {
       View noView = new View(0, 0, List.of());
       Roles noRoles = new Roles(List.of(), List.of());
-      return new MemberStatus(noView, noRoles, List.of(), false, 0, List.of(), List.of(), counters);
+      return new MemberStatus(
+          noView, noRoles, List.of(), false, 0, List.of(), List.of(), ArchiveStatus.NONE, counters);
     }
     Optional<PendingSwap> swap = state.deployment().pendingSwap();
     counters.put("swap_phase", swap.map(pending -> pending.isInTrial() ? 2L : 1L).orElse(0L));
@@ -152,6 +154,7 @@ public final class ProtocolStack implements Network.Receiver {
         delivery.getOrderedIndex(),
         state.deployment().history(),
         state.membership().departures(),
+        ArchiveStatus.NONE,
         counters);
   }
 

@@ -17,6 +17,7 @@ import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
 import org.baton.api.Resolution;
+import org.baton.api.Restart;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
@@ -148,7 +149,13 @@ final class RuntimeMember implements Member {
         status.orderedIndex(),
         status.swaps(),
         status.departures(),
+        status.archive(),
         Collections.unmodifiableMap(counters));
+  }
+
+  @Override
+  public CompletableFuture<Restart> forceRestart() {
+    return member.forceRestart();
   }
 
   @Override

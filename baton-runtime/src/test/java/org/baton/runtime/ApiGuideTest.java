@@ -63,6 +63,7 @@ class ApiGuideTest {
     Baton.createCredentials(directory, "orders");
     MemberConfig.Builder settings =
         MemberConfig.builder("orders", "127.0.0.1:0")
+            .memoryOnly()
             .credentials(Credentials.inDirectory(directory, "member"));
 
     Member founder = Baton.found(settings.build(), founderTotal);

@@ -126,7 +126,7 @@ class JoinTest extends GroupTestBase {
   }
 
   private static MemberConfig.Builder createBuilder(String bindAddress) {
-    return MemberConfig.builder(LocalGroup.NAME, bindAddress).disableSecurity();
+    return MemberConfig.builder(LocalGroup.NAME, bindAddress).memoryOnly().disableSecurity();
   }
 
   private static void assertFoundingFails(

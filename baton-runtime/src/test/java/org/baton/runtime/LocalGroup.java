@@ -149,7 +149,7 @@ final class LocalGroup implements AfterEachCallback {
             .map(it -> it.getMember().getSelf().address())
             .toList();
     return settings
-        .apply(MemberConfig.builder(NAME, bindAddress))
+        .apply(MemberConfig.builder(NAME, bindAddress).memoryOnly())
         .name("m" + applications.size())
         .seeds(seeds)
         .build();

@@ -69,7 +69,8 @@ class HandshakeTest {
 
   @Test
   void refusesNamesThatExceedHandshakeFrame() {
-    MemberConfig config = MemberConfig.builder("g", "127.0.0.1:0").disableSecurity().build();
+    MemberConfig config =
+        MemberConfig.builder("g", "127.0.0.1:0").memoryOnly().disableSecurity().build();
     try (TcpNetwork network = TcpNetwork.bind(config)) {
       assertThatThrownBy(() -> network.start(new Peer(1, "n".repeat(5000), "", ""), server))
           .hasMessageContaining("5001 characters together; the limit is 4096");

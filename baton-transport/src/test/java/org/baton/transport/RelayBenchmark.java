@@ -55,7 +55,8 @@ final class RelayBenchmark implements Network.Receiver {
             .mapToObj(this::createPeer)
             .toList();
     childAcknowledgements = new long[children.size()];
-    MemberConfig.Builder config = MemberConfig.builder("relay", createPeer(index).address());
+    MemberConfig.Builder config =
+        MemberConfig.builder("relay", createPeer(index).address()).memoryOnly();
     if (arguments.length > 6) {
       config.credentials(Credentials.inDirectory(Path.of(arguments[6]), "member"));
     } else {

@@ -40,7 +40,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestNode addNode(String bindAddress) {
-    MemberConfig.Builder config = MemberConfig.builder(group, bindAddress);
+    MemberConfig.Builder config = MemberConfig.builder(group, bindAddress).memoryOnly();
     credentials.ifPresentOrElse(config::credentials, config::disableSecurity);
     QueueLimits controlLimits = TransportSettings.createDefaults().controlLimits();
     var network =

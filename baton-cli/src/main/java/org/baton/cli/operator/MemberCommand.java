@@ -117,7 +117,8 @@ public final class MemberCommand implements Callable<Integer> {
   }
 
   private MemberConfig createConfig() {
-    MemberConfig.Builder config = MemberConfig.builder(security.getGroup(), bindAddress);
+    MemberConfig.Builder config =
+        MemberConfig.builder(security.getGroup(), bindAddress).memoryOnly();
     security
         .getCredentials(Role.MEMBER)
         .ifPresentOrElse(config::credentials, config::disableSecurity);

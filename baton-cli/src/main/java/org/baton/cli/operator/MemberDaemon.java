@@ -129,6 +129,9 @@ final class MemberDaemon {
         config.modules(),
         config.credentials(),
         config.sendBufferBytes(),
-        config.retentionBytes());
+        config.retentionBytes(),
+        config.dataDirectory(),
+        config.archiveMembers(),
+        config.snapshotIntervalBytes());
   }
 }

@@ -18,6 +18,7 @@ import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
 import org.baton.api.Resolution;
+import org.baton.api.Restart;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
@@ -307,6 +308,11 @@ public final class StackMember implements Member {
   @Override
   public MemberStatus getStatus() {
     return statusPublisher.getStatus();
+  }
+
+  @Override
+  public CompletableFuture<Restart> forceRestart() {
+    return CompletableFuture.failedFuture(new IllegalStateException(self + " has no archive"));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.Map;
+import org.baton.api.ArchiveStatus;
 import org.baton.api.Departure;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
@@ -32,6 +33,7 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
           0,
           List.of(),
           List.of(),
+          ArchiveStatus.NONE,
           Map.of());
 
   private volatile MemberStatus status = INITIAL_STATUS;
@@ -80,6 +82,7 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
         Math.max(published.orderedIndex(), orderedIndex),
         published.swaps(),
         published.departures(),
+        published.archive(),
         published.counters());
   }
 

@@ -2,6 +2,7 @@ package org.baton.core.platform;
 
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,22 @@ public interface Platform {
 
   /** Runs blocking work, such as disk access and class loading, in any order. */
   Executor getBackgroundExecutor();
+
+  /**
+   * Runs the tasks that use the data directory, in any order. It stops with the background
+   * executor.
+   */
+  default Executor getDiskExecutor() {
+    return getBackgroundExecutor();
+  }
+
+  /**
+   * Returns the locked data directory, unless the member is memory-only. {@link #shutDown} unlocks
+   * it.
+   */
+  default Optional<Directory> getDataDirectory() {
+    return Optional.empty();
+  }
 
   /** Creates an empty temporary file that is deleted when it is closed. Blocks. */
   SeekableByteChannel createSpoolFile() throws IOException;

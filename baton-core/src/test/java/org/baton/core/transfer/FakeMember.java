@@ -41,7 +41,7 @@ import org.baton.spi.service.Transport;
 /** A service stack with fakes of the platform and of the services that transfers require. */
 final class FakeMember implements Platform {
   static final MemberConfig CONFIG =
-      MemberConfig.builder("test", "localhost:0").disableSecurity().build();
+      MemberConfig.builder("test", "localhost:0").memoryOnly().disableSecurity().build();
 
   final Peer self;
   final LocalMember local;

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.baton.api.ArchiveStatus;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
@@ -141,7 +142,8 @@ class AdminProtocolTest {
 
   private Peer startServer(boolean hasMajority, CompletableFuture<SwapRecord> swapOutcome) {
     TcpNetwork network =
-        TcpNetwork.bind(MemberConfig.builder(GROUP, "127.0.0.1:0").disableSecurity().build());
+        TcpNetwork.bind(
+            MemberConfig.builder(GROUP, "127.0.0.1:0").memoryOnly().disableSecurity().build());
     Peer self =
         new Peer(peers.size() + 1L, "m" + peers.size(), "host", "127.0.0.1:" + network.getPort());
     peers.add(self);
@@ -179,6 +181,7 @@ class AdminProtocolTest {
         0,
         List.of(createRecord(SwapRecord.State.PREPARING)),
         List.of(),
+        ArchiveStatus.NONE,
         Map.of("swap_phase", phase, "swap_approvals", 1L));
   }
 

@@ -91,7 +91,7 @@ class AuthorizationTest {
 
   @Test
   void needsNoSignatureWithSecurityDisabled() throws Refused {
-    var config = MemberConfig.builder(GROUP, "127.0.0.1:0").disableSecurity().build();
+    var config = MemberConfig.builder(GROUP, "127.0.0.1:0").memoryOnly().disableSecurity().build();
     assertThat(new JarModuleLoader(config).authorize(createRequest())).isEmpty();
   }
 
@@ -254,6 +254,6 @@ class AuthorizationTest {
 
   private static JarModuleLoader createLoader(Credentials credentials) {
     return new JarModuleLoader(
-        MemberConfig.builder(GROUP, "127.0.0.1:0").credentials(credentials).build());
+        MemberConfig.builder(GROUP, "127.0.0.1:0").memoryOnly().credentials(credentials).build());
   }
 }

@@ -47,7 +47,8 @@ class JarModuleLoaderTest {
   private static Artifact validJar;
 
   private final JarModuleLoader loader =
-      new JarModuleLoader(MemberConfig.builder("orders", "127.0.0.1:0").disableSecurity().build());
+      new JarModuleLoader(
+          MemberConfig.builder("orders", "127.0.0.1:0").memoryOnly().disableSecurity().build());
 
   @BeforeAll
   static void compileValidJar() throws IOException {

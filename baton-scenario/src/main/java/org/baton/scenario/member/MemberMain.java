@@ -113,6 +113,7 @@ public final class MemberMain {
   private static MemberConfig buildConfig(Command.Configure settings, Scenario scenario) {
     MemberConfig.Builder builder =
         MemberConfig.builder(settings.group(), settings.address())
+            .memoryOnly()
             .name(MemberNames.formatName(settings.memberIndex()))
             .host(settings.group() + "-host-" + settings.memberIndex() / scenario.membersPerHost())
             .seeds(settings.seeds())

@@ -49,7 +49,8 @@ public final class SwapPlanner {
    */
   public SwapPlanner(Scenario scenario, List<Path> classPathDirectories) {
     this.classPathDirectories = classPathDirectories;
-    recordActivation(MemberConfig.builder("-", "-:0").disableSecurity().build().modules());
+    recordActivation(
+        MemberConfig.builder("-", "-:0").memoryOnly().disableSecurity().build().modules());
     scenario.modules().forEach(this::getFactory);
     scenario.modules().forEach((kind, name) -> activeModules.put(kind, ModuleSpec.of(kind, name)));
     for (Event event : scenario.events()) {

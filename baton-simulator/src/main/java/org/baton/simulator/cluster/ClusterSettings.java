@@ -44,6 +44,7 @@ public record ClusterSettings(
   MemberConfig createConfig(int nodeIndex, List<String> seeds) {
     MemberConfig.Builder builder =
         MemberConfig.builder("simulation", SimulatedNetwork.getAddress(nodeIndex))
+            .memoryOnly()
             .name("m" + nodeIndex)
             .host("host" + nodeIndex % hostCount)
             .seeds(seeds)
