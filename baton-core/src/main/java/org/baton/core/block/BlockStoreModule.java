@@ -118,7 +118,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   @Override
   public void updateRoster(Roster roster) {
     repair.updateRoster(roster);
-    writer.getPacer().setMemberCount(roster.getMembers().size());
   }
 
   @Override

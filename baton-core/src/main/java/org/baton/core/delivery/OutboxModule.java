@@ -79,7 +79,7 @@ public final class OutboxModule implements ProtocolModule, Group.Events {
       return;
     }
     int memberCount = newRoster.getMembers().size();
-    pacer.setMemberCount(memberCount);
+
     window.setMemberCount(memberCount);
     minTimeoutNanos = MIN_TIMEOUT_NANOS + memberCount * MIN_TIMEOUT_NANOS_PER_MEMBER;
     if (previous != null && hasLostWriter(previous, newRoster) && !unacceptedRuns.isEmpty()) {
@@ -107,12 +107,14 @@ public final class OutboxModule implements ProtocolModule, Group.Events {
   @Override
   public void onAccepted(long sequence) {
     long nowNanos = clock.getNanos();
+    long lastSentNanos = nowNanos;
     while (!unacceptedRuns.isEmpty()
         && unacceptedRuns.element().run().getLastSequence() <= sequence) {
       SentRun accepted = unacceptedRuns.remove();
       window.recordAccepted(accepted.run().getByteCount(), nowNanos);
-      pacer.recordLatency(nowNanos - accepted.sentNanos());
+      lastSentNanos = accepted.sentNanos();
     }
+    pacer.recordLatency(nowNanos - lastSentNanos);
     waitedNanos = 0;
     resendCount = 0;
     if (windowExhausted) {

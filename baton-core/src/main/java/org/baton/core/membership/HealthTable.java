@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <b>unresponsive</b> from an unanswered ping until it is heard again.
  */
 final class HealthTable {
-  /** A silent member is pinged even if no detector suspects it. */
-  private static final long PING_SILENCE_NANOS = MILLISECONDS.toNanos(350);
+  /** A member whose report is this late is pinged, even if no detector suspects it. */
+  private static final long REPORT_SLACK_NANOS = MILLISECONDS.toNanos(250);
 
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -81,6 +81,7 @@ final class HealthTable {
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private Map<Long, Long> leaderSilenceMillis = Map.of();
   private long leaderSilencesNanos;
+  private long overdueNanos;
   private long startNanos;
   private long observingSinceNanos;
   private boolean hasMajorityContact;
@@ -98,6 +99,7 @@ final class HealthTable {
       entries.computeIfAbsent(member.id(), _ -> new Entry(member, clock.getNanos()));
     }
     pingTimeout.setMemberCount(entries.size());
+    overdueNanos = StatusReporter.getIntervalNanos(roster) + REPORT_SLACK_NANOS;
   }
 
   /**
@@ -160,7 +162,7 @@ final class HealthTable {
     Map<Long, Long> silenceMillis = new LinkedHashMap<>();
     for (Entry entry : entries.values()) {
       long silenceNanos = entry.getSilenceNanos(clock.getNanos());
-      if (silenceNanos > PING_SILENCE_NANOS) {
+      if (silenceNanos > overdueNanos) {
         silenceMillis.put(entry.peer.id(), NANOSECONDS.toMillis(silenceNanos));
       }
     }
@@ -229,7 +231,7 @@ final class HealthTable {
       }
     }
     hasMajorityContact = contactCount >= roster.getMajority();
-    if (!hasMajorityContact && nowNanos - startNanos > PING_SILENCE_NANOS) {
+    if (!hasMajorityContact && nowNanos - startNanos > overdueNanos) {
       // Otherwise the first side of a partition to heal would evict the other.
       restartSilences();
     }
@@ -245,8 +247,7 @@ final class HealthTable {
       entry.accusers.clear();
     }
     entry.lastHeardNanos = lastHeardNanos;
-    if (entry.firstUnansweredPingNanos != NONE
-        || entry.getSilenceNanos(nowNanos) > PING_SILENCE_NANOS) {
+    if (entry.firstUnansweredPingNanos != NONE || entry.getSilenceNanos(nowNanos) > overdueNanos) {
       ping(entry);
     }
   }

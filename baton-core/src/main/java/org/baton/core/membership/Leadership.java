@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.core.log.GroupLog;
@@ -117,6 +119,7 @@ final class Leadership {
     if (removals.isEmpty() && nowNanos - epochStartNanos < batchNanos) {
       return;
     }
+    Set<Long> removedIds = removals.stream().map(Removal::memberId).collect(Collectors.toSet());
     List<Long> promoted = new ArrayList<>();
     List<Peer> leavers = new ArrayList<>();
     int responsiveCount = 0;
@@ -124,7 +127,7 @@ final class Leadership {
     for (HealthTable.Entry entry : health.getEntries()) {
       long memberId = entry.peer.id();
       Status status = entry.getFreshStatus(nowNanos);
-      if (removals.stream().anyMatch(removal -> removal.memberId() == memberId)) {
+      if (removedIds.contains(memberId)) {
         continue;
       }
       if (roster.isVoter(memberId)) {

@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.baton.spi.service.Round;
 
 /**
- * What each member tells the coordinators every 100 ms.
+ * What each member tells the coordinators several times a second.
  *
  * @param writtenPosition the last block of the member's own lane
  * @param ready the member has its application state and its modules

@@ -1,5 +1,6 @@
 package org.baton.core.membership;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -27,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports this member's progress and suspicions to the coordinators. */
 final class StatusReporter implements FailureDetector.Events {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+  private static final long INTERVAL_NANOS_PER_MEMBER = MICROSECONDS.toNanos(750);
+  private static final long NEWS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
   /** Without a decision for this long, the member also looks beyond its coordinators. */
   private static final long STALL_NANOS = MILLISECONDS.toNanos(300);
@@ -49,6 +53,7 @@ final class StatusReporter implements FailureDetector.Events {
   private @Nullable Roster roster;
   private List<Peer> recipients = List.of();
   private List<Peer> searchCandidates = List.of();
+  private long intervalNanos = MIN_INTERVAL_NANOS;
   private long epoch;
   private long multicastModuleId;
   private long lastReportNanos;
@@ -73,8 +78,17 @@ final class StatusReporter implements FailureDetector.Events {
     context.subscribe(FailureDetector.SERVICE, this);
   }
 
+  /** The interval grows with the group, which bounds the rate of reports at a coordinator. */
+  static long getIntervalNanos(Roster roster) {
+    return Math.clamp(
+        roster.getMembers().size() * INTERVAL_NANOS_PER_MEMBER,
+        MIN_INTERVAL_NANOS,
+        MAX_INTERVAL_NANOS);
+  }
+
   void update(GroupState state, Roster newRoster) {
     roster = newRoster;
+    intervalNanos = getIntervalNanos(newRoster);
     epoch = state.getEpoch();
     long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).moduleId();
     if (moduleId != multicastModuleId) {
@@ -116,13 +130,13 @@ final class StatusReporter implements FailureDetector.Events {
 
   /** News is sent at once, but at most every 10 ms whatever a detector does. */
   void reportSoon() {
-    timer.schedule(lastReportNanos + INTERVAL_NANOS / 10 - clock.getNanos());
+    timer.schedule(lastReportNanos + NEWS_INTERVAL_NANOS - clock.getNanos());
   }
 
   /** Lets other periodic work share the wake-up of the next report. */
   long getNanosUntilReport() {
-    long remainingNanos = lastReportNanos + INTERVAL_NANOS - clock.getNanos();
-    return remainingNanos > 0 ? remainingNanos : INTERVAL_NANOS;
+    long remainingNanos = lastReportNanos + intervalNanos - clock.getNanos();
+    return remainingNanos > 0 ? remainingNanos : intervalNanos;
   }
 
   void reportTo(Peer destination) {
@@ -144,7 +158,7 @@ final class StatusReporter implements FailureDetector.Events {
       lastSearchNanos = lastReportNanos - 2 * STALL_NANOS;
       reportTo(searchCandidates.get((int) randomness.nextLong(searchCandidates.size())));
     }
-    timer.schedule(INTERVAL_NANOS);
+    timer.schedule(intervalNanos);
   }
 
   private Status createStatus(Roster current) {

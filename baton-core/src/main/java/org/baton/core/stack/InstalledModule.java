@@ -84,11 +84,9 @@ final class InstalledModule implements FixedModuleContext {
 
   @Override
   public <R> R getReplier(Service<?, R, ?> service, Listener<R> listener) {
-    Service<?, R, ?> resolved = identity.scope().resolve(service);
     for (Declaration provider : providers) {
-      if (provider.route().getService().equals(resolved)) {
-        Endpoint endpoint = stack.getListeners().getEndpoint(listener, service.replies());
-        return handles.create(service.replies(), provider.route(), () -> endpoint);
+      if (provider.route().getService().replies() == service.replies()) {
+        return handles.getReplier(service.replies(), provider.route(), listener);
       }
     }
     throw new ContractViolation(this + " replies for " + service + ", which it does not provide");

@@ -2,12 +2,14 @@ package org.baton.core.stack;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.util.collection.LongObjectHashMap;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.Supplier;
 import org.baton.spi.ContractViolation;
+import org.baton.spi.Listener;
 import org.jspecify.annotations.Nullable;
 
 /** Creates one module's handles: proxies that turn a method invocation into a queued call. */
@@ -16,8 +18,10 @@ final class ServiceHandles {
   static final int MAX_CALLS_PER_WINDOW = 200_000;
 
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
+  private static final int MAX_CACHED_REPLIERS = 64;
   private static final Object[] NO_ARGUMENTS = {};
 
+  private final LongObjectHashMap<Object> repliers = new LongObjectHashMap<>();
   private final ServiceStack stack;
   private final InstalledModule owner;
   private long windowStartNanos;
@@ -42,6 +46,21 @@ final class ServiceHandles {
               copyArguments(method, actualArguments);
               return owner.callStack(() -> invoke(route, endpoint, method, actualArguments));
             }));
+  }
+
+  /** Returns a handle for replies. Creating one costs more than a reply, so they are cached. */
+  <R> R getReplier(Class<R> type, Route route, Listener<R> listener) {
+    long key = listener.moduleId() << Short.SIZE | (listener.index() & 0xFFFF);
+    Object replier = repliers.get(key);
+    if (!type.isInstance(replier)) {
+      if (repliers.size() >= MAX_CACHED_REPLIERS) {
+        repliers.clear();
+      }
+      Endpoint endpoint = stack.getListeners().getEndpoint(listener, type);
+      replier = create(type, route, () -> endpoint);
+      repliers.put(key, replier);
+    }
+    return type.cast(replier);
   }
 
   /** Returns the violation that a handle threw, even if the module caught it. */

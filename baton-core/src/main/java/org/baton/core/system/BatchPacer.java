@@ -1,6 +1,5 @@
 package org.baton.core.system;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -9,24 +8,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 public final class BatchPacer {
   private static final int LATENCY_FRACTION = 4;
-  private static final int SMOOTHING = 8;
-  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
-  private static final long MAX_INTERVAL_NANOS_PER_MEMBER = MICROSECONDS.toNanos(80);
+  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long GROWTH_ALLOWANCE_NANOS = MILLISECONDS.toNanos(2);
 
-  private long maxIntervalNanos = MAX_INTERVAL_NANOS;
   private long latencyNanos;
   private long lastBatchNanos = Long.MIN_VALUE / 2;
-
-  public void setMemberCount(int memberCount) {
-    maxIntervalNanos = MAX_INTERVAL_NANOS + memberCount * MAX_INTERVAL_NANOS_PER_MEMBER;
-  }
 
   public void recordBatch(long nowNanos) {
     lastBatchNanos = nowNanos;
   }
 
+  /** A sample counts for at most three times the estimate, so one stall barely slows the pace. */
   public void recordLatency(long sampleNanos) {
-    latencyNanos += (sampleNanos - latencyNanos) / SMOOTHING;
+    latencyNanos +=
+        (Math.min(sampleNanos, 3 * latencyNanos + GROWTH_ALLOWANCE_NANOS) - latencyNanos) / 4;
   }
 
   /** Returns the smoothed time from sending a batch to executing it. */
@@ -36,7 +31,7 @@ public final class BatchPacer {
 
   /** Returns the time until the next batch is due, or 0. */
   public long getDelayNanos(long nowNanos) {
-    long intervalNanos = Math.min(latencyNanos / LATENCY_FRACTION, maxIntervalNanos);
+    long intervalNanos = Math.min(latencyNanos / LATENCY_FRACTION, MAX_INTERVAL_NANOS);
     return Math.max(lastBatchNanos + intervalNanos - nowNanos, 0);
   }
 }

@@ -1,7 +1,5 @@
 package org.baton.spi.service;
 
-import java.util.Comparator;
-
 /**
  * A period of the log in which the turn passes along one chain of proposers.
  *
@@ -12,11 +10,6 @@ import java.util.Comparator;
  */
 public record Round(long epoch, long term, long attempt, long ownerId)
     implements Comparable<Round> {
-  private static final Comparator<Round> ORDER =
-      Comparator.comparingLong(Round::epoch)
-          .thenComparingLong(Round::term)
-          .thenComparingLong(Round::attempt)
-          .thenComparingLong(Round::ownerId);
 
   public static Round firstOf(long epoch) {
     return new Round(epoch, 0, 0, 0);
@@ -28,6 +21,9 @@ public record Round(long epoch, long term, long attempt, long ownerId)
 
   @Override
   public int compareTo(Round other) {
-    return ORDER.compare(this, other);
+    int order = Long.compare(epoch, other.epoch);
+    order = order != 0 ? order : Long.compare(term, other.term);
+    order = order != 0 ? order : Long.compare(attempt, other.attempt);
+    return order != 0 ? order : Long.compare(ownerId, other.ownerId);
   }
 }
