@@ -1,5 +1,7 @@
 package org.baton.api;
 
+import static java.util.Objects.requireNonNull;
+
 /**
  * One incarnation of a member.
  *
@@ -9,6 +11,12 @@ package org.baton.api;
  * @param address where other members connect, as {@code host:port}
  */
 public record Peer(long id, String name, String host, String address) {
+  public Peer {
+    requireNonNull(name, "name");
+    requireNonNull(host, "host");
+    requireNonNull(address, "address");
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof Peer peer && peer.id == id;

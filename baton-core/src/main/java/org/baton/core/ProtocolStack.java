@@ -54,7 +54,7 @@ public final class ProtocolStack implements Network.Receiver {
    */
   public ProtocolStack(LocalMember local, ApplicationPort application) {
     this.local = local;
-    services = new ServiceStack(this::getNanos);
+    services = new ServiceStack(local.platform()::nanoTime);
     for (ModuleKind kind : ModuleKind.values()) {
       services.declareSwappable(SwappableServices.getService(kind));
     }
@@ -187,9 +187,5 @@ public final class ProtocolStack implements Network.Receiver {
   @Override
   public void onHandshakeRefused(Peer peer, String reason) {
     membership.onHandshakeRefused(peer, reason);
-  }
-
-  private long getNanos() {
-    return clock.getNanos();
   }
 }

@@ -37,9 +37,14 @@ public final class Parameters {
     }
     if (!(value >= min && value <= max)) {
       throw new IllegalArgumentException(
-          "parameter %s=%s is outside the range %s to %s".formatted(name, text, min, max));
+          "parameter %s=%s is outside the range %s to %s"
+              .formatted(name, text, format(min), format(max)));
     }
     return value;
+  }
+
+  private static String format(double bound) {
+    return bound == Math.rint(bound) ? Long.toString((long) bound) : Double.toString(bound);
   }
 
   /** Reads a text value. */

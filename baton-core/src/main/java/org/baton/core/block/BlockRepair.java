@@ -53,6 +53,7 @@ final class BlockRepair {
   private final Timer timer;
   private final AdaptiveTimeout timeout;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
+  private @Nullable Roster roster;
   private @Nullable RepairSources sources;
 
   BlockRepair(ModuleContext context, BiConsumer<Peer, Request> requestHandler) {
@@ -64,6 +65,7 @@ final class BlockRepair {
   }
 
   void updateRoster(Roster roster) {
+    this.roster = roster;
     sources = new RepairSources(roster, randomness);
     timeout.setMemberCount(roster.getMembers().size());
   }
@@ -127,7 +129,11 @@ final class BlockRepair {
           gap.attempt = 0;
         }
         gap.source =
-            requireNonNull(sources).select(gap.attempt++, gap.holderId, gap.lane.getWriterId());
+            requireNonNull(sources)
+                .select(
+                    gap.attempt++,
+                    requireNonNull(roster).findMember(gap.holderId),
+                    gap.lane.getWriterId());
         gap.requestedSequences.clear();
         requestMissingBlocks(gap);
         postpone(gap);

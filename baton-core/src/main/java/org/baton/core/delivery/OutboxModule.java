@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.SealedRun;
 import org.baton.core.state.Command;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Hands this member's messages to the multicast module in runs, and repeats them until they are
  * ordered. The delivery filter removes the duplicates.
  */
-public final class OutboxModule implements ProtocolModule, Group.Events {
+public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
   private static final int MAX_RUN_BYTES = 128 << 10;
   private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
   private static final long MIN_TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(250);
@@ -48,6 +49,9 @@ public final class OutboxModule implements ProtocolModule, Group.Events {
   private final SendWindow window = new SendWindow();
   private final ArrayDeque<SentRun> unacceptedRuns = new ArrayDeque<>();
   private @Nullable Roster roster;
+  private long multicastModuleId;
+  private long lastBypassedSequence;
+  private boolean dependsOnBypass;
   private boolean throttled;
   private boolean windowExhausted;
   private long minTimeoutNanos;
@@ -64,6 +68,12 @@ public final class OutboxModule implements ProtocolModule, Group.Events {
     this.timer = new Timer(context, this::sendQueuedMessages);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
+    context.provide(Outbox.SERVICE, this);
+  }
+
+  @Override
+  public boolean dependsOnBypass() {
+    return dependsOnBypass;
   }
 
   /** Sends what the application has queued, as soon as the pace allows. */
@@ -73,6 +83,9 @@ public final class OutboxModule implements ProtocolModule, Group.Events {
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
+    long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).moduleId();
+    dependsOnBypass &= moduleId == multicastModuleId;
+    multicastModuleId = moduleId;
     Roster previous = roster;
     roster = newRoster;
     if (previous == newRoster) {
@@ -115,6 +128,7 @@ public final class OutboxModule implements ProtocolModule, Group.Events {
       lastSentNanos = accepted.sentNanos();
     }
     pacer.recordLatency(nowNanos - lastSentNanos);
+    dependsOnBypass = sequence <= lastBypassedSequence;
     waitedNanos = 0;
     resendCount = 0;
     if (windowExhausted) {
@@ -137,8 +151,13 @@ public final class OutboxModule implements ProtocolModule, Group.Events {
     waitedNanos += Math.min(nowNanos - sinceNanos, timeoutNanos / 2);
     long backoffNanos = timeoutNanos << Math.min(resendCount, MAX_BACKOFF_SHIFT);
     if (waitedNanos > Math.min(backoffNanos, MAX_WAIT_NANOS)) {
-      // After a second loss, use this member's own lane, which needs no working multicast module.
-      resend(resendCount++ % 2 == 0 ? multicast::multicast : run -> store.append(run, self));
+      if (resendCount++ % 2 == 0) {
+        resend(multicast::multicast);
+      } else {
+        // After a second loss, use this member's own lane, which needs no multicast module.
+        lastBypassedSequence = unacceptedRuns.getLast().run().getLastSequence();
+        resend(run -> store.append(run, self));
+      }
     }
   }
 

@@ -5,17 +5,24 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.baton.core.state.Command;
+import org.baton.spi.codec.Codec;
 import org.baton.spi.service.Clock;
 
 /**
  * Commands that wait for this member's next slot. They expire, because their senders repeat them.
  */
 final class CommandPool {
-  private static final int MAX_COMMANDS = 1024;
+  /** Bounds the size of a slot. */
+  private static final int MAX_BYTES = 192 << 10;
+
+  private static final Codec<Command> CODEC = Codec.of(Command.class);
   private static final long EXPIRY_NANOS = MILLISECONDS.toNanos(400);
 
+  private record Entry(long deadlineNanos, int byteCount) {}
+
   private final Clock clock;
-  private final LinkedHashMap<Command, Long> deadlines = new LinkedHashMap<>();
+  private final LinkedHashMap<Command, Entry> entries = new LinkedHashMap<>();
+  private int byteCount;
 
   CommandPool(Clock clock) {
     this.clock = clock;
@@ -23,30 +30,39 @@ final class CommandPool {
 
   void add(Command command) {
     removeExpired();
-    if (deadlines.size() < MAX_COMMANDS) {
-      deadlines.putLast(command, clock.getNanos() + EXPIRY_NANOS);
+    remove(command);
+    if (byteCount < MAX_BYTES) {
+      Entry entry = new Entry(clock.getNanos() + EXPIRY_NANOS, CODEC.encode(command).length);
+      entries.put(command, entry);
+      byteCount += entry.byteCount();
     }
   }
 
   void removeAll(List<Command> commands) {
-    if (!deadlines.isEmpty()) {
-      commands.forEach(deadlines::remove);
+    if (!entries.isEmpty()) {
+      commands.forEach(this::remove);
     }
   }
 
   boolean isEmpty() {
     removeExpired();
-    return deadlines.isEmpty();
+    return entries.isEmpty();
   }
 
   List<Command> toList() {
     removeExpired();
-    return List.copyOf(deadlines.keySet());
+    return List.copyOf(entries.keySet());
   }
 
   private void removeExpired() {
-    while (!deadlines.isEmpty() && deadlines.firstEntry().getValue() < clock.getNanos()) {
-      deadlines.pollFirstEntry();
+    while (!entries.isEmpty()
+        && entries.firstEntry().getValue().deadlineNanos() < clock.getNanos()) {
+      remove(entries.firstEntry().getKey());
     }
+  }
+
+  private void remove(Command command) {
+    Entry entry = entries.remove(command);
+    byteCount -= entry == null ? 0 : entry.byteCount();
   }
 }

@@ -65,6 +65,8 @@ final class Election {
     DECIDING
   }
 
+  private record Activity(Round round, Phase phase) {}
+
   private static final class Candidacy {
     final Round round;
     final Map<Peer, Position> promises = new LinkedHashMap<>();
@@ -88,6 +90,7 @@ final class Election {
   private final Counters.Counter recoveries;
   private final Counters.Counter elections;
   private @Nullable Candidacy candidacy;
+  private @Nullable Activity lastActivity;
   private long highestTerm;
   private long highestAttempt;
   private long backoffDeadlineNanos;
@@ -176,7 +179,7 @@ final class Election {
 
   /** The owner of the promised round sent slots, so its election is alive and awaits a vote. */
   void onOwnerChain() {
-    recordActivity(replica.get().getPromisedRound());
+    recordActivity(replica.get().getPromisedRound(), Phase.DECIDING);
     reportVote();
   }
 
@@ -232,7 +235,6 @@ final class Election {
     }
   }
 
-  /** Everyone is addressed on each retry, which also keeps other candidates waiting. */
   private void transmit(Candidacy current) {
     Replica state = replica.get();
     long decidedIndex = state.getLog().getDecidedIndex();
@@ -246,8 +248,7 @@ final class Election {
       }
       case DECIDING ->
           logChannel.send(
-              listOthers(),
-              state.getLog().readChain(state.getEpoch(), decidedIndex - OVERLAP_SLOTS));
+              listOthers(), state.readChain(state.getEpoch(), decidedIndex - OVERLAP_SLOTS));
     }
     retryTimer.schedule(retryInterval.getNanos());
   }
@@ -283,7 +284,7 @@ final class Election {
     } else {
       candidacy = null;
       state.promise(prepare.round());
-      recordActivity(prepare.round());
+      recordActivity(prepare.round(), Phase.PREPARING);
       channel.send(candidate, new Promise(prepare.round(), state.getLog().getHeld()));
     }
   }
@@ -338,7 +339,7 @@ final class Election {
   }
 
   private void sendChain(Peer destination, long epoch, long decidedIndex) {
-    logChannel.send(destination, replica.get().getLog().readChain(epoch, decidedIndex + 1));
+    logChannel.send(destination, replica.get().readChain(epoch, decidedIndex + 1));
   }
 
   private void abandon() {
@@ -346,8 +347,15 @@ final class Election {
     backoffDeadlineNanos = clock.getNanos() + 2 * retryInterval.getNanos();
   }
 
-  private void recordActivity(Round round) {
-    if (round.attempt() == 0 && round.ownerId() != self.id()) {
+  /** Each phase of a recovery delays other candidates once, so a stuck one cannot block them. */
+  private void recordActivity(Round round, Phase phase) {
+
+    boolean isNew =
+        lastActivity == null
+            || round.isAfter(lastActivity.round())
+            || phase.compareTo(lastActivity.phase()) > 0;
+    if (isNew && round.attempt() == 0 && round.ownerId() != self.id()) {
+      lastActivity = new Activity(round, phase);
       lastRecoveryNanos = clock.getNanos();
     }
   }

@@ -45,7 +45,7 @@ public interface GroupLog {
    * @param decidedRound the round of the last decided slot, or the first round of the epoch
    * @param responsibleId who must act next: the holder of the turn, or the owner of an election
    * @param lastProgressNanos the time of the last decision
-   * @param lastRecoveryNanos when another member's recovery was last seen to be active
+   * @param lastRecoveryNanos when another member's recovery last entered a new phase
    */
   record Progress(
       Round promisedRound,

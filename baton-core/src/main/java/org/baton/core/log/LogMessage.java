@@ -18,8 +18,15 @@ sealed interface LogMessage {
     }
   }
 
-  /** Consecutive slots of the sender's log, which is decided up to {@code decision}. */
-  record Chain(List<Slot> slots, Position decision, boolean truncated) implements LogMessage {
+  /**
+   * Consecutive slots of the sender's log.
+   *
+   * @param decision the last of the slots that is decided, or an earlier slot
+   * @param last the end of the sender's log in this epoch, which may be beyond {@code slots}
+   * @param decisionAgeNanos the time since the sender's log last made progress
+   */
+  record Chain(List<Slot> slots, Position decision, Position last, long decisionAgeNanos)
+      implements LogMessage {
     @Override
     public long getEpoch() {
       return slots.isEmpty() ? 0 : slots.getFirst().round().epoch();

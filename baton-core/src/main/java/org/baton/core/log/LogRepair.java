@@ -34,7 +34,8 @@ final class LogRepair {
   private final Counters.Counter requests;
   private @Nullable RepairSources sources;
   private boolean expectingDecision;
-  private long holderId;
+  private @Nullable Peer holder;
+  private @Nullable Peer catchUpSource;
   private int attempt;
 
   LogRepair(
@@ -63,10 +64,24 @@ final class LogRepair {
     timer.schedule(getDelayNanos());
   }
 
-  /** There is something to decide, which {@code newHolderId} knows of, if it is not 0. */
-  void expectDecision(long newHolderId) {
-    if (newHolderId != 0) {
-      holderId = newHolderId;
+  /** A request brought new slots. */
+  void recordAnswer(Peer source) {
+    holder = source;
+    catchUpSource = source;
+  }
+
+  /** A new epoch has started. If its predecessor had to be pulled, it probably has to be, too. */
+  void continueCatchUp() {
+    if (catchUpSource != null) {
+      request(catchUpSource, replica.get().getLog().getDecidedIndex() + 1);
+      catchUpSource = null;
+    }
+  }
+
+  /** There is something to decide, which {@code newHolder} knows of. */
+  void expectDecision(@Nullable Peer newHolder) {
+    if (newHolder != null) {
+      holder = newHolder;
     }
     if (!expectingDecision) {
       expectingDecision = true;
@@ -74,18 +89,19 @@ final class LogRepair {
     }
   }
 
-  void requestFrom(Peer source) {
-    Replica state = replica.get();
+  void request(Peer source, long firstIndex) {
     requests.increment();
-    channel.send(source, new Request(state.getEpoch(), state.getLog().getDecidedIndex() + 1));
+    channel.send(source, new Request(replica.get().getEpoch(), firstIndex));
   }
 
   private void onTimeout() {
     if (attempt > 0) {
       timeout.recordSpuriousExpiry();
     }
-    long leaderId = replica.get().getRoster().getLeader().id();
-    requestFrom(requireNonNull(sources).select(attempt++, holderId, leaderId));
+    Replica state = replica.get();
+    Peer source =
+        requireNonNull(sources).select(attempt++, holder, state.getRoster().getLeader().id());
+    request(source, state.getLog().getDecidedIndex() + 1);
     timer.schedule(attempt < RepairSources.CYCLE_LENGTH ? timeout.getNanos() : IDLE_TIMEOUT_NANOS);
   }
 

@@ -1,5 +1,7 @@
 package org.baton.core.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
@@ -42,6 +44,7 @@ final class Replica {
   private VoteTally tally;
   private Position highestDecision;
   private long executedIndex;
+  private long lastProgressNanos;
 
   Replica(Position base, long epoch, Roster roster, Clock clock, Lanes lanes, Observer observer) {
     this.self = roster.getSelf();
@@ -49,6 +52,7 @@ final class Replica {
     this.lanes = lanes;
     this.observer = observer;
     this.log = new SlotLog(base);
+    this.lastProgressNanos = clock.getNanos();
     enterEpoch(epoch, base, roster);
   }
 
@@ -156,14 +160,24 @@ final class Replica {
     return slot;
   }
 
-  /** Merges slots of the current epoch from a log that is decided up to {@code decision}. */
-  void merge(List<Slot> chain, Position decision) {
-    promise(chain.getLast().round());
-    boolean decidedInEpoch = decision.round().epoch() == epoch;
-    log.merge(chain, decidedInEpoch ? decision.index() : 0).forEach(observer::onAppended);
-    learnDecision(decision);
-    learnDecision(highestDecision);
+  /** Merges another member's slots of the current epoch. */
+  void merge(LogMessage.Chain chain) {
+    promise(chain.last().round());
+    Position decision = chain.decision();
+    long decidedIndex = decision.round().epoch() == epoch ? decision.index() : 0;
+    log.merge(chain.slots(), chain.last(), decidedIndex).forEach(observer::onAppended);
+    learnDecision(decision, chain.decisionAgeNanos());
+    learnDecision(highestDecision, chain.decisionAgeNanos());
     vote();
+  }
+
+  LogMessage.Chain readChain(long chainEpoch, long firstIndex) {
+    return log.readChain(chainEpoch, firstIndex, clock.getNanos() - lastProgressNanos);
+  }
+
+  /** Returns when a majority last decided a slot, as far as this member knows. */
+  long getLastProgressNanos() {
+    return lastProgressNanos;
   }
 
   /** Votes for the last slot whose blocks are all held, if it belongs to the promised round. */
@@ -194,6 +208,11 @@ final class Replica {
   }
 
   void learnDecision(Position decision) {
+    learnDecision(decision, 0);
+  }
+
+  /** A decision that was passed on late is no evidence that a majority is reachable now. */
+  private void learnDecision(Position decision, long ageNanos) {
     if (decision.round().epoch() != epoch) {
       return;
     }
@@ -201,6 +220,11 @@ final class Replica {
       highestDecision = decision;
     }
     if (log.decide(decision, clock.getNanos())) {
+      Slot slot = requireNonNull(log.find(log.getDecidedIndex()));
+      // A module that only ever holds elections is not making progress.
+      if (!slot.isOpening() || slot.round().attempt() == 0) {
+        lastProgressNanos = Math.max(lastProgressNanos, clock.getNanos() - ageNanos);
+      }
       observer.onDecided();
     }
   }

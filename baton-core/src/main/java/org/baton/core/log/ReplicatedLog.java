@@ -50,7 +50,6 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
   private final TreeMap<Long, Deferred<LogMessage.Push>> earlyPushes = new TreeMap<>();
   private final Map<Long, Long> sentDecisions = new HashMap<>();
   private @Nullable Replica replica;
-  private long lastProgressNanos;
 
   /** A trial disables repair, which would hide the faults that the trial looks for. */
   public ReplicatedLog(ModuleContext context, LocalMember local, boolean repairEnabled) {
@@ -156,7 +155,6 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     } else {
       replica.enterEpoch(epoch, boundary, roster);
     }
-    lastProgressNanos = clock.getNanos();
     earlyPushes.clear();
     sentDecisions.clear();
     election.enterEpoch(roster);
@@ -166,6 +164,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       onMessage(deferred.source(), deferred.message());
     }
     gate.offerTurn(replica);
+    repair.continueCatchUp();
   }
 
   @Override
@@ -219,7 +218,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
         promised,
         state.getDecidedRound(),
         state.isElectionPending() ? promised.ownerId() : state.getNextProposerId(),
-        lastProgressNanos,
+        state.getLastProgressNanos(),
         election.getLastRecoveryNanos());
   }
 
@@ -240,7 +239,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       case LogMessage.Submit submit -> onSubmit(submit);
     }
     if (state.isBehindDecision()) {
-      expectDecision(source.id());
+      expectDecision(source);
     }
     election.onLogChanged();
     gate.offerTurn(state);
@@ -255,7 +254,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       if (message instanceof LogMessage.Push push) {
         replica.learnDecision(push.decision());
       }
-      expectDecision(source.id());
+      expectDecision(source);
     }
   }
 
@@ -265,7 +264,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       if (earlyPushes.size() > MAX_DEFERRED_MESSAGES) {
         earlyPushes.pollFirstEntry();
       }
-      expectDecision(source.id());
+      expectDecision(source);
     }
     mergeEarlyPushes();
   }
@@ -278,7 +277,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       getReplica().learnDecision(push.decision());
       return !slot.getPosition().isAfter(log.getLast());
     }
-    getReplica().merge(List.of(slot), push.decision());
+    getReplica().merge(new LogMessage.Chain(List.of(slot), push.decision(), slot.getPosition(), 0));
     if (log.find(slot.index()) != null && log.contains(slot.getPosition())) {
       relay(slot, source, new Listener<>(push.moduleId(), push.listenerIndex()));
     }
@@ -308,19 +307,21 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
 
   private void onChain(Peer source, LogMessage.Chain chain) {
     Replica state = getReplica();
-    long decidedIndex = getDecidedIndex();
-    Slot first = chain.slots().getFirst();
-    state.merge(chain.slots(), chain.decision());
+    Slot lastSent = chain.slots().getLast();
+    boolean wasKnown = state.getLog().contains(lastSent.getPosition());
+    state.merge(chain);
     mergeEarlyPushes();
     if (source.id() == state.getPromisedRound().ownerId() && state.isElectionPending()) {
       election.onOwnerChain();
     }
-    boolean startsAfterGap =
-        first.index() > decidedIndex + 1 && !state.getLog().contains(first.getPreviousPosition());
-    if (chain.truncated() && getDecidedIndex() > decidedIndex) {
-      repair.requestFrom(source);
-    } else if (startsAfterGap) {
-      expectDecision(source.id());
+    if (!state.getLog().contains(lastSent.getPosition())) {
+      if (lastSent.index() > getDecidedIndex()) {
+        expectDecision(source);
+      }
+    } else if (chain.last().isAfter(state.getLog().getLast())) {
+      repair.request(source, lastSent.index() + 1);
+    } else if (!wasKnown) {
+      repair.recordAnswer(source);
     }
   }
 
@@ -347,7 +348,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
 
   private void onRepairRequest(Peer source, LogRepair.Request request) {
     if (replica != null && replica.getLog().find(request.firstIndex()) != null) {
-      channel.send(source, replica.getLog().readChain(request.epoch(), request.firstIndex()));
+      channel.send(source, replica.readChain(request.epoch(), request.firstIndex()));
     }
   }
 
@@ -356,13 +357,15 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       replica.vote();
       election.onLogChanged();
       gate.offerTurn(replica);
-      expectDecision(0);
+      if (getLastIndex() > getDecidedIndex() || !getAvailableCut().lastBlocks().isEmpty()) {
+        expectDecision(null);
+      }
     }
   }
 
-  private void expectDecision(long holderId) {
+  private void expectDecision(@Nullable Peer holder) {
     if (repairEnabled) {
-      repair.expectDecision(holderId);
+      repair.expectDecision(holder);
     }
   }
 
@@ -398,7 +401,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     public void onAppended(Slot slot) {
       commands.removeAll(slot.commands());
       lanes.demand(slot.cut(), slot.proposerId());
-      expectDecision(slot.proposerId());
+      expectDecision(null);
       if (slot.isOpening()) {
         // Only the grantee is known to hold the blocks of the slots that it adopted.
         SlotLog log = getReplica().getLog();
@@ -427,15 +430,11 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     @Override
     public void onDecided() {
       SlotLog log = getReplica().getLog();
-      Slot slot = requireNonNull(log.find(log.getDecidedIndex()));
-      // A module that only ever holds elections is not making progress.
-      if (!slot.isOpening() || slot.round().attempt() == 0) {
-        lastProgressNanos = clock.getNanos();
-      }
+      long decidedIndex = log.getDecidedIndex();
       if (repairEnabled) {
-        repair.recordProgress(log.getLastIndex() > slot.index() || getReplica().isBehindDecision());
+        repair.recordProgress(log.getLastIndex() > decidedIndex || getReplica().isBehindDecision());
       }
-      moduleEvents.onDecided(slot.index());
+      moduleEvents.onDecided(decidedIndex);
       executionEvents.onExecutable();
     }
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.baton.core.state.Command;
+import org.baton.spi.codec.Codec;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Cut;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * so the chain of a later round contains every slot that an earlier round can decide.
  */
 final class SlotLog {
-  private static final int MAX_CHAIN_WEIGHT = 8192;
-  private static final int COMMAND_WEIGHT = 8;
+  private static final int MAX_CHAIN_BYTES = 128 << 10;
+  private static final Codec<Slot> SLOT_CODEC = Codec.of(Slot.class);
 
   private static final class Entry {
     final Slot slot;
@@ -92,9 +93,10 @@ final class SlotLog {
   /**
    * Merges consecutive slots of another member's log, and returns those that were new.
    *
+   * @param chainLast the end of that member's log
    * @param chainDecidedIndex the index up to which that member's log is decided
    */
-  List<Slot> merge(List<Slot> chain, long chainDecidedIndex) {
+  List<Slot> merge(List<Slot> chain, Position chainLast, long chainDecidedIndex) {
     List<Slot> appended = new ArrayList<>();
     for (Slot slot : chain) {
       if (slot.index() <= decidedIndex || contains(slot.getPosition())) {
@@ -104,8 +106,7 @@ final class SlotLog {
         break;
       }
       if (slot.index() <= lastIndex) {
-        boolean chainIsHigher = chain.getLast().getPosition().isAfter(getLast());
-        if (!chainIsHigher && slot.index() > chainDecidedIndex) {
+        if (!chainLast.isAfter(getLast()) && slot.index() > chainDecidedIndex) {
           break;
         }
         truncateAfter(slot.index() - 1);
@@ -184,26 +185,24 @@ final class SlotLog {
     return false;
   }
 
-  /**
-   * Returns this log's slots of {@code epoch} from {@code firstIndex} on. Only decided slots are
-   * paged, because the receiver compares undecided ones by the end of the chain.
-   */
-  LogMessage.Chain readChain(long epoch, long firstIndex) {
+  /** Returns a page of this log's slots of {@code epoch}, from {@code firstIndex} on. */
+  LogMessage.Chain readChain(long epoch, long firstIndex, long decisionAgeNanos) {
     List<Slot> slots = new ArrayList<>();
-    int weight = 0;
-    long index = Math.max(firstIndex, base.index() + 1);
-    for (; index <= lastIndex && (weight < MAX_CHAIN_WEIGHT || index > decidedIndex); index++) {
+    int byteCount = 0;
+    Position last = base;
+    for (long index = Math.max(firstIndex, base.index() + 1); index <= lastIndex; index++) {
       Slot slot = requireNonNull(find(index));
-      if (slot.round().epoch() > epoch) {
-        break;
-      }
       if (slot.round().epoch() == epoch) {
-        slots.add(slot);
-        weight += 8 + slot.cut().lastBlocks().size() + COMMAND_WEIGHT * slot.commands().size();
+        last = slot.getPosition();
+        if (byteCount < MAX_CHAIN_BYTES) {
+          slots.add(slot);
+          byteCount += SLOT_CODEC.encode(slot).length;
+        }
       }
     }
-    Position decision = getPosition(Math.min(decidedIndex, index - 1));
-    return new LogMessage.Chain(slots, decision, index <= lastIndex);
+    Position decision =
+        slots.isEmpty() ? base : getPosition(Math.min(decidedIndex, slots.getLast().index()));
+    return new LogMessage.Chain(slots, decision, last, decisionAgeNanos);
   }
 
   private Position getPosition(long index) {

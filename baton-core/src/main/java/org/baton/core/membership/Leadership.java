@@ -136,6 +136,8 @@ final class Leadership {
         if (status != null && status.leaving()) {
           leavers.add(entry.peer);
         }
+      } else if (status != null && status.leaving()) {
+        removals.add(new Removal(memberId, true, "it left"));
       } else if (status != null && status.ready() && lagPolicy.isCaughtUp(entry)) {
         promoted.add(memberId);
       }

@@ -1,8 +1,6 @@
 package org.baton.core.membership;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import org.baton.api.Departure;
@@ -39,9 +37,6 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   /** A slot needs a majority, and the leader proposes one every 100 ms. */
   private static final long MAJORITY_TIMEOUT_NANOS = MILLISECONDS.toNanos(3500);
 
-  /** How long a removed member serves its log while it waits to be dismissed. */
-  private static final long DISMISSAL_TIMEOUT_NANOS = SECONDS.toNanos(5);
-
   private final Peer self;
   private final Platform platform;
   private final ApplicationPort application;
@@ -58,10 +53,11 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private final RecoveryTrigger recovery;
   private final ModuleAudit audit;
   private final Timer tickTimer;
-  private final Timer dismissalTimer;
+
   private @Nullable GroupState state;
   private @Nullable Roster roster;
   private @Nullable Departure ownDeparture;
+  private List<Peer> latestVoters = List.of();
   private long establishedEpoch;
   private long executedSlot;
   private long seenProgressNanos = -1;
@@ -88,7 +84,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.recovery = new RecoveryTrigger(context, self, health);
     this.audit = new ModuleAudit(context, health);
     this.tickTimer = new Timer(context, this::tick);
-    this.dismissalTimer = new Timer(context, this::leaveUndismissed);
+
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Transport.SERVICE, this::onPeerDown);
   }
@@ -126,6 +122,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     Roster previous = roster;
     state = newState;
     roster = newRoster;
+    latestVoters = newRoster.getVoters();
     reporter.update(newState, newRoster);
     if (previous == newRoster) {
       return;
@@ -177,16 +174,17 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     ownDeparture = finalState.membership().findDeparture(self.id()).orElseThrow();
     reporter.redirect(finalState.membership());
     reporter.reportSoon();
-    dismissalTimer.schedule(DISMISSAL_TIMEOUT_NANOS);
+    latestVoters = finalState.membership().voters();
+    terminateIfOrphaned();
   }
 
   private void tick() {
-    if (state == null || roster == null || ownDeparture != null || terminated) {
+    if (state == null || roster == null || terminated) {
       return;
     }
     long nowNanos = clock.getNanos();
     updateMajority();
-    if (isCoordinator(roster)) {
+    if (isCoordinator(roster) && ownDeparture == null) {
       health.refresh(roster);
       int standbyIndex = countResponsiveCoordinatorsAhead(roster);
       recovery.runAsCoordinator(roster, standbyIndex, nowNanos);
@@ -195,7 +193,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       }
       tickTimer.schedule(COORDINATOR_TICK_NANOS);
     } else {
-      if (roster.isVoter(self.id())) {
+      if (roster.isVoter(self.id()) && ownDeparture == null) {
         recovery.runAsVoter(roster, nowNanos);
       }
       tickTimer.schedule(reporter.getNanosUntilReport());
@@ -253,20 +251,29 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     if (health.recordDown(peer.id())) {
       reporter.reportSoon();
       tickTimer.schedule(0);
+      terminateIfOrphaned();
     }
   }
 
-  /** A learner has no vote and no messages, and the only voter has nobody to hand over to. */
+  /**
+   * A joiner has nothing to hand over until it is admitted, and the only voter has no successor.
+   */
   private void leaveIfUnneeded() {
-    if (leaving
-        && (roster == null || !roster.isVoter(self.id()) || roster.getVoters().size() == 1)) {
+    if (leaving && (roster == null || latestVoters.equals(List.of(self)))) {
       depart(true, "it left");
     }
   }
 
-  private void leaveUndismissed() {
-    Departure departure = requireNonNull(ownDeparture);
-    depart(departure.voluntary(), departure.reason());
+  /** Ends a learner or a removed member once every voter is known to have stopped. */
+  private void terminateIfOrphaned() {
+    if (latestVoters.isEmpty() || !latestVoters.stream().allMatch(health::isDown)) {
+      return;
+    }
+    if (ownDeparture != null) {
+      depart(ownDeparture.voluntary(), ownDeparture.reason());
+    } else {
+      depart(leaving, "every voter stopped before it had joined");
+    }
   }
 
   private void depart(boolean voluntary, String reason) {
@@ -279,7 +286,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     long progressNanos = log.getProgress().lastProgressNanos();
     if (progressNanos != seenProgressNanos) {
       seenProgressNanos = progressNanos;
-      majorityDeadlineNanos = platform.nanoTime() + MAJORITY_TIMEOUT_NANOS;
+      long ageNanos = clock.getNanos() - progressNanos;
+      majorityDeadlineNanos = platform.nanoTime() - ageNanos + MAJORITY_TIMEOUT_NANOS;
     }
     boolean value = platform.nanoTime() - majorityDeadlineNanos < 0;
     if (hasMajority != value) {

@@ -59,7 +59,7 @@ final class ModuleAudit {
     audit(
         deployment.getInstallation(ModuleKind.RELIABLE_MULTICAST),
         2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount,
-        "most members receive their blocks only by repair",
+        "most members send or receive only by repair",
         nowNanos);
     boolean cutIsOrdered = isOrdered(awaitedCut);
     if (cutIsOrdered) {

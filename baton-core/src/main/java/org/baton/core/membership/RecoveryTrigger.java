@@ -61,10 +61,9 @@ final class RecoveryTrigger {
       List<Long> demoted = health.listDemotionCandidates(roster);
       boolean orderStalled =
           stalled
-              && standbyIndex == 0
-              && health.listIds(e -> e.unresponsive && roster.isEligible(e.peer)).isEmpty()
-              && !turnIsLost
-              && stallNanos < 2 * getStallTimeoutNanos(roster);
+              && sealedTerm < 0
+              && stallNanos < 2 * getStallTimeoutNanos(roster)
+              && health.wasHealthySince(progress.lastProgressNanos(), roster);
       log.recover(new Command.Recover(self.id(), demoted, orderStalled), Math.max(sealedTerm, 0));
     }
   }
@@ -110,8 +109,11 @@ final class RecoveryTrigger {
     return term;
   }
 
-  private static long getStallTimeoutNanos(Roster roster) {
-    return STALL_NANOS + roster.getMembers().size() * STALL_NANOS_PER_MEMBER;
+  /** A recovery adds load, so a congested group waits longer before it starts one. */
+  private long getStallTimeoutNanos(Roster roster) {
+    return STALL_NANOS
+        + roster.getMembers().size() * STALL_NANOS_PER_MEMBER
+        + 2 * health.getPingTimeoutNanos();
   }
 
   private static long getStallNanos(GroupLog.Progress progress, long nowNanos) {

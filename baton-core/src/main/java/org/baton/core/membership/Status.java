@@ -9,7 +9,7 @@ import org.baton.spi.service.Round;
  *
  * @param writtenPosition the last block of the member's own lane
  * @param ready the member has its application state and its modules
- * @param multicastFailing most blocks have lately reached the member by repair alone
+ * @param multicastFailing the member's blocks or runs have lately moved by repair alone
  * @param suspectIds members that its failure detector suspects
  * @param downIds members whose address has refused it a connection
  * @param silentIds from a coordinator that has observed long enough: the members silent to it

@@ -13,6 +13,7 @@ import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.Group;
+import org.baton.core.delivery.Outbox;
 import org.baton.core.log.GroupLog;
 import org.baton.core.replacement.Replacement;
 import org.baton.core.state.GroupState;
@@ -45,6 +46,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final GroupLog log;
   private final Lanes lanes;
   private final Replacement replacement;
+  private final Outbox outbox;
   private final Channel<HealthMessage> channel;
   private final HealthTable health;
   private final Timer timer;
@@ -72,6 +74,7 @@ final class StatusReporter implements FailureDetector.Events {
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.replacement = context.require(Replacement.SERVICE);
+    this.outbox = context.require(Outbox.SERVICE);
     this.channel = channel;
     this.health = health;
     this.timer = new Timer(context, this::report);
@@ -176,7 +179,7 @@ final class StatusReporter implements FailureDetector.Events {
         application.isRestored() && replacement.isRunningCurrentModules(),
         leaving,
         nowNanos - progress.lastProgressNanos() > STALL_NANOS,
-        multicastGauge.isFailing(),
+        multicastGauge.isFailing() || outbox.dependsOnBypass(),
         listSuspectIds(current),
         health.listDownIds(),
         current.getCoordinators().contains(current.getSelf())

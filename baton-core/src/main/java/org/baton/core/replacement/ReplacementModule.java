@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplacementModule implements ProtocolModule, Replacement, Group.Events {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final long RESUBMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-  private static final int MAX_PROPOSAL_BYTES = 64 << 10;
+  private static final int MAX_PROPOSAL_BYTES = 12 << 10;
   private static final Codec<SwapProposal> PROPOSAL_CODEC = Codec.of(SwapProposal.class);
 
   private final ApplicationPort application;

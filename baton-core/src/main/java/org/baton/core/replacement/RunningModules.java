@@ -152,7 +152,7 @@ final class RunningModules {
         new ModuleIdentity(installation.moduleId(), spec.name()),
         service,
         SwappableServices.bindConstructor(factory, spec, roster),
-        cause -> onModuleFault(installation, cause));
+        SwappableServices.createSupervisor(kind, cause -> onModuleFault(installation, cause)));
     switchover.onProviderReplaced(kind);
   }
 

@@ -1,9 +1,12 @@
 package org.baton.core.replacement;
 
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.stack.Supervisor;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
@@ -11,13 +14,21 @@ import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
+import org.baton.spi.service.BlockStore;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.FailureDetector;
+import org.baton.spi.service.Randomness;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.TotalOrder;
+import org.baton.spi.service.Transport;
+import org.baton.spi.service.VoteLog;
 
 /** Maps module kinds to services, and starts their modules. */
 public final class SwappableServices {
   private static final int MAX_REASON_LENGTH = 400;
+
+  private static final List<Service<?, ?, ?>> COMMON_SERVICES =
+      List.of(Clock.SERVICE, Randomness.SERVICE, Transport.SERVICE, FailureDetector.SERVICE);
 
   private SwappableServices() {}
 
@@ -26,6 +37,27 @@ public final class SwappableServices {
       case FAILURE_DETECTOR -> FailureDetector.SERVICE;
       case RELIABLE_MULTICAST -> ReliableMulticast.SERVICE;
       case TOTAL_ORDER -> TotalOrder.SERVICE;
+    };
+  }
+
+  /** Confines a module to the common services and to those of its kind, in a trial too. */
+  static Supervisor createSupervisor(ModuleKind kind, Consumer<Throwable> faultHandler) {
+    List<Service<?, ?, ?>> ownServices =
+        switch (kind) {
+          case FAILURE_DETECTOR -> List.of();
+          case RELIABLE_MULTICAST -> List.of(ReliableMulticast.SERVICE, BlockStore.SERVICE);
+          case TOTAL_ORDER -> List.of(TotalOrder.SERVICE, VoteLog.SERVICE);
+        };
+    return new Supervisor() {
+      @Override
+      public void onFault(Throwable cause) {
+        faultHandler.accept(cause);
+      }
+
+      @Override
+      public boolean permits(Service<?, ?, ?> service) {
+        return COMMON_SERVICES.contains(service) || ownServices.contains(service);
+      }
     };
   }
 

@@ -88,12 +88,14 @@ final class Trial {
         new ModuleIdentity(nextModuleId++, spec.name(), scope),
         service,
         SwappableServices.bindConstructor(factory, spec, roster),
-        cause -> {
-          LOG.warn("{}: the trial of {} failed", local.self(), spec, cause);
-          stack.bindNullProvider(scope.resolve(service));
-          failureHandler.accept(
-              spec + " failed " + SwappableServices.describeFault(local.self(), cause));
-        });
+        SwappableServices.createSupervisor(
+            spec.kind(),
+            cause -> {
+              LOG.warn("{}: the trial of {} failed", local.self(), spec, cause);
+              stack.bindNullProvider(scope.resolve(service));
+              failureHandler.accept(
+                  spec + " failed " + SwappableServices.describeFault(local.self(), cause));
+            }));
   }
 
   /** Returns what a module has yet to show, or null if all have passed. */

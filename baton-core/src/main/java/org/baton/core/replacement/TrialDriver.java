@@ -35,24 +35,23 @@ sealed interface TrialDriver extends ProtocolModule {
 
     private final Roster roster;
     private final GroupLog log;
-    private final Lanes lanes;
     private final Timer timer;
     private long executedSlot;
     private long probeCount;
-    private long startBytes;
+    private long blockArrivalCount;
     private boolean hasCutBlocks;
 
     Order(ModuleContext context, Roster roster) {
       this.roster = roster;
       this.log = context.require(GroupLog.SERVICE);
-      this.lanes = context.require(Lanes.SERVICE);
       this.timer = new Timer(context, this::submitProbe);
+      context.subscribe(Lanes.SERVICE, () -> blockArrivalCount++);
       context.subscribe(GroupLog.SERVICE, this::skipDecidedSlots);
     }
 
     @Override
     public void start() {
-      startBytes = lanes.getStatistics().storedBytes();
+
       if (roster.getLeader().equals(roster.getSelf())) {
         submitProbe();
       }
@@ -63,9 +62,8 @@ sealed interface TrialDriver extends ProtocolModule {
       if (executedSlot < REQUIRED_SLOTS) {
         return "decided " + executedSlot + " of " + REQUIRED_SLOTS + " slots";
       }
-      boolean hasTraffic = lanes.getStatistics().storedBytes() > startBytes;
-      boolean hasUnorderedBlocks = hasTraffic && !lanes.getHeldCut().lastBlocks().isEmpty();
-      return hasUnorderedBlocks && !hasCutBlocks ? "cut none of the available blocks" : null;
+      boolean hasSteadyTraffic = blockArrivalCount >= executedSlot;
+      return hasSteadyTraffic && !hasCutBlocks ? "cut none of the available blocks" : null;
     }
 
     private void submitProbe() {
@@ -92,7 +90,6 @@ sealed interface TrialDriver extends ProtocolModule {
     private final ReliableMulticast multicast;
     private final Lanes lanes;
     private final Timer timer;
-    private long probeCount;
 
     Multicast(ModuleContext context, Roster roster) {
       this.roster = roster;
@@ -121,7 +118,8 @@ sealed interface TrialDriver extends ProtocolModule {
     private void sendProbe() {
       ByteBuffer message =
           ByteBuffer.allocate(PROBE_BYTES).putInt(PROBE_BYTES - SealedRun.LENGTH_BYTES);
-      multicast.multicast(new SealedRun(++probeCount, 1, message.array()));
+      // The delivery filter drops sequence 0, even if a module passes a probe to a live instance.
+      multicast.multicast(new SealedRun(0, 1, message.array()));
       timer.schedule(PROBE_INTERVAL_NANOS);
     }
   }

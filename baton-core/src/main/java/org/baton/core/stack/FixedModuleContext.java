@@ -7,7 +7,8 @@ import org.baton.spi.Service;
 /**
  * The context of a fixed module, which may also intercept services. An interceptor receives the
  * handle that passes a call on, and returns the handler that receives the calls instead. The
- * interceptor that was registered last runs first. Queries are not intercepted.
+ * interceptor that was registered last runs first. A call that is passed on keeps its position at
+ * the head of the queue. Queries are not intercepted.
  */
 public interface FixedModuleContext extends ModuleContext {
   <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor);

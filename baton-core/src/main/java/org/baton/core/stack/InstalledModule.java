@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
@@ -29,6 +28,7 @@ final class InstalledModule implements FixedModuleContext {
   private final ServiceStack stack;
   private final ModuleIdentity identity;
   private final @Nullable Supervisor supervisor;
+  private final ModuleBudget budget = new ModuleBudget();
   private final ServiceHandles handles;
   private final Set<Route> requiredRoutes = new LinkedHashSet<>();
   private final Set<Route> publishedRoutes = new LinkedHashSet<>();
@@ -43,7 +43,7 @@ final class InstalledModule implements FixedModuleContext {
     this.stack = stack;
     this.identity = identity;
     this.supervisor = supervisor;
-    this.handles = new ServiceHandles(stack, this);
+    this.handles = new ServiceHandles(stack, this, budget);
   }
 
   @Override
@@ -55,12 +55,12 @@ final class InstalledModule implements FixedModuleContext {
 
   @Override
   public <Q> void provide(Service<Q, ?, ?> service, Q provider) {
-    providers.add(new Declaration(declare(service), new Handler(this, provider)));
+    providers.add(new Declaration(declare(service), createHandler(service.requests(), provider)));
   }
 
   @Override
   public <R> Listener<R> listen(Service<?, R, ?> service, R handler) {
-    listeners.add(new Declaration(declare(service), new Handler(this, handler)));
+    listeners.add(new Declaration(declare(service), createHandler(service.replies(), handler)));
     return new Listener<>(identity.id(), listeners.size() - 1);
   }
 
@@ -68,7 +68,7 @@ final class InstalledModule implements FixedModuleContext {
   public <N> void subscribe(Service<?, ?, N> service, N handler) {
     Route route = declare(service);
     requiredRoutes.add(route);
-    subscriptions.add(new Declaration(route, new Handler(this, handler)));
+    subscriptions.add(new Declaration(route, createHandler(service.notifications(), handler)));
   }
 
   /** A provider that has been replaced can no longer notify. */
@@ -96,7 +96,7 @@ final class InstalledModule implements FixedModuleContext {
   public <Q> void interceptRequests(Service<Q, ?, ?> service, UnaryOperator<Q> interceptor) {
     Route route = declareInterception(service);
     Endpoint next = route.getRequestEntry();
-    Q handler = interceptor.apply(handles.create(service.requests(), route, () -> next));
+    Q handler = interceptor.apply(handles.createContinuation(service.requests(), route, next));
     route.setRequestEntry(new Handler(this, handler));
   }
 
@@ -104,7 +104,7 @@ final class InstalledModule implements FixedModuleContext {
   public <N> void interceptNotifications(Service<?, ?, N> service, UnaryOperator<N> interceptor) {
     Route route = declareInterception(service);
     Endpoint next = route.getNotificationEntry();
-    N handler = interceptor.apply(handles.create(service.notifications(), route, () -> next));
+    N handler = interceptor.apply(handles.createContinuation(service.notifications(), route, next));
     route.setNotificationEntry(new Handler(this, handler));
   }
 
@@ -163,27 +163,35 @@ final class InstalledModule implements FixedModuleContext {
     }
     HandlerGuard.Execution started = stack.getGuard().begin(this);
     execution = started;
+    budget.beginHandler(stack.getNanos());
     Throwable failure = call.invoke(target);
     stack.getGuard().end(started);
     execution = null;
-    return failure != null ? failure : handles.getViolation();
+    budget.endHandler(stack.getNanos());
+    return budget.getViolation() != null ? budget.getViolation() : failure;
   }
 
-  /** Runs stack code on behalf of this module, during which its thread cannot be abandoned. */
-  <T extends @Nullable Object> T callStack(Supplier<T> action) {
+  /**
+   * Keeps the thread from being abandoned while it runs stack code for this module.
+   *
+   * @return the execution that the caller must return to the module, or null for a fixed module
+   */
+  HandlerGuard.@Nullable Execution enterStack() {
     if (supervisor == null) {
-      return action.get();
+      return null;
     }
     HandlerGuard.Execution running = execution;
     if (running == null) {
       throw new ContractViolation(this + " used a service outside its handlers");
     }
     running.enterStack();
-    try {
-      return action.get();
-    } finally {
-      running.returnToModule();
-    }
+    return running;
+  }
+
+  boolean owns(Listener<?> listener) {
+    return listener.moduleId() == getId()
+        && listener.index() >= 0
+        && listener.index() < listeners.size();
   }
 
   @Nullable Handler findListener(int index, Class<?> replyType) {
@@ -214,11 +222,29 @@ final class InstalledModule implements FixedModuleContext {
     return phase == Phase.REVOKED;
   }
 
+  private Handler createHandler(Class<?> type, Object target) {
+    if (!type.isInstance(target)) {
+      throw new ContractViolation(this + " registered " + target + " as a " + type.getName());
+    }
+    return new Handler(this, target);
+  }
+
   private Route declare(Service<?, ?, ?> service) {
+    if (supervisor != null && !supervisor.permits(service)) {
+      throw new ContractViolation(
+          this + " requires " + service + ", which no module provides to a module of its kind");
+    }
     if (phase != Phase.DECLARING) {
       throw new ContractViolation(this + " declared " + service + " outside its constructor");
     }
-    return callStack(() -> stack.getRoute(identity.scope().resolve(service)));
+    HandlerGuard.Execution running = enterStack();
+    try {
+      return stack.getRoute(identity.scope().resolve(service));
+    } finally {
+      if (running != null) {
+        running.returnToModule();
+      }
+    }
   }
 
   private Route declareInterception(Service<?, ?, ?> service) {

@@ -65,6 +65,8 @@ final class Route {
 
   void detach(InstalledModule module) {
     subscribers.removeIf(subscriber -> subscriber.module() == module);
+    waitingRequests.stream().filter(call -> call.getCaller() == module).forEach(Call::discard);
+    waitingRequests.removeIf(call -> call.getCaller() == module);
     if (isProvidedBy(module)) {
       unbind();
     }

@@ -1,51 +1,39 @@
 package org.baton.core.stack;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.netty.util.collection.LongObjectHashMap;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
-import org.jspecify.annotations.Nullable;
 
 /** Creates one module's handles: proxies that turn a method invocation into a queued call. */
 final class ServiceHandles {
-  /** A supervised module that makes more calls than this in one window is flooding. */
-  static final int MAX_CALLS_PER_WINDOW = 200_000;
-
-  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
   private static final int MAX_CACHED_REPLIERS = 64;
   private static final Object[] NO_ARGUMENTS = {};
 
-  private final LongObjectHashMap<Object> repliers = new LongObjectHashMap<>();
   private final ServiceStack stack;
   private final InstalledModule owner;
-  private long windowStartNanos;
-  private int windowCallCount;
-  private @Nullable ContractViolation violation;
+  private final ModuleBudget budget;
+  private final LongObjectHashMap<Object> repliers = new LongObjectHashMap<>();
 
-  ServiceHandles(ServiceStack stack, InstalledModule owner) {
+  ServiceHandles(ServiceStack stack, InstalledModule owner, ModuleBudget budget) {
     this.stack = stack;
     this.owner = owner;
+    this.budget = budget;
   }
 
   <T> T create(Class<T> type, Route route, Supplier<Endpoint> endpoint) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (_, method, arguments) -> {
-              Object[] actualArguments = arguments == null ? NO_ARGUMENTS : arguments;
-              if (method.getDeclaringClass() == Object.class) {
-                return method.invoke(route, actualArguments);
-              }
-              copyArguments(method, actualArguments);
-              return owner.callStack(() -> invoke(route, endpoint, method, actualArguments));
-            }));
+    return createProxy(type, route, endpoint, stack::enqueue);
+  }
+
+  /** Creates the handle with which an interceptor passes a call on. */
+  <T> T createContinuation(Class<T> type, Route route, Endpoint next) {
+    return createProxy(type, route, () -> next, stack::enqueueContinuation);
   }
 
   /** Returns a handle for replies. Creating one costs more than a reply, so they are cached. */
@@ -63,18 +51,35 @@ final class ServiceHandles {
     return type.cast(replier);
   }
 
-  /** Returns the violation that a handle threw, even if the module caught it. */
-  @Nullable ContractViolation getViolation() {
-    return violation;
+  private <T> T createProxy(
+      Class<T> type, Route route, Supplier<Endpoint> endpoint, Consumer<Call> queue) {
+    InvocationHandler handler =
+        (_, method, nullableArguments) -> {
+          Object[] arguments = nullableArguments == null ? NO_ARGUMENTS : nullableArguments;
+          if (method.getDeclaringClass() == Object.class) {
+            return method.invoke(route, arguments);
+          }
+          copyArguments(method, arguments);
+          HandlerGuard.Execution execution = owner.enterStack();
+          try {
+            if (execution != null) {
+              admitSupervisedCall(method, arguments);
+            }
+            if (method.getReturnType() != void.class) {
+              return query(route, method, arguments);
+            }
+            queue.accept(new Call(owner, endpoint.get(), method, arguments));
+            return null;
+          } finally {
+            if (execution != null) {
+              execution.returnToModule();
+            }
+          }
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
-  private @Nullable Object invoke(
-      Route route, Supplier<Endpoint> endpoint, Method method, Object[] arguments) {
-    admitCall(method);
-    if (method.getReturnType() == void.class) {
-      stack.enqueue(new Call(owner, endpoint.get(), method, arguments));
-      return null;
-    }
+  private static Object query(Route route, Method method, Object[] arguments) {
     try {
       return method.invoke(route.getQueryTarget(), arguments);
     } catch (InvocationTargetException | IllegalAccessException e) {
@@ -82,24 +87,17 @@ final class ServiceHandles {
     }
   }
 
-  private void admitCall(Method method) {
-    if (!owner.isSupervised()) {
-      return;
-    }
+  /** A module names only its own listeners, so it cannot forge a message to another module. */
+  private void admitSupervisedCall(Method method, Object[] arguments) {
     if (!owner.isActive()) {
       throw new ContractViolation(owner + " called " + method.getName() + " before it started");
     }
-    long nowNanos = stack.getNanos();
-    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      windowStartNanos = nowNanos;
-      windowCallCount = 0;
+    for (Object argument : arguments) {
+      if (argument instanceof Listener<?> listener && !owner.owns(listener)) {
+        throw new ContractViolation(owner + " named " + listener + ", which is not its own");
+      }
     }
-    if (++windowCallCount > MAX_CALLS_PER_WINDOW) {
-      violation =
-          new ContractViolation(
-              owner + " made more than " + MAX_CALLS_PER_WINDOW + " calls in 100 ms");
-      throw violation;
-    }
+    budget.chargeCall(arguments);
   }
 
   /** The call runs later, so it must not see a list that its caller has changed since. */

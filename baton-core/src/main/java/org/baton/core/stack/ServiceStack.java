@@ -30,7 +30,10 @@ public final class ServiceStack {
   private static final Logger LOG = PlainTextLogger.getLogger(ServiceStack.class);
 
   private final ArrayDeque<Call> queue = new ArrayDeque<>();
-  private final ArrayDeque<Call> launches = new ArrayDeque<>();
+
+  /** Continuations of a call that has already left the queue. They precede all queued calls. */
+  private final ArrayDeque<Call> continuations = new ArrayDeque<>();
+
   private final Map<String, Route> routes = new LinkedHashMap<>();
   private final ListenerDirectory listeners = new ListenerDirectory();
   private final List<InstalledModule> unstartedModules = new ArrayList<>();
@@ -38,7 +41,7 @@ public final class ServiceStack {
   private final LongSupplier clock;
   private long malformedMessageCount;
 
-  /** {@code clock} returns nanoseconds, and measures the call rate of supervised modules. */
+  /** {@code clock} returns nanoseconds, and measures what supervised modules consume. */
   public ServiceStack(LongSupplier clock) {
     this.clock = clock;
   }
@@ -88,14 +91,11 @@ public final class ServiceStack {
     unbind(provided);
     // The constructor runs as a supervised handler. Both steps precede all queued calls, so that
     // the module misses no notification.
-    launches.add(Call.toTask(module, () -> module.construct(constructor)));
-    launches.add(Call.toStep(module, () -> bindLaunched(module, route)));
+    continuations.add(Call.toTask(module, () -> module.construct(constructor)));
+    continuations.add(Call.toStep(module, () -> bindLaunched(module, route)));
   }
 
   private void bindLaunched(InstalledModule module, Route route) {
-    if (module.isRevoked()) {
-      return;
-    }
     try {
       module.validateProvidesOnly(route);
       module.validateRequirements();
@@ -133,6 +133,10 @@ public final class ServiceStack {
       contain(stuckModule, new ContractViolation("a handler did not return"));
     }
     for (Call call = pollCall(); call != null; call = pollCall()) {
+      if (call.getCaller().isRevoked()) {
+        call.discard();
+        continue;
+      }
       Handler handler = call.getEndpoint().route(call);
       if (handler != null) {
         dispatch(call, handler);
@@ -142,8 +146,9 @@ public final class ServiceStack {
 
   /** Drops all queued and waiting calls, and releases their buffers. */
   public void close() {
-    queue.forEach(Call::discard);
-    queue.clear();
+    for (Call call = pollCall(); call != null; call = pollCall()) {
+      call.discard();
+    }
     listeners.discardWaitingReplies();
   }
 
@@ -156,12 +161,12 @@ public final class ServiceStack {
   }
 
   private @Nullable Call pollCall() {
-    return launches.isEmpty() ? queue.poll() : launches.poll();
+    return continuations.isEmpty() ? queue.poll() : continuations.poll();
   }
 
   private void dispatch(Call call, Handler handler) {
     InstalledModule module = handler.module();
-    if (module.isRevoked() || call.getCaller().isRevoked()) {
+    if (module.isRevoked()) {
       call.discard();
       return;
     }
@@ -169,13 +174,13 @@ public final class ServiceStack {
     if (failure == null) {
       return;
     }
-    if (module.isSupervised()) {
+    if (failure instanceof MalformedMessageException && module.isActive()) {
+      malformedMessageCount++;
+      LOG.debug("{} dropped a malformed message", module, failure);
+    } else if (module.isSupervised()) {
       contain(module, failure);
     } else if (failure instanceof ContractViolation violation) {
       reportViolation(call.getCaller(), violation);
-    } else if (failure instanceof MalformedMessageException) {
-      malformedMessageCount++;
-      LOG.debug("{} dropped a malformed message", module, failure);
     } else {
       throw new IllegalStateException("the fixed module " + module + " failed", failure);
     }
@@ -199,14 +204,18 @@ public final class ServiceStack {
     queue.add(call);
   }
 
+  void enqueueContinuation(Call call) {
+    continuations.add(call);
+  }
+
   void enqueueFirst(Call call) {
-    queue.addFirst(call);
+    continuations.addFirst(call);
   }
 
   /** Puts calls that were waiting ahead of all queued calls, which they precede. */
   void resume(ArrayDeque<Call> waitingCalls) {
     while (!waitingCalls.isEmpty()) {
-      queue.addFirst(waitingCalls.removeLast());
+      enqueueFirst(waitingCalls.removeLast());
     }
   }
 

@@ -40,6 +40,10 @@ public final class AdaptiveTimeout {
     return Math.max(floorNanos, (long) (peakNanos * decay));
   }
 
+  public boolean isExtended() {
+    return getNanos() > floorNanos;
+  }
+
   /** Reports a needless expiry. Reports that arrive together count as one. */
   public void recordSpuriousExpiry() {
     long nowNanos = clock.getNanos();

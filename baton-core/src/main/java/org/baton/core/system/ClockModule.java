@@ -3,8 +3,9 @@ package org.baton.core.system;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
 import org.baton.core.platform.Platform;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
@@ -23,14 +24,19 @@ public final class ClockModule implements ProtocolModule, Clock {
   private static final long MAX_OVERSLEEP_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_SLEEP_NANOS = SECONDS.toNanos(1);
 
-  private record PendingAlarm(long deadlineNanos, long serial, Listener<Alarm> listener) {}
+  private record PendingAlarm(long deadlineNanos, long serial, Listener<Alarm> listener)
+      implements Comparable<PendingAlarm> {
+    @Override
+    public int compareTo(PendingAlarm other) {
+      int order = Long.compare(deadlineNanos, other.deadlineNanos);
+      return order != 0 ? order : Long.compare(serial, other.serial);
+    }
+  }
 
   private final ModuleContext context;
   private final Platform platform;
-  private final PriorityQueue<PendingAlarm> alarms =
-      new PriorityQueue<>(
-          Comparator.comparingLong(PendingAlarm::deadlineNanos)
-              .thenComparingLong(PendingAlarm::serial));
+  private final TreeSet<PendingAlarm> alarms = new TreeSet<>();
+  private final Map<Listener<Alarm>, PendingAlarm> alarmsByListener = new HashMap<>();
   private long platformNanos;
   private long runningNanos;
   private long alarmCount;
@@ -50,7 +56,12 @@ public final class ClockModule implements ProtocolModule, Clock {
 
   @Override
   public void schedule(long deadlineNanos, Listener<Alarm> listener) {
-    alarms.add(new PendingAlarm(deadlineNanos, alarmCount++, listener));
+    PendingAlarm alarm = new PendingAlarm(deadlineNanos, alarmCount++, listener);
+    PendingAlarm replaced = alarmsByListener.put(listener, alarm);
+    if (replaced != null) {
+      alarms.remove(replaced);
+    }
+    alarms.add(alarm);
   }
 
   /** Reads the platform's clock. Called between handlers. */
@@ -62,8 +73,10 @@ public final class ClockModule implements ProtocolModule, Clock {
 
   /** Queues the reply of each alarm that is due. */
   public void fireDueAlarms() {
-    while (!alarms.isEmpty() && alarms.element().deadlineNanos() <= runningNanos) {
-      context.getReplier(Clock.SERVICE, alarms.remove().listener()).onAlarm();
+    while (!alarms.isEmpty() && alarms.first().deadlineNanos() <= runningNanos) {
+      Listener<Alarm> listener = alarms.removeFirst().listener();
+      alarmsByListener.remove(listener);
+      context.getReplier(Clock.SERVICE, listener).onAlarm();
     }
   }
 
@@ -72,7 +85,7 @@ public final class ClockModule implements ProtocolModule, Clock {
     if (alarms.isEmpty()) {
       return MAX_SLEEP_NANOS;
     }
-    long deadlineNanos = Math.max(alarms.element().deadlineNanos(), runningNanos);
+    long deadlineNanos = Math.max(alarms.first().deadlineNanos(), runningNanos);
     return Math.min(deadlineNanos - runningNanos, MAX_SLEEP_NANOS);
   }
 }

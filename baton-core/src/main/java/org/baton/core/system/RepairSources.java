@@ -5,6 +5,7 @@ import java.util.List;
 import org.baton.api.Peer;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Randomness;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the member to ask for missing data. A few fixed neighbors come first, which bounds the
@@ -37,14 +38,14 @@ public final class RepairSources {
   /**
    * Returns the source for an attempt, counted from 0.
    *
-   * @param holderId a member that is known to have had the data
+   * @param holder a member that is known to have had the data
    * @param originId the member that created the data
    */
-  public Peer select(int attempt, long holderId, long originId) {
+  public Peer select(int attempt, @Nullable Peer holder, long originId) {
     Peer source =
         switch (attempt % CYCLE_LENGTH) {
           case 0, 2 -> neighbors.isEmpty() ? null : pickRandom(neighbors);
-          case 1 -> roster.findMember(holderId);
+          case 1 -> holder;
           case 3 -> roster.findMember(originId);
           default -> pickRandom(roster.getVoters());
         };

@@ -18,39 +18,39 @@ class SlotLogTest {
 
   @Test
   void chainOfALaterRoundReplacesAConflictingSuffix() {
-    log.merge(createChain(FIRST, FIRST, FIRST), 0);
+    merge(createChain(FIRST, FIRST, FIRST), 0);
 
-    log.merge(createChain(FIRST, SECOND), 0);
+    merge(createChain(FIRST, SECOND), 0);
 
     assertThat(log.getLast()).isEqualTo(new Position(SECOND, 2));
   }
 
   @Test
   void chainOfAnEarlierRoundIsIgnoredHoweverLong() {
-    log.merge(createChain(FIRST, SECOND), 0);
+    merge(createChain(FIRST, SECOND), 0);
 
-    assertThat(log.merge(createChain(FIRST, FIRST, FIRST, FIRST), 0)).isEmpty();
+    assertThat(merge(createChain(FIRST, FIRST, FIRST, FIRST), 0)).isEmpty();
   }
 
   @Test
   void decidedSlotsOfAnEarlierRoundReplaceUndecidedOnes() {
-    log.merge(createChain(FIRST, SECOND), 0);
+    merge(createChain(FIRST, SECOND), 0);
 
-    log.merge(createChain(FIRST, FIRST), 2);
+    merge(createChain(FIRST, FIRST), 2);
 
     assertThat(log.getLast()).isEqualTo(new Position(FIRST, 2));
   }
 
   @Test
   void slotWithoutItsPredecessorIsNotAppended() {
-    log.merge(createChain(FIRST), 0);
+    merge(createChain(FIRST), 0);
 
-    assertThat(log.merge(createChain(SECOND, SECOND).subList(1, 2), 0)).isEmpty();
+    assertThat(merge(createChain(SECOND, SECOND).subList(1, 2), 0)).isEmpty();
   }
 
   @Test
   void decisionAppliesOnlyToTheSameChain() {
-    log.merge(createChain(FIRST, FIRST), 0);
+    merge(createChain(FIRST, FIRST), 0);
 
     assertThat(log.decide(new Position(SECOND, 2), 0)).isFalse();
     assertThat(log.decide(new Position(THIRD, 9), 0)).isFalse();
@@ -60,23 +60,27 @@ class SlotLogTest {
 
   @Test
   void truncationWithdrawsHeldSlots() {
-    log.merge(createChain(FIRST, FIRST, FIRST), 0);
+    merge(createChain(FIRST, FIRST, FIRST), 0);
     log.advanceHeld(_ -> true);
 
-    log.merge(createChain(FIRST, SECOND), 0);
+    merge(createChain(FIRST, SECOND), 0);
 
     assertThat(log.getHeld()).isEqualTo(new Position(FIRST, 1));
   }
 
   @Test
   void chainForAnEarlierEpochEndsAtItsBoundary() {
-    log.merge(createChain(FIRST, FIRST, Round.firstOf(2)), 0);
+    merge(createChain(FIRST, FIRST, Round.firstOf(2)), 0);
     log.decide(log.getLast(), 0);
 
-    LogMessage.Chain chain = log.readChain(1, 1);
+    LogMessage.Chain chain = log.readChain(1, 1, 0);
 
     assertThat(chain.slots()).extracting(Slot::index).containsExactly(1L, 2L);
     assertThat(chain.decision()).isEqualTo(new Position(FIRST, 2));
+  }
+
+  private List<Slot> merge(List<Slot> chain, long decidedIndex) {
+    return log.merge(chain, chain.getLast().getPosition(), decidedIndex);
   }
 
   private static List<Slot> createChain(Round... rounds) {

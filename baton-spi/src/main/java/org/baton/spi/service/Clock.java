@@ -14,7 +14,7 @@ public interface Clock {
    */
   long getNanos();
 
-  /** Replies to {@code listener} once the time has reached {@code deadlineNanos}. */
+  /** Replies to {@code listener} at {@code deadlineNanos}, and cancels its pending alarm. */
   void schedule(long deadlineNanos, Listener<Alarm> listener);
 
   /** The replies. */

@@ -49,11 +49,8 @@ public final class Timer {
   }
 
   private void onAlarm() {
-    long nowNanos = clock.getNanos();
-    if (nowNanos >= alarmNanos) {
-      alarmNanos = NEVER;
-    }
-    if (nowNanos >= deadlineNanos) {
+    alarmNanos = NEVER;
+    if (clock.getNanos() >= deadlineNanos) {
       deadlineNanos = NEVER;
       action.run();
     } else {

@@ -31,7 +31,7 @@ public interface VoteLog {
    */
   void sendSlot(long slotIndex, List<Peer> destinations, Listener<Relay> listener);
 
-  /** Sends the votes that this member has collected, to each destination that lacks some. */
+  /** Sends the collected votes for undecided slots, to each destination that lacks some. */
   void sendVotes(List<Peer> destinations);
 
   /** Sends the latest decision to each destination to which it has not been sent. */

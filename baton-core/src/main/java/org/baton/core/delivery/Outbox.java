@@ -1,0 +1,12 @@
+package org.baton.core.delivery;
+
+import org.baton.spi.Service;
+
+/** The state of this member's sending side. */
+public interface Outbox {
+  Service<Outbox, Service.None, Service.None> SERVICE =
+      Service.of(Outbox.class, Service.None.class, Service.None.class);
+
+  /** Tells whether the latest runs were ordered only after they bypassed the multicast module. */
+  boolean dependsOnBypass();
+}
