@@ -74,3 +74,12 @@ The simulator found both as false alarms.
 - "The last announced view defines the quorum." A joiner counts, and a leaver stops counting, one commit round before
   applications are told. Liveness is now waived if either view lacks a majority. To keep that narrow, a crashed joiner
   stops counting once a message sent a second after its crash is accepted, which proves that it was never promoted.
+
+## Generations
+
+After a restart from disk, indexes beyond the recovered one are used again, so an index no longer names one message.
+Checking each generation by itself would have missed the property that matters most, that the recovered prefix is the
+old one. Instead each index is attributed to the generation that ordered it, and hashes are compared whenever that origin
+is the same. The check of accepted messages needed no change: the per-sender cells pass through the archived snapshot
+and the replay to the final survivors. The member that restarts the group receives old views and swaps again; those
+callbacks are ignored, since their times would otherwise look like commits without a majority.

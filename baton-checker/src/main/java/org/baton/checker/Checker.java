@@ -24,6 +24,7 @@ public final class Checker {
     ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     new SwapCheck(timeline, findings.apply(Invariant.SWAP_ATOMICITY)).run();
     new MajorityCheck(timeline, findings.apply(Invariant.MAJORITY_REQUIRED)).run();
+    new RestartCheck(timeline, findings).run();
     new RemovalCheck(timeline, findings.apply(Invariant.CRASH_REMOVAL_WITHIN_5_S)).run();
     new RejoinCheck(timeline, findings.apply(Invariant.REJOIN_AS_NEW_MEMBER)).run();
     new ProgressCheck(timeline, findings.apply(Invariant.NO_DEADLOCK)).run();

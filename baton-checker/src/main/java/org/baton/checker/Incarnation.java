@@ -9,12 +9,17 @@ import java.util.stream.Stream;
 import org.baton.api.Termination;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryEvent;
+import org.baton.checker.history.HistoryEvent.Restarted;
+import org.baton.checker.history.HistoryEvent.SwapReported;
 import org.baton.checker.history.HistoryEvent.Terminated;
 import org.baton.checker.history.HistoryEvent.ViewInstalled;
 
 /** One history, joined with the faults that were aimed at it. */
 public final class Incarnation {
   private final History history;
+  private final long generation;
+  private final boolean mayOnlyHaveReplayed;
+  private final List<HistoryEvent> events;
   private final List<ViewInstalled> views;
   private final Optional<Terminated> termination;
   private final long killNanos;
@@ -25,12 +30,23 @@ public final class Incarnation {
   private final List<TimeSpan> degradedSpans;
 
   /** {@code successorNanos} is when the member's next incarnation started. */
-  Incarnation(History history, long successorNanos, FaultLog log) {
+  Incarnation(History history, long successorNanos, FaultLog log, boolean runHasRestarts) {
     this.history = history;
     List<Fault> faults =
         log.faults().stream().filter(f -> f.members().contains(history.getMemberIndex())).toList();
     TimeSpan tenure = new TimeSpan(history.getStartNanos(), successorNanos);
-    views = history.getEvents(ViewInstalled.class);
+    Optional<Restarted> restart = history.findFirst(Restarted.class);
+    generation = restart.map(Restarted::generation).orElse(Generations.FIRST);
+    mayOnlyHaveReplayed =
+        runHasRestarts
+            && restart.isEmpty()
+            && history.getEvents(ViewInstalled.class).stream()
+                .noneMatch(view -> view.memberIds().contains(history.getId()));
+    List<HistoryEvent> recorded = history.getEvents();
+    int replayedCount =
+        mayOnlyHaveReplayed ? recorded.size() : restart.map(recorded::indexOf).orElse(0);
+    events = recorded.subList(replayedCount, recorded.size());
+    views = selectEvents(ViewInstalled.class);
     termination = history.findFirst(Terminated.class).filter(e -> e.timeNanos() < log.endNanos());
     killNanos = findFirstTime(faults, Fault.Kind.KILL, tenure);
     stopNanos =
@@ -75,6 +91,30 @@ public final class Incarnation {
       spans.add(new TimeSpan(startNanos, NEVER));
     }
     return spans;
+  }
+
+  private <E extends HistoryEvent> List<E> selectEvents(Class<E> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  public long getGeneration() {
+    return generation;
+  }
+
+  /**
+   * Returns whether its history may be a replay of the archive in a restart that did not finish.
+   */
+  boolean mayOnlyHaveReplayed() {
+    return mayOnlyHaveReplayed;
+  }
+
+  /** Returns the events of its own generation, which excludes a replay of the archive. */
+  public List<HistoryEvent> getEvents() {
+    return events;
+  }
+
+  List<SwapReported> getSwapReports() {
+    return selectEvents(SwapReported.class);
   }
 
   public History getHistory() {

@@ -42,7 +42,7 @@ final class MajorityCheck {
     }
     GroupView previous = null;
     for (GroupView view : timeline.getViews().values()) {
-      if (previous != null) {
+      if (previous != null && previous.getGeneration() == view.getGeneration()) {
         checkView(previous, view);
       }
       previous = view;
@@ -155,7 +155,7 @@ final class MajorityCheck {
     Map<String, Long> requestTimes = new HashMap<>();
     Map<String, Map.Entry<Incarnation, Long>> firstCompletions = new LinkedHashMap<>();
     for (Incarnation member : timeline.getMembers()) {
-      for (HistoryEvent event : member.getHistory().getEvents()) {
+      for (HistoryEvent event : member.getEvents()) {
         if (event instanceof HistoryEvent.SwapRequested request) {
           requestTimes.merge(request.swapId(), event.timeNanos(), Math::min);
         } else if (event instanceof HistoryEvent.SwapReported report
@@ -196,7 +196,8 @@ final class MajorityCheck {
                   outage.getDurationNanos() <= MAX_BACKLOG_NANOS
                       || timeline.getMembers().stream()
                           .anyMatch(member -> outage.overlapsAny(member.getImpairments()));
-              if (causeNanos >= outageNanos || !mayBeDelayed) {
+              // On a virtual clock, a commit and the fault that it triggers have the same time.
+              if ((causeNanos >= outageNanos && outageNanos < timeNanos) || !mayBeDelayed) {
                 findings.addViolation(
                     observer,
                     "committed",

@@ -17,13 +17,16 @@ import org.baton.checker.history.HistoryEvent;
 final class OrderCheck {
   private static final int MAX_SEARCH_DISTANCE = 8192;
 
+  /** A restart reuses indexes, so only the generation of origin makes one unique. */
+  private record Position(long origin, long index) {}
+
   private record Checkpoint(Incarnation member, long runningHash) {}
 
   private final Timeline timeline;
   private final Findings order;
   private final Findings contiguity;
   private final Findings fifo;
-  private final Map<Long, Checkpoint> checkpoints = new HashMap<>();
+  private final Map<Position, Checkpoint> checkpoints = new HashMap<>();
   private final Set<Incarnation> diverged = new HashSet<>();
 
   OrderCheck(Timeline timeline, Function<Invariant, Findings> findings) {
@@ -39,11 +42,21 @@ final class OrderCheck {
       Stream.of(order, contiguity, fifo).forEach(findings -> findings.addChecked(deliveryCount));
       reportAnomalies(member);
       compareCheckpoints(member);
-      compareLastDelivery(member);
+      findRunningHash(member, member.getLastIndex())
+          .ifPresent(hash -> compareHash(member, member.getLastIndex(), hash));
+      member
+          .getHistory()
+          .findFirst(HistoryEvent.Restarted.class)
+          .filter(restart -> restart.deliveredIndex() == restart.recoveredIndex())
+          .ifPresent(
+              restart ->
+                  compareHash(member, restart.recoveredIndex(), (int) restart.runningHash()));
     }
-    timeline.getMembers().stream()
-        .max(Comparator.comparingLong(Incarnation::getLastIndex))
-        .ifPresent(this::requireSurvivorsToReach);
+    timeline.getSurvivors().forEach(this::requireCompleteSequence);
+  }
+
+  private long findOrigin(Incarnation member, long index) {
+    return timeline.getGenerations().findOrigin(member, index);
   }
 
   private void reportAnomalies(Incarnation member) {
@@ -82,37 +95,44 @@ final class OrderCheck {
         .getDeliveries()
         .forEachCheckpoint(
             (index, runningHash) -> {
+              long origin = findOrigin(member, index);
               Checkpoint reference =
-                  checkpoints.computeIfAbsent(index, _ -> new Checkpoint(member, runningHash));
-              if (reference.runningHash() != runningHash) {
+                  checkpoints.computeIfAbsent(
+                      new Position(origin, index), _ -> new Checkpoint(member, runningHash));
+              if (origin != Generations.UNKNOWN && reference.runningHash() != runningHash) {
                 reportDivergence(member, reference.member(), index);
               }
             });
   }
 
-  private void compareLastDelivery(Incarnation member) {
-    long index = member.getLastIndex();
-    OptionalInt ownHash = findRunningHash(member, index);
-    if (ownHash.isEmpty()) {
-      return;
-    }
+  /** Compares a hash between two checkpoints with that of every member which retained it. */
+  private void compareHash(Incarnation member, long index, int ownHash) {
+    long origin = findOrigin(member, index);
     boolean isOvertaken = false;
     boolean isConfirmed = false;
     for (Incarnation other : timeline.getMembers()) {
+      if (index == 0
+          || origin == Generations.UNKNOWN
+          || other.equals(member)
+          || findOrigin(other, index) != origin) {
+        continue;
+      }
       OptionalInt otherHash = findRunningHash(other, index);
-      if (otherHash.isPresent() && !otherHash.equals(ownHash)) {
+      if (otherHash.isPresent() && otherHash.getAsInt() != ownHash) {
         reportDivergence(member, other, index);
       }
-      isOvertaken |= other.getLastIndex() > index;
+      isOvertaken |=
+          other.getLastIndex() > index
+              && other.getHistory().getDeliveries().getRestoredIndex() <= index;
       isConfirmed |= other.getLastIndex() > index && otherHash.isPresent();
     }
     if (isOvertaken && !isConfirmed) {
       order.addNote(
           "no member that continued retained the running hash at index",
           index,
-          "where",
+          "so the order on",
           member,
-          "stopped, so the order after its last checkpoint is unverified");
+          "between its previous checkpoint and that index is unverified");
     }
   }
 
@@ -136,20 +156,24 @@ final class OrderCheck {
     order.addViolation(member, "and", other, "differ at or before index", firstIndex);
   }
 
-  private void requireSurvivorsToReach(Incarnation furthest) {
-    for (Incarnation survivor : timeline.getSurvivors()) {
-      if (survivor.getLastIndex() < furthest.getLastIndex()) {
-        contiguity.addViolation(
-            "surviving",
-            survivor,
-            "ended at index",
-            survivor.getLastIndex(),
-            "but",
-            furthest,
-            "delivered index",
-            furthest.getLastIndex());
-      }
-    }
+  private void requireCompleteSequence(Incarnation survivor) {
+    timeline.getMembers().stream()
+        .filter(
+            other ->
+                other.getGeneration() == survivor.getGeneration()
+                    && other.getLastIndex() > survivor.getLastIndex())
+        .max(Comparator.comparingLong(Incarnation::getLastIndex))
+        .ifPresent(
+            furthest ->
+                contiguity.addViolation(
+                    "surviving",
+                    survivor,
+                    "ended at index",
+                    survivor.getLastIndex(),
+                    "but",
+                    furthest,
+                    "delivered index",
+                    furthest.getLastIndex()));
   }
 
   private static OptionalInt findRunningHash(Incarnation member, long index) {

@@ -100,11 +100,19 @@ final class RejoinCheck {
                         || e instanceof HistoryEvent.SwapReported
                         || e instanceof HistoryEvent.RolesChanged)
             .findFirst();
+    // A founder without a snapshot starts, or replays the archive, from index 1.
     boolean isFounder =
-        timeline
-            .findAdmission(member)
-            .filter(view -> view.id() == timeline.getViews().firstKey())
-            .isPresent();
+        member.mayOnlyHaveReplayed()
+            || timeline
+                .findAdmission(member)
+                .map(view -> timeline.getViews().headMap(view.id()).values())
+                .filter(
+                    earlier ->
+                        earlier.stream()
+                            .allMatch(view -> view.getGeneration() < member.getGeneration()))
+                .isPresent()
+            || (member.getGeneration() != Generations.FIRST
+                && timeline.findAdmission(member).isEmpty());
     if (firstCallback.isEmpty() || (isFounder && restores.isEmpty())) {
       return;
     }

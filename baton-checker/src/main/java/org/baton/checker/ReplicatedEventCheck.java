@@ -74,9 +74,15 @@ final class ReplicatedEventCheck {
 
   static void check(
       Timeline timeline, Findings findings, Function<Incarnation, List<Observation>> observations) {
-    ReplicatedEventCheck check = new ReplicatedEventCheck(timeline, findings);
-    timeline.getMembers().forEach(member -> check.compare(member, observations.apply(member)));
-    timeline.getMembers().forEach(check::requireCompleteness);
+    Map<Long, List<Incarnation>> membersByGeneration =
+        timeline.getMembers().stream()
+            .filter(member -> !member.mayOnlyHaveReplayed())
+            .collect(Collectors.groupingBy(Incarnation::getGeneration));
+    for (List<Incarnation> members : membersByGeneration.values()) {
+      ReplicatedEventCheck check = new ReplicatedEventCheck(timeline, findings);
+      members.forEach(member -> check.compare(member, observations.apply(member)));
+      members.forEach(check::requireCompleteness);
+    }
   }
 
   private void compare(Incarnation member, List<Observation> observations) {

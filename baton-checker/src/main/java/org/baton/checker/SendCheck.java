@@ -1,5 +1,6 @@
 package org.baton.checker;
 
+import java.util.Optional;
 import java.util.function.Function;
 import org.baton.checker.history.DeliveryLog;
 import org.baton.checker.history.DeliveryLog.SenderProgress;
@@ -91,7 +92,15 @@ final class SendCheck {
     }
   }
 
+  private boolean precedesForcedRestart(Incarnation member) {
+    return timeline.getGenerations().listRestartsAfter(member.getGeneration()).stream()
+        .anyMatch(HistoryEvent.Restarted::forced);
+  }
+
   private void checkAccepted(Incarnation sender) {
+    if (precedesForcedRestart(sender)) {
+      return;
+    }
     SendLog sends = sender.getHistory().getSends();
     for (Incarnation survivor : timeline.getSurvivors()) {
       accepted.addChecked(sends.getAcceptedSequence());
@@ -110,7 +119,10 @@ final class SendCheck {
     }
   }
 
-  /** A message whose result is unknown is delivered by all survivors, or by no member at all. */
+  /**
+   * A message whose result is unknown is delivered by all survivors, or by nobody in their
+   * generation.
+   */
   private void checkUnknown(Incarnation sender, SentMessages sent) {
     long acceptedSequence = sender.getHistory().getSends().getAcceptedSequence();
     long unknownCount = sent.getHighestSequence() + sent.getInterruptedCount() - acceptedSequence;
@@ -118,8 +130,8 @@ final class SendCheck {
       return;
     }
     refused.addChecked(unknownCount);
-    long highest = findHighestDelivered(sender.getId());
     for (Incarnation survivor : timeline.getSurvivors()) {
+      long highest = findHighestDelivered(sender.getId(), survivor.getGeneration());
       if (highest > acceptedSequence && getLastSequence(survivor, sender.getId()) < highest) {
         refused.addViolation(
             "sequence",
@@ -132,42 +144,69 @@ final class SendCheck {
     }
   }
 
+  /** An answer is final, so it must also hold in all later generations. */
   private void checkResolution(Incarnation resolver, HistoryEvent.Resolved event) {
     refused.addChecked(1);
     long senderId = event.id().senderId();
-    boolean isDelivered = event.id().sequence() <= findHighestDelivered(senderId);
-    boolean knowsRemoval =
+    long sequence = event.id().sequence();
+    Optional<GroupView> knownRemoval =
         timeline
             .findMember(senderId)
             .flatMap(timeline::findRemoval)
             .filter(
                 removal ->
-                    resolver.getViewIdAt(event.timeNanos() - TimeSpan.MILLISECOND) >= removal.id())
-            .isPresent();
-    boolean isWrong =
+                    resolver.getViewIdAt(event.timeNanos() - TimeSpan.MILLISECOND) >= removal.id());
+    String contradiction =
         switch (event.resolution()) {
-          case DELIVERED -> !isDelivered && !timeline.getSurvivors().isEmpty();
-          case NEVER_DELIVERED -> isDelivered;
-          case PENDING, SENDER_UNKNOWN -> knowsRemoval;
+          case DELIVERED ->
+              !precedesForcedRestart(resolver)
+                      && timeline.getSurvivors().stream()
+                          .anyMatch(survivor -> getLastSequence(survivor, senderId) < sequence)
+                  ? "a survivor lacks it"
+                  : "";
+          case NEVER_DELIVERED ->
+              sequence <= findHighestDelivered(senderId, resolver.getGeneration())
+                  ? "it was delivered"
+                  : "";
+          // The answer waits until the removal is durable, which a later acceptance proves.
+          case PENDING ->
+              knownRemoval
+                      .filter(
+                          removal ->
+                              resolver
+                                      .getHistory()
+                                      .getSends()
+                                      .findFirstAcceptanceOfSendAfter(removal.timeNanos() + 1)
+                                  < event.timeNanos())
+                      .isPresent()
+                  ? "the sender had been removed"
+                  : "";
+          case SENDER_UNKNOWN ->
+              knownRemoval.isPresent()
+                      && timeline.getGenerations().getRestarts().values().stream()
+                          .noneMatch(HistoryEvent.Restarted::forced)
+                  ? "the sender had been a member"
+                  : "";
         };
-    if (isWrong) {
+    if (!contradiction.isEmpty()) {
       refused.addViolation(
           resolver,
           "resolved sequence",
-          event.id().sequence(),
+          sequence,
           "of",
           timeline.formatMember(senderId),
           "as",
           event.resolution(),
           "at",
           timeline.formatTime(event.timeNanos()),
-          "but it was",
-          isDelivered ? "delivered" : "never delivered");
+          "but",
+          contradiction);
     }
   }
 
-  private long findHighestDelivered(long senderId) {
+  private long findHighestDelivered(long senderId, long minGeneration) {
     return timeline.getMembers().stream()
+        .filter(member -> member.getGeneration() >= minGeneration)
         .mapToLong(member -> getLastSequence(member, senderId))
         .max()
         .orElse(0);

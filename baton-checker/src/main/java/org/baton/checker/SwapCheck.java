@@ -17,9 +17,12 @@ import org.baton.checker.history.HistoryEvent.SwapReported;
 final class SwapCheck {
   private static final long MAX_PREPARATION_NANOS = 20 * TimeSpan.SECOND;
 
+  /** A restart can lose the outcome of a swap, and abort it. */
+  private record SwapKey(long generation, String id) {}
+
   private final Timeline timeline;
   private final Findings findings;
-  private final Map<String, SwapRecord> outcomes = new HashMap<>();
+  private final Map<SwapKey, SwapRecord> outcomes = new HashMap<>();
   private final Map<String, Integer> requestCounts = new HashMap<>();
 
   SwapCheck(Timeline timeline, Findings findings) {
@@ -32,7 +35,7 @@ final class SwapCheck {
         timeline,
         findings,
         member ->
-            listReports(member).stream()
+            member.getSwapReports().stream()
                 .map(
                     e ->
                         new ReplicatedEventCheck.Observation(
@@ -54,8 +57,8 @@ final class SwapCheck {
     checkBoundModules();
   }
 
-  private static List<SwapReported> listReports(Incarnation member) {
-    return member.getHistory().getEvents(SwapReported.class);
+  static boolean installsModules(SwapRecord swap) {
+    return swap.state() == State.COMPLETED || swap.state() == State.ROLLED_BACK;
   }
 
   private static boolean isOutcome(State state) {
@@ -83,7 +86,7 @@ final class SwapCheck {
 
   private void checkSerialization(Incarnation member) {
     SwapReported open = null;
-    for (SwapReported report : listReports(member)) {
+    for (SwapReported report : member.getSwapReports()) {
       SwapRecord swap = report.swap();
       boolean isOpenSwap = open != null && open.swap().id().equals(swap.id());
       if (open != null
@@ -105,7 +108,7 @@ final class SwapCheck {
         open = null;
       }
       if (isOutcome(swap.state())) {
-        outcomes.putIfAbsent(swap.id(), swap);
+        outcomes.putIfAbsent(new SwapKey(member.getGeneration(), swap.id()), swap);
       }
     }
     if (open != null && timeline.getSurvivors().contains(member)) {
@@ -128,7 +131,7 @@ final class SwapCheck {
     for (var result : requester.getHistory().getEvents(HistoryEvent.SwapReturned.class)) {
       findings.addChecked(1);
       SwapRecord returned = result.swap();
-      SwapRecord outcome = outcomes.get(returned.id());
+      SwapRecord outcome = outcomes.get(new SwapKey(requester.getGeneration(), returned.id()));
       boolean isRepeat = requestCounts.getOrDefault(returned.id(), 0) > 1;
       boolean isCorrect =
           switch (returned.state()) {
@@ -136,7 +139,11 @@ final class SwapCheck {
             case REJECTED -> outcome == null || isRepeat;
             case ROLLED_BACK -> true;
             case COMPLETED, VALIDATED, ABORTED ->
-                outcome == null ? timeline.getSurvivors().isEmpty() : outcome.equals(returned);
+                outcome == null
+                    ? timeline.getSurvivors().stream()
+                        .noneMatch(
+                            survivor -> survivor.getGeneration() == requester.getGeneration())
+                    : outcome.equals(returned);
           };
       if (!isCorrect) {
         findings.addViolation(
@@ -158,7 +165,7 @@ final class SwapCheck {
           .findFirst(HistoryEvent.Finished.class)
           .ifPresent(
               finished -> {
-                if (listReports(survivor).stream()
+                if (survivor.getSwapReports().stream()
                     .allMatch(e -> e.timeNanos() < timeline.getFaultLog().endNanos())) {
                   variants.putIfAbsent(Set.copyOf(finished.modules()), survivor);
                   requireInstalledModules(survivor, finished.modules());
@@ -172,9 +179,9 @@ final class SwapCheck {
 
   private void requireInstalledModules(Incarnation survivor, List<ModuleSpec> bound) {
     Map<ModuleKind, ModuleSpec> expected = new EnumMap<>(ModuleKind.class);
-    listReports(survivor).stream()
+    survivor.getSwapReports().stream()
         .map(SwapReported::swap)
-        .filter(swap -> swap.state() == State.COMPLETED || swap.state() == State.ROLLED_BACK)
+        .filter(SwapCheck::installsModules)
         .forEach(swap -> swap.modules().forEach(module -> expected.put(module.kind(), module)));
     if (!bound.containsAll(expected.values())) {
       findings.addViolation(

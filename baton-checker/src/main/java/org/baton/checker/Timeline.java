@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.baton.api.Termination;
 import org.baton.checker.history.History;
+import org.baton.checker.history.HistoryEvent;
 import org.baton.checker.history.HistoryEvent.ViewInstalled;
 
 /** The course of a run, derived from its histories and its fault log. */
@@ -30,6 +31,7 @@ public final class Timeline {
   private static final long VIEW_DELIVERY_NANOS = SECOND;
 
   private final FaultLog log;
+  private final Generations generations;
   private final List<Incarnation> members = new ArrayList<>();
   private final Map<Long, Incarnation> membersById = new HashMap<>();
   private final NavigableMap<Long, GroupView> views = new TreeMap<>();
@@ -44,6 +46,12 @@ public final class Timeline {
 
   public Timeline(List<History> histories, FaultLog log) {
     this.log = log;
+    generations = new Generations(histories);
+    boolean hasRestarts =
+        !generations.getRestarts().isEmpty()
+            || histories.stream()
+                .flatMap(history -> history.findFirst(HistoryEvent.Terminated.class).stream())
+                .anyMatch(e -> e.termination().cause() == Termination.Cause.RESTARTED);
     List<History> ordered =
         histories.stream()
             .sorted(
@@ -55,7 +63,8 @@ public final class Timeline {
       boolean isReplaced =
           i + 1 < ordered.size() && ordered.get(i + 1).getMemberIndex() == history.getMemberIndex();
       members.add(
-          new Incarnation(history, isReplaced ? ordered.get(i + 1).getStartNanos() : NEVER, log));
+          new Incarnation(
+              history, isReplaced ? ordered.get(i + 1).getStartNanos() : NEVER, log, hasRestarts));
       membersById.putIfAbsent(history.getId(), members.getLast());
     }
     collectViews();
@@ -116,6 +125,17 @@ public final class Timeline {
         && !TimeSpan.anyContains(getOutages(member), lastNanos);
   }
 
+  Generations getGenerations() {
+    return generations;
+  }
+
+  /** Returns the last view of {@code generation}, or of the latest one before it. */
+  Optional<GroupView> findLastView(long generation) {
+    return views.descendingMap().values().stream()
+        .filter(view -> view.getGeneration() <= generation)
+        .findFirst();
+  }
+
   public FaultLog getFaultLog() {
     return log;
   }
@@ -169,6 +189,7 @@ public final class Timeline {
             ? NEVER
             : member.getStopNanos();
     return findRemoval(member)
+        .filter(view -> view.getGeneration() == member.getGeneration())
         .filter(view -> view.timeNanos() < Math.min(endNanos, member.getLeaveNanos()));
   }
 
@@ -194,6 +215,11 @@ public final class Timeline {
 
   private boolean mayLackMajority(Incarnation member, long timeNanos) {
     return findViewAt(timeNanos)
+        .flatMap(
+            view ->
+                view.getGeneration() > member.getGeneration()
+                    ? findLastView(member.getGeneration())
+                    : Optional.of(view))
         .filter(
             view ->
                 connectivity.mayLackMajority(

@@ -86,6 +86,10 @@ final class DeliveryRecorder {
     return lastIndex;
   }
 
+  long getRunningHash() {
+    return runningHash;
+  }
+
   void recordDelivery(Message message, long nowNanos) {
     long index = message.index();
     long sequence = message.sequence();

@@ -20,6 +20,7 @@ import org.baton.checker.history.HistoryEvent.Identified;
 import org.baton.checker.history.HistoryEvent.IndexSkipped;
 import org.baton.checker.history.HistoryEvent.LeaveRequested;
 import org.baton.checker.history.HistoryEvent.Resolved;
+import org.baton.checker.history.HistoryEvent.Restarted;
 import org.baton.checker.history.HistoryEvent.Restored;
 import org.baton.checker.history.HistoryEvent.RolesChanged;
 import org.baton.checker.history.HistoryEvent.SequenceSkipped;
@@ -63,6 +64,13 @@ final class EventCodec {
           case SequenceSkipped e ->
               out.putLong(14).putLong(e.index()).putMessageId(e.id()).putLong(e.expected());
           case Finished e -> out.putLong(15).putModules(e.modules());
+          case Restarted e ->
+              out.putLong(16)
+                  .putLong(e.deliveredIndex())
+                  .putLong(e.runningHash())
+                  .putLong(e.generation())
+                  .putLong(e.recoveredIndex())
+                  .putLong(e.forced() ? 1 : 0);
         };
     return complete.bytes.toByteArray();
   }
@@ -88,6 +96,9 @@ final class EventCodec {
       case 13 -> new IndexSkipped(time, in.getLong(), in.getLong());
       case 14 -> new SequenceSkipped(time, in.getLong(), readMessageId(in), in.getLong());
       case 15 -> new Finished(time, readModules(in));
+      case 16 ->
+          new Restarted(
+              time, in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0);
       default -> throw new IllegalArgumentException("unknown history event type " + code);
     };
   }

@@ -18,6 +18,16 @@ public sealed interface HistoryEvent {
   /** {@code snapshotIndex} is the index at which the donor really took the snapshot. */
   record Restored(long timeNanos, long index, long snapshotIndex) implements HistoryEvent {}
 
+  /** {@code runningHash} is the member's own, at its last index {@code deliveredIndex}. */
+  record Restarted(
+      long timeNanos,
+      long deliveredIndex,
+      long runningHash,
+      long generation,
+      long recoveredIndex,
+      boolean forced)
+      implements HistoryEvent {}
+
   record SnapshotTaken(long timeNanos, long index) implements HistoryEvent {}
 
   /** {@code deliveredIndex} is the member's own last index at the callback. */

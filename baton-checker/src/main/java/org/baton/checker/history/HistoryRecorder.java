@@ -14,6 +14,7 @@ import org.baton.api.Message;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
 import org.baton.api.Resolution;
+import org.baton.api.Restart;
 import org.baton.api.Roles;
 import org.baton.api.Snapshot;
 import org.baton.api.SwapRecord;
@@ -193,6 +194,19 @@ public final class HistoryRecorder {
           new HistoryEvent.RolesChanged(
               clock.getAsLong(), listIds(roles.coordinators()), listIds(roles.demoted())));
       application.onRoles(roles);
+    }
+
+    @Override
+    public void onRestart(Restart restart) {
+      recordEvent(
+          new HistoryEvent.Restarted(
+              clock.getAsLong(),
+              deliveries.getLastIndex(),
+              deliveries.getRunningHash(),
+              restart.generation(),
+              restart.recoveredIndex(),
+              restart.forced()));
+      application.onRestart(restart);
     }
 
     @Override

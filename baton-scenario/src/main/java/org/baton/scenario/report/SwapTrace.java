@@ -39,7 +39,7 @@ final class SwapTrace {
     Function<String, SwapTrace> traceOf = id -> traces.computeIfAbsent(id, SwapTrace::new);
     for (Incarnation member : timeline.getMembers()) {
       SwapTrace lastCompleted = null;
-      for (HistoryEvent event : member.getHistory().getEvents()) {
+      for (HistoryEvent event : member.getEvents()) {
         if (event instanceof HistoryEvent.SwapRequested request) {
           traceOf.apply(request.swapId()).addRequest(member, event.timeNanos());
         } else if (event instanceof HistoryEvent.SwapReturned result

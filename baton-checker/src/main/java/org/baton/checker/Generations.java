@@ -1,0 +1,59 @@
+package org.baton.checker;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.baton.checker.history.History;
+import org.baton.checker.history.HistoryEvent.Restarted;
+
+/**
+ * The restarts of a run. A generation's sequence is its predecessor's up to the recovered index,
+ * followed by new messages.
+ */
+final class Generations {
+  static final long FIRST = 1;
+  static final long UNKNOWN = -1;
+
+  private final NavigableMap<Long, Restarted> restarts = new TreeMap<>();
+
+  Generations(List<History> histories) {
+    histories.stream()
+        .flatMap(history -> history.findFirst(Restarted.class).stream())
+        .sorted(Comparator.comparingLong(Restarted::timeNanos))
+        .forEach(restart -> restarts.putIfAbsent(restart.generation(), restart));
+  }
+
+  /** Returns the first report of each restart, by generation. */
+  NavigableMap<Long, Restarted> getRestarts() {
+    return restarts;
+  }
+
+  Collection<Restarted> listRestartsAfter(long generation) {
+    return restarts.tailMap(generation, false).values();
+  }
+
+  /** Returns whether no later restart lost the message at {@code index} of {@code generation}. */
+  boolean isRetained(long generation, long index) {
+    return listRestartsAfter(generation).stream()
+        .allMatch(restart -> index <= restart.recoveredIndex());
+  }
+
+  /**
+   * Returns the generation that ordered the message which {@code member} has at {@code index}, or
+   * {@link #UNKNOWN}. Two members must agree on an index if its origin is the same.
+   */
+  long findOrigin(Incarnation member, long index) {
+    if (member.mayOnlyHaveReplayed()) {
+      return isRetained(FIRST, index) ? FIRST : UNKNOWN;
+    }
+    for (Restarted restart :
+        restarts.headMap(member.getGeneration(), true).descendingMap().values()) {
+      if (index > restart.recoveredIndex()) {
+        return restart.generation();
+      }
+    }
+    return FIRST;
+  }
+}

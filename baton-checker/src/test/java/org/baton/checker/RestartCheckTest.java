@@ -1,0 +1,170 @@
+package org.baton.checker;
+
+import static org.baton.checker.Invariant.ACCEPTED_DELIVERED;
+import static org.baton.checker.Invariant.MAJORITY_REQUIRED;
+import static org.baton.checker.Invariant.REFUSED_NEVER_DELIVERED;
+import static org.baton.checker.Invariant.SWAP_ATOMICITY;
+import static org.baton.checker.Invariant.TOTAL_ORDER;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.baton.api.Member;
+import org.baton.api.MessageId;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Refusal;
+import org.baton.api.Resolution;
+import org.baton.api.Restart;
+import org.baton.api.SwapRecord.State;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.checker.fixture.ScriptedGroup.Sent;
+import org.baton.checker.fixture.ScriptedMember;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Tests the invariants across restarts from disk. */
+class RestartCheckTest extends CheckerTestBase {
+  private final List<Sent> archive = new ArrayList<>();
+  private byte[] snapshot;
+  private long snapshotIndex;
+  private Map<ModuleKind, ModuleSpec> archivedModules;
+  private long generation = 1;
+
+  /** Archives a snapshot and two accepted messages. */
+  @BeforeEach
+  void writeArchive() {
+    group.runSwap("swap-" + generation, State.COMPLETED, 10, 1);
+    archive.clear();
+    snapshot = group.takeSnapshot();
+    snapshotIndex = group.lastIndex;
+    archivedModules = Map.copyOf(group.get(0).modules);
+    archive.addAll(List.of(group.send(group.get(0), 0), group.send(group.get(1), 0)));
+    group.deliverAndAccept(archive);
+  }
+
+  private Sent deliverUnaccepted() {
+    Sent message = group.send(group.get(2), 0);
+    group.deliver(message, group.active);
+    return message;
+  }
+
+  private void losePower() {
+    group.kill(0, 1, 2, 3, 4);
+    group.advance(8000);
+  }
+
+  private ScriptedMember replayArchive() {
+    group.advance(1);
+    ScriptedMember founder = group.startMember(0);
+    group.restore(founder, snapshotIndex, snapshot);
+    founder.modules.putAll(archivedModules);
+    group.lastIndex = snapshotIndex;
+    founder.callbacks.onView(
+        new View(group.viewId, snapshotIndex, group.view.stream().map(Member::getSelf).toList()));
+    archive.forEach(message -> group.deliver(message, List.of(founder)));
+    return founder;
+  }
+
+  private void restartFromDisk(int memberCount, boolean forced) {
+    List<ScriptedMember> joiners =
+        IntStream.range(1, memberCount).mapToObj(group::startMember).toList();
+    ScriptedMember founder = replayArchive();
+    Restart restart = new Restart(++generation, group.lastIndex, forced, List.of());
+    founder.callbacks.onRestart(restart);
+    group.admit(founder);
+    for (ScriptedMember joiner : joiners) {
+      group.restore(joiner, group.lastIndex);
+      joiner.callbacks.onRestart(restart);
+      group.admit(joiner);
+    }
+    group.runTraffic(30_000, 1);
+  }
+
+  @Test
+  void unacceptedMessagesAndTheLastSwapMayBeLostRepeatedly() {
+    for (int round = 0; round < 2; round++) {
+      Sent lost = deliverUnaccepted();
+      group.runSwap("lost-" + round, State.COMPLETED, 0, 1);
+      losePower();
+      replayArchive();
+      group.kill(0);
+      restartFromDisk(5, false);
+      group.get(1).resolution = Resolution.NEVER_DELIVERED;
+      group.get(1).recorder.resolve(new MessageId(lost.sender().id(), lost.sequence()));
+      writeArchive();
+    }
+    assertNoViolation();
+  }
+
+  @Test
+  void survivorsOfALostMajorityAreNotEvicted() {
+    group.kill(0, 1, 2);
+    group.runStalled(3000, group.active, null);
+    group.runStalled(5000, group.active, Refusal.NO_MAJORITY);
+    group.active.forEach(member -> member.terminate(Termination.Cause.RESTARTED));
+    group.active.clear();
+    restartFromDisk(5, false);
+    assertNoViolation();
+  }
+
+  @Test
+  void acceptedMessageMustSurvivePowerLoss() {
+    archive.removeLast();
+    losePower();
+    restartFromDisk(5, false);
+    assertOnlyViolation(ACCEPTED_DELIVERED, "never delivered");
+  }
+
+  @Test
+  void forcedRestartNeedsNoMajorityAndMayLoseAcceptedMessages() {
+    archive.removeLast();
+    losePower();
+    restartFromDisk(1, true);
+    assertNoViolation();
+  }
+
+  @Test
+  void minorityMustNotRestartTheGroup() {
+    losePower();
+    restartFromDisk(2, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
+  void recoveredPrefixMustKeepItsOrder() {
+    deliverUnaccepted();
+    Collections.reverse(archive);
+    losePower();
+    restartFromDisk(5, false);
+    assertOnlyViolation(TOTAL_ORDER, "first differ at index " + (snapshotIndex + 1));
+  }
+
+  @Test
+  void recoveredIndexMustBeWhereTheReplayEnded() {
+    losePower();
+    replayArchive().callbacks.onRestart(new Restart(2, group.lastIndex + 1, true, List.of()));
+    assertViolation(TOTAL_ORDER, "was told the recovered index");
+  }
+
+  @Test
+  void restartMustUseTheModulesThatLastRan() {
+    archivedModules = Map.of();
+    losePower();
+    restartFromDisk(5, false);
+    assertOnlyViolation(SWAP_ATOMICITY, "but the group last ran");
+  }
+
+  @Test
+  void messageThatWasResolvedAsDeliveredMustNotBeLost() {
+    Sent lost = deliverUnaccepted();
+    group.get(1).resolution = Resolution.DELIVERED;
+    group.get(1).recorder.resolve(new MessageId(lost.sender().id(), lost.sequence()));
+    losePower();
+    restartFromDisk(5, false);
+    assertOnlyViolation(REFUSED_NEVER_DELIVERED, "as DELIVERED");
+  }
+}
