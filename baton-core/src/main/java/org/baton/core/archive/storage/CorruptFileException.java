@@ -2,11 +2,9 @@ package org.baton.core.archive.storage;
 
 import java.io.IOException;
 
-/** A file has lost or changed bytes that were synced. The message names the file and the cause. */
+/** Data that had been synced is wrong or missing, or has a format that this version cannot read. */
 public final class CorruptFileException extends IOException {
-  private static final long serialVersionUID = 1;
-
-  public CorruptFileException(String message) {
-    super(message);
+  CorruptFileException(String fileName, String problem) {
+    super(fileName + ": " + problem);
   }
 }

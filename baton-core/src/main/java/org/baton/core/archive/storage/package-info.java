@@ -1,4 +1,4 @@
-/** The files of a data directory: their formats, checksums and order of syncs. */
+/** The files of a data directory: segments, snapshots and small records, all with checksums. */
 @NullMarked
 package org.baton.core.archive.storage;
 

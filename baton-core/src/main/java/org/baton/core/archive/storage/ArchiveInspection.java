@@ -1,0 +1,64 @@
+package org.baton.core.archive.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies everything that a restart would read from one archive. */
+final class ArchiveInspection {
+  private final Archive archive;
+  private final List<String> warnings = new ArrayList<>();
+  private ArchivePosition end = ArchivePosition.ORIGIN;
+  private @Nullable String damage;
+
+  ArchiveInspection(Archive archive) {
+    this.archive = archive;
+  }
+
+  ArchiveState inspectFiles() throws IOException {
+    List<ArchivePosition> snapshots = archive.listSnapshots();
+    Optional<ArchivePosition> snapshot =
+        snapshots.reversed().stream().filter(this::isSnapshotIntact).findFirst();
+    String snapshotErrors = String.join("; ", warnings);
+    if (snapshot.isPresent()) {
+      verifyEntries(snapshot.get());
+    } else if (snapshots.isEmpty()) {
+      damage = "archive " + archive.getName() + " has no snapshot";
+    }
+    if (damage == null && (snapshot.isEmpty() || snapshots.getLast().isAfter(end))) {
+      damage = snapshotErrors;
+    }
+    return new ArchiveState(snapshot, end, Optional.ofNullable(damage), List.copyOf(warnings));
+  }
+
+  private boolean isSnapshotIntact(ArchivePosition position) {
+    try (InputStream input = archive.openSnapshot(position)) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return true;
+    } catch (IOException e) {
+      warnings.add("the snapshot at " + position + " is unusable: " + e.getMessage());
+      return false;
+    }
+  }
+
+  /** A snapshot can be ahead of the synced entries, and is then the end. */
+  private void verifyEntries(ArchivePosition snapshot) {
+    end = snapshot;
+    try (ArchiveReader reader = archive.readAfterSlot(snapshot.slotIndex())) {
+      for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
+        end = entry.position();
+      }
+      if (reader.getTornBytes() > 0) {
+        warnings.add(
+            "archive %s ends with %d bytes of an incomplete write after %s, which are ignored"
+                .formatted(archive.getName(), reader.getTornBytes(), reader.getPosition()));
+      }
+    } catch (IOException e) {
+      damage = String.valueOf(e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.baton.core.archive.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Predicate;
+import org.baton.core.archive.storage.RecordHeader.RecordKind;
+import org.baton.core.archive.storage.RecordReader.FileRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an archive's entries in order and without gaps. A writer may be appending meanwhile. */
+public final class ArchiveReader implements Closeable {
+  private final Archive archive;
+  private final Predicate<ArchivePosition> isSkipped;
+
+  /** The start positions of the segments that follow the current one. */
+  private List<ArchivePosition> laterSegments;
+
+  private RecordReader segment;
+  private ArchivePosition position;
+  private boolean segmentEnded;
+  private boolean finished;
+
+  /**
+   * One slot.
+   *
+   * @param previous the position before it, so its first message has {@code previous.lastIndex + 1}
+   */
+  public record Entry(ArchivePosition previous, ArchivePosition position, ByteBuffer payload) {}
+
+  /** {@code segments} starts with the first segment to read. */
+  ArchiveReader(
+      Archive archive, List<ArchivePosition> segments, Predicate<ArchivePosition> isSkipped)
+      throws IOException {
+    this.archive = archive;
+    this.isSkipped = isSkipped;
+    position = segments.getFirst();
+    laterSegments = segments.subList(1, segments.size());
+    segment = archive.openSegment(position);
+  }
+
+  /**
+   * Returns the next entry, or null after the last complete one.
+   *
+   * @throws CorruptFileException if the next entry had been synced, but is corrupt or missing
+   */
+  public @Nullable Entry readNext() throws IOException {
+    while (!finished) {
+      FileRecord next = segmentEnded ? null : segment.readRecord();
+      if (next == null) {
+        leaveSegment();
+      } else if (next.kind() == RecordKind.DATA) {
+        Entry entry = acceptEntry(next);
+        if (!isSkipped.test(entry.position())) {
+          return entry;
+        }
+      } else if (next.position().equals(position)) {
+        segmentEnded = next.kind() == RecordKind.END;
+      } else {
+        throw segment.createError("a marker for " + next.position() + " follows " + position);
+      }
+    }
+    return null;
+  }
+
+  private Entry acceptEntry(FileRecord data) throws CorruptFileException {
+    if (!data.position().isAfter(position) || data.position().lastIndex() < position.lastIndex()) {
+      throw segment.createError(data.position() + " does not follow " + position);
+    }
+    Entry entry = new Entry(position, data.position(), data.payload());
+    position = data.position();
+    return entry;
+  }
+
+  /** Continues in the next segment, or decides whether this is the true end of the archive. */
+  private void leaveSegment() throws IOException {
+    if (segmentEnded && !laterSegments.contains(position)) {
+      // A writer has created it since the last listing.
+      laterSegments =
+          archive.listSegments().stream().filter(start -> !position.isAfter(start)).toList();
+    }
+    if (laterSegments.indexOf(position) == 0) {
+      RecordReader next = archive.openSegment(position);
+      try (RecordReader _ = segment) {
+        segment = next;
+        laterSegments = laterSegments.subList(1, laterSegments.size());
+        segmentEnded = false;
+      }
+    } else if (segmentEnded) {
+      throw new CorruptFileException(archive.getSegmentName(position), "the segment is missing");
+    } else if (!laterSegments.isEmpty() || segment.hasLaterSyncProof()) {
+      throw segment.createInvalidRecordError();
+    } else {
+      finished = true;
+    }
+  }
+
+  /** Returns the position after the last valid entry so far, skipped ones included. */
+  public ArchivePosition getPosition() {
+    return position;
+  }
+
+  /** Returns the size of the incomplete write at the end, once {@link #readNext} returned null. */
+  long getTornBytes() {
+    return segment.getRemainingBytes();
+  }
+
+  @Override
+  public void close() throws IOException {
+    segment.close();
+  }
+}

@@ -1,0 +1,81 @@
+package org.baton.core.archive.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.baton.core.archive.storage.RecordHeader.RecordKind;
+
+/**
+ * Appends slots to an archive's segments, on one thread at a time. After an {@link IOException},
+ * every later append and sync fails too.
+ */
+public final class ArchiveWriter implements Closeable {
+  private final Archive archive;
+  private final long segmentBytes;
+  private final WriteGuard guard;
+  private RecordWriter segment;
+  private ArchivePosition segmentStart;
+  private ArchivePosition end;
+  private ArchivePosition syncedEnd;
+
+  ArchiveWriter(Archive archive, ArchivePosition start, long segmentBytes) throws IOException {
+    this.archive = archive;
+    this.segmentBytes = segmentBytes;
+    guard = new WriteGuard("archive " + archive.getName());
+    segment = archive.createSegment(start);
+    segmentStart = start;
+    end = start;
+    syncedEnd = start;
+  }
+
+  /**
+   * Appends the remaining bytes of {@code parts} as one entry, which a power loss keeps whole or
+   * not at all. Does not consume {@code parts}, and keeps no reference to them.
+   */
+  public void append(ArchivePosition position, ByteBuffer... parts) throws IOException {
+    if (!position.isAfter(end) || position.lastIndex() < end.lastIndex()) {
+      throw new IllegalArgumentException(position + " does not follow " + end);
+    }
+    guard.runWrite(
+        () -> {
+          if (segment.getSize() >= segmentBytes && end.isAfter(segmentStart)) {
+            startNextSegment();
+          }
+          segment.appendRecord(RecordKind.DATA, position, parts);
+          end = position;
+        });
+  }
+
+  /** Makes all entries durable, and returns the position of the last. */
+  public ArchivePosition sync() throws IOException {
+    guard.runWrite(this::syncSegment);
+    return syncedEnd;
+  }
+
+  private void syncSegment() throws IOException {
+    if (end.isAfter(syncedEnd)) {
+      segment.sync();
+      // Not synced itself, which would double the cost. The next sync or the kernel writes it.
+      segment.appendRecord(RecordKind.SYNCED, end);
+      syncedEnd = end;
+    }
+  }
+
+  private void startNextSegment() throws IOException {
+    syncSegment();
+    RecordWriter next = archive.createSegment(end);
+    try (RecordWriter previous = segment) {
+      segment = next;
+      segmentStart = end;
+      previous.appendRecord(RecordKind.END, end);
+    }
+  }
+
+  /** Does not sync. */
+  @Override
+  public void close() throws IOException {
+    if (guard.markClosed()) {
+      segment.close();
+    }
+  }
+}

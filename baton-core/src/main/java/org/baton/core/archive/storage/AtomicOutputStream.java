@@ -1,0 +1,76 @@
+package org.baton.core.archive.storage;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.baton.core.archive.storage.RecordHeader.RecordKind;
+import org.baton.core.platform.Disk;
+
+/** Writes a file that appears, complete and durable, only on {@link #commit}. */
+public final class AtomicOutputStream extends OutputStream {
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  /** Bounds the unsynced bytes, behind which the file system could delay a segment's sync. */
+  private static final int SYNC_INTERVAL_BYTES = 8 << 20;
+
+  private final ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
+  private final RecordWriter writer;
+  private final ArchivePosition position;
+  private final WriteGuard guard;
+  private long syncedSize;
+
+  AtomicOutputStream(Disk disk, String name, ArchivePosition position) throws IOException {
+    this.position = position;
+    guard = new WriteGuard(name);
+    writer = RecordWriter.create(disk, name, position);
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value});
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    guard.checkUsable();
+    for (int index = offset; index < offset + length; ) {
+      int count = Math.min(offset + length - index, chunk.remaining());
+      chunk.put(bytes, index, count);
+      index += count;
+      if (!chunk.hasRemaining()) {
+        guard.runWrite(this::appendChunk);
+      }
+    }
+  }
+
+  private void appendChunk() throws IOException {
+    writer.appendRecord(RecordKind.DATA, position, chunk.flip());
+    chunk.clear();
+    if (writer.getSize() - syncedSize >= SYNC_INTERVAL_BYTES) {
+      writer.sync();
+      syncedSize = writer.getSize();
+    }
+  }
+
+  /** Replaces any file of the same name, and closes this stream. */
+  public void commit() throws IOException {
+    try (this) {
+      guard.runWrite(
+          () -> {
+            appendChunk();
+            writer.appendRecord(RecordKind.END, position);
+            writer.publish();
+          });
+    }
+  }
+
+  /** Discards the file unless it was committed. */
+  @Override
+  public void close() throws IOException {
+    if (guard.markClosed()) {
+      writer.close();
+    }
+  }
+}

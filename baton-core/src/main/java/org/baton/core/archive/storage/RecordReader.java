@@ -1,0 +1,118 @@
+package org.baton.core.archive.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.baton.core.archive.storage.RecordHeader.RecordKind;
+import org.baton.core.platform.Disk;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of a published file, up to the size that it had when it was opened. */
+final class RecordReader implements Closeable {
+  private static final int SCAN_BYTES = 1 << 20;
+
+  private final String name;
+  private final Disk.File file;
+  private long size;
+  private long offset = RecordHeader.PREAMBLE_BYTES;
+
+  record FileRecord(RecordKind kind, ArchivePosition position, ByteBuffer payload) {}
+
+  private RecordReader(String name, Disk.File file) {
+    this.name = name;
+    this.file = file;
+  }
+
+  /** Checks the preamble and the first record, which were synced before the file got its name. */
+  static RecordReader open(Disk disk, String name) throws IOException {
+    var reader = new RecordReader(name, disk.openFile(name));
+    try {
+      reader.readStart();
+      return reader;
+    } catch (IOException e) {
+      try (reader) {
+        throw e;
+      }
+    }
+  }
+
+  private void readStart() throws IOException {
+    size = file.getSize();
+    if (size < RecordHeader.PREAMBLE_BYTES
+        || readBytes(0, Integer.BYTES).getInt() != RecordHeader.MAGIC) {
+      throw new CorruptFileException(name, "it does not start like a Baton data file");
+    }
+    int version = readBytes(Integer.BYTES, Integer.BYTES).getInt();
+    if (version != RecordHeader.FORMAT_VERSION) {
+      throw new CorruptFileException(
+          name,
+          "it has format version %d, and this release reads version %d"
+              .formatted(version, RecordHeader.FORMAT_VERSION));
+    }
+    FileRecord first = readRecord();
+    if (first == null || first.kind() != RecordKind.START) {
+      throw createInvalidRecordError();
+    }
+  }
+
+  /** Returns null, and keeps its offset, if no complete and valid record follows. */
+  @Nullable FileRecord readRecord() throws IOException {
+    long payloadOffset = offset + RecordHeader.BYTES;
+    if (payloadOffset > size) {
+      return null;
+    }
+    RecordHeader header =
+        RecordHeader.decode(readBytes(offset, RecordHeader.BYTES), 0, name, offset);
+    if (header == null || header.payloadLength() > size - payloadOffset) {
+      return null;
+    }
+    ByteBuffer payload = readBytes(payloadOffset, header.payloadLength());
+    if (RecordHeader.computeChecksum(payload) != header.payloadChecksum()) {
+      return null;
+    }
+    offset = payloadOffset + header.payloadLength();
+    return new FileRecord(header.kind(), header.position(), payload);
+  }
+
+  long getRemainingBytes() {
+    return size - offset;
+  }
+
+  /**
+   * Tells whether the unread bytes contain a record that is written only after a sync. If so, the
+   * invalid record before it was once durable: it is corrupt, not torn by a power loss.
+   */
+  boolean hasLaterSyncProof() throws IOException {
+    for (long start = offset; start + RecordHeader.BYTES <= size; start += SCAN_BYTES) {
+      int length = (int) Math.min(size - start, SCAN_BYTES + RecordHeader.BYTES - 1);
+      ByteBuffer bytes = readBytes(start, length);
+      for (int index = 0; index + RecordHeader.BYTES <= length; index++) {
+        RecordHeader header = RecordHeader.decode(bytes, index, name, start + index);
+        if (header != null
+            && (header.kind() == RecordKind.SYNCED || header.kind() == RecordKind.END)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  CorruptFileException createInvalidRecordError() {
+    return createError("the record at offset " + offset + " is corrupt or missing");
+  }
+
+  CorruptFileException createError(String problem) {
+    return new CorruptFileException(name, problem);
+  }
+
+  private ByteBuffer readBytes(long fileOffset, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    file.read(fileOffset, bytes);
+    return bytes.flip();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

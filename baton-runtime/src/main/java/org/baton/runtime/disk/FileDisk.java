@@ -1,0 +1,254 @@
+package org.baton.runtime.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.StampedLock;
+import java.util.stream.Stream;
+import org.baton.core.platform.Disk;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Disk} in one directory, which at most one member at a time can open for writing. */
+public final class FileDisk implements Disk, Closeable {
+  private static final String LOCK_FILE = "lock";
+
+  /** A process loses its POSIX lock when it closes any descriptor of the file, so it opens one. */
+  private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  private final Path directory;
+  private final @Nullable FileChannel lock;
+  private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
+  private final StampedLock runningCalls = new StampedLock();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private FileDisk(Path directory, @Nullable FileChannel lock) {
+    this.directory = directory;
+    this.lock = lock;
+  }
+
+  /** Creates the directory, accessible only to its owner, if it is missing, and locks it. */
+  public static FileDisk open(Path directory) throws IOException {
+    createDurably(directory.toAbsolutePath());
+    Path realPath = requireDirectory(directory);
+    if (!LOCKED_DIRECTORIES.add(realPath)) {
+      throw createInUseError(directory);
+    }
+    FileChannel lock = null;
+    try {
+      lock = FileChannel.open(realPath.resolve(LOCK_FILE), CREATE, WRITE);
+      if (lock.tryLock() == null) {
+        throw createInUseError(directory);
+      }
+      return new FileDisk(realPath, lock);
+    } catch (IOException e) {
+      try (FileChannel _ = lock) {
+        throw e;
+      } finally {
+        LOCKED_DIRECTORIES.remove(realPath);
+      }
+    }
+  }
+
+  /** Takes no lock, so a member may be using the directory. */
+  public static FileDisk openReadOnly(Path directory) throws IOException {
+    return new FileDisk(requireDirectory(directory), null);
+  }
+
+  private static Path requireDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      String problem = Files.exists(directory) ? " is not a directory" : " does not exist";
+      throw new IOException("data directory " + directory + problem);
+    }
+    return directory.toRealPath();
+  }
+
+  private static IOException createInUseError(Path directory) {
+    return new IOException("data directory " + directory + " is in use by another member");
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.exists(directory)) {
+      createDurably(parent);
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      syncPath(parent);
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Call _ = beginCall();
+        Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .map(path -> String.valueOf(path.getFileName()))
+          .filter(name -> !name.equals(LOCK_FILE))
+          .toList();
+    }
+  }
+
+  @Override
+  public File createFile(String name) throws IOException {
+    try (Call _ = beginCall()) {
+      return new ChannelFile(FileChannel.open(resolveForWriting(name), CREATE_NEW, READ, WRITE));
+    }
+  }
+
+  @Override
+  public File openFile(String name) throws IOException {
+    try (Call _ = beginCall()) {
+      return new ChannelFile(FileChannel.open(resolveName(name), READ));
+    }
+  }
+
+  @Override
+  public void renameFile(String source, String target) throws IOException {
+    try (Call _ = beginCall()) {
+      Files.move(resolveName(source), resolveForWriting(target), StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    try (Call _ = beginCall()) {
+      Files.deleteIfExists(resolveForWriting(name));
+    }
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    try (Call _ = beginCall()) {
+      syncPath(directory);
+    }
+  }
+
+  private Path resolveForWriting(String name) throws IOException {
+    if (lock == null) {
+      throw new IOException("data directory " + directory + " is open read-only");
+    }
+    return resolveName(name);
+  }
+
+  private Path resolveName(String name) {
+    if (!name.matches("\\w[\\w.-]*") || name.equals(LOCK_FILE)) {
+      throw new IllegalArgumentException("'" + name + "' is not a data file name");
+    }
+    return directory.resolve(name);
+  }
+
+  /** A running call, which {@link FileDisk#close} waits for. */
+  private interface Call extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private Call beginCall() throws IOException {
+    // Only close() takes the write lock, and never releases it.
+    long stamp = closed.get() ? 0 : runningCalls.tryReadLock();
+    if (stamp == 0) {
+      throw new IOException("data directory " + directory + " is closed");
+    }
+    return () -> runningCalls.unlockRead(stamp);
+  }
+
+  /**
+   * Makes later calls fail, also on open files, waits for the running ones, and then unlocks the
+   * directory. So nothing of this member can write beside the directory's next user.
+   */
+  @Override
+  public void close() throws IOException {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    runningCalls.writeLock();
+    try (lock) {
+      for (FileChannel channel : openChannels) {
+        channel.close();
+      }
+    } finally {
+      if (lock != null) {
+        LOCKED_DIRECTORIES.remove(directory);
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return directory.toString();
+  }
+
+  private final class ChannelFile implements File {
+    private final FileChannel channel;
+
+    ChannelFile(FileChannel channel) {
+      this.channel = channel;
+      openChannels.add(channel);
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      try (Call _ = beginCall()) {
+        return channel.size();
+      }
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer destination) throws IOException {
+      long end = offset + destination.remaining();
+      try (Call _ = beginCall()) {
+        while (destination.hasRemaining()) {
+          if (channel.read(destination, end - destination.remaining()) < 0) {
+            throw new EOFException("the file ends before offset " + end);
+          }
+        }
+      }
+    }
+
+    @Override
+    public void append(ByteBuffer... sources) throws IOException {
+      long remaining = Arrays.stream(sources).mapToLong(ByteBuffer::remaining).sum();
+      try (Call _ = beginCall()) {
+        while (remaining > 0) {
+          remaining -= channel.write(sources);
+        }
+      }
+    }
+
+    /** Uses fdatasync, which also writes the size of a file that has grown. */
+    @Override
+    public void sync() throws IOException {
+      try (Call _ = beginCall()) {
+        channel.force(false);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      openChannels.remove(channel);
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package org.baton.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.baton.core.archive.storage.Archive;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.ArchiveReader;
+import org.baton.core.archive.storage.ArchiveWriter;
+import org.baton.core.archive.storage.RecordFiles;
+import org.baton.core.platform.Disk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  @TempDir private Path directory;
+
+  @Test
+  void readOnlyDiskReadsBesideWriter() throws IOException {
+    byte[] payload = new byte[300_000];
+    new Random(1).nextBytes(payload);
+    // More buffers than one writev call takes.
+    ByteBuffer[] parts =
+        IntStream.range(0, 3000)
+            .mapToObj(index -> ByteBuffer.wrap(payload, index * 100, 100))
+            .toArray(ByteBuffer[]::new);
+    Path nested = directory.resolve("missing/data");
+
+    try (FileDisk disk = FileDisk.open(nested);
+        ArchiveWriter writer = new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN, 1)) {
+      writer.append(new ArchivePosition(1, 5), parts);
+      writer.append(new ArchivePosition(2, 9), parts);
+      writer.sync();
+      RecordFiles.write(disk, "view", new byte[] {1});
+      RecordFiles.write(disk, "view", payload);
+
+      FileDisk readOnly = FileDisk.openReadOnly(nested);
+      try (ArchiveReader reader = new Archive(readOnly, "g1").readFromIndex(1)) {
+        assertThat(reader.readNext().payload()).isEqualTo(ByteBuffer.wrap(payload));
+        assertThat(reader.readNext().payload()).isEqualTo(ByteBuffer.wrap(payload));
+        assertThat(reader.readNext()).isNull();
+      }
+      assertThat(RecordFiles.read(readOnly, "view")).contains(payload);
+      assertThat(readOnly.listFiles()).hasSize(3);
+      assertThatThrownBy(() -> readOnly.deleteFile("view")).hasMessageContaining("read-only");
+    }
+    assertThat(Files.getPosixFilePermissions(nested))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  @Test
+  void lockExcludesThisAndOtherProcessesUntilClosed() throws Exception {
+    Path data = directory.resolve("data");
+    try (FileDisk _ = FileDisk.open(data)) {
+      Path alias = Files.createSymbolicLink(directory.resolve("alias"), data);
+      assertThatThrownBy(() -> FileDisk.open(alias))
+          .hasMessage("data directory " + alias + " is in use by another member");
+      assertThat(openInOtherProcess(data)).contains("is in use by another member");
+    }
+    assertThat(openInOtherProcess(data)).isEqualTo("opened");
+    FileDisk.open(data).close();
+  }
+
+  @Test
+  void noWriteFollowsClose() throws Exception {
+    FileDisk disk = FileDisk.open(directory);
+    Disk.File file = disk.createFile("log");
+    var started = new CountDownLatch(1);
+    var writes =
+        new FutureTask<Void>(
+            () -> {
+              while (true) {
+                file.append(ByteBuffer.allocate(4096));
+                started.countDown();
+              }
+            });
+    Thread.ofPlatform().daemon().start(writes);
+    started.await();
+
+    disk.close();
+    long sizeAtClose = Files.size(directory.resolve("log"));
+
+    assertThatThrownBy(writes::get).hasMessageEndingWith("is closed");
+    assertThat(directory.resolve("log")).hasSize(sizeAtClose);
+    assertThatThrownBy(() -> disk.renameFile("log", "view")).hasMessageEndingWith("is closed");
+  }
+
+  @Test
+  void namesUnusablePath() throws IOException {
+    Path file = Files.createFile(directory.resolve("file"));
+
+    assertThatThrownBy(() -> FileDisk.open(file)).hasMessageEndingWith("is not a directory");
+    assertThatThrownBy(() -> FileDisk.openReadOnly(directory.resolve("absent")))
+        .hasMessageEndingWith("absent does not exist");
+    assertThatThrownBy(() -> FileDisk.openReadOnly(directory).openFile("../file"))
+        .hasMessage("'../file' is not a data file name");
+  }
+
+  private static String openInOtherProcess(Path data) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                OpenProcess.class.getName(),
+                data.toString())
+            .start();
+    String output = process.inputReader().readLine();
+    process.waitFor();
+    return output;
+  }
+
+  static final class OpenProcess {
+    static void main(String[] arguments) {
+      try (FileDisk _ = FileDisk.open(Path.of(arguments[0]))) {
+        System.out.println("opened");
+      } catch (IOException e) {
+        System.out.println(e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package org.baton.simulator.disk;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.baton.core.platform.Disk;
+
+/** A {@link Disk} that keeps no more through a power loss than the contract promises. */
+public final class SimulatedDisk implements Disk {
+  /** Smaller than a real sector, so that small test files tear too. */
+  private static final int SECTOR_BYTES = 64;
+
+  private final NavigableMap<String, Content> files = new TreeMap<>();
+  private final NavigableMap<String, Content> durableFiles = new TreeMap<>();
+  private final List<Consumer<Map<String, Content>>> unsyncedOperations = new ArrayList<>();
+  private long capacityBytes = Long.MAX_VALUE;
+  private long remainingOperations = Long.MAX_VALUE;
+  private int powerLossCount;
+  private int openFileCount;
+
+  private static final class Content {
+    byte[] bytes = new byte[0];
+    int size;
+    int syncedSize;
+  }
+
+  /** Appends fail, after a partial write, once all files together have this size. */
+  public void setCapacityBytes(long value) {
+    capacityBytes = value;
+  }
+
+  /** Makes every change and sync fail after {@code operationCount} more, until a power loss. */
+  public void failAfter(long operationCount) {
+    remainingOperations = operationCount;
+  }
+
+  /**
+   * Closes all files. Each unsynced directory operation is kept or undone on its own. A file keeps
+   * a random part of its unsynced bytes, in which any sector may hold zeros or garbage.
+   */
+  public void losePower(RandomGenerator random) {
+    unsyncedOperations.removeIf(_ -> random.nextBoolean());
+    applyUnsyncedOperations();
+    files.clear();
+    files.putAll(durableFiles);
+    files.values().forEach(content -> tearUnsyncedBytes(content, random));
+    remainingOperations = Long.MAX_VALUE;
+    powerLossCount++;
+    openFileCount = 0;
+  }
+
+  private static void tearUnsyncedBytes(Content content, RandomGenerator random) {
+    if (random.nextBoolean()) {
+      content.size = random.nextInt(content.syncedSize, content.size + 1);
+    }
+    for (int count = random.nextInt(3); count > 0 && content.size > content.syncedSize; count--) {
+      int sector = random.nextInt(content.syncedSize, content.size) / SECTOR_BYTES * SECTOR_BYTES;
+      Arrays.fill(
+          content.bytes,
+          Math.max(sector, content.syncedSize),
+          Math.min(sector + SECTOR_BYTES, content.size),
+          (byte) (random.nextBoolean() ? 0 : random.nextInt()));
+    }
+    content.syncedSize = content.size;
+  }
+
+  /** Returns a disk with the files' current content, all of it durable, like a backup. */
+  public SimulatedDisk copy() {
+    var copy = new SimulatedDisk();
+    files.keySet().forEach(name -> copy.setContent(name, getContent(name)));
+    return copy;
+  }
+
+  public byte[] getContent(String name) {
+    Content content = files.getOrDefault(name, new Content());
+    return Arrays.copyOf(content.bytes, content.size);
+  }
+
+  /** Replaces a file durably, for example with a corrupted version. */
+  public void setContent(String name, byte[] bytes) {
+    var content = new Content();
+    content.bytes = bytes.clone();
+    content.size = bytes.length;
+    content.syncedSize = bytes.length;
+    applyUnsyncedOperations();
+    files.put(name, content);
+    durableFiles.put(name, content);
+  }
+
+  public long getUsedBytes() {
+    return files.values().stream().mapToLong(content -> content.size).sum();
+  }
+
+  public int getOpenFileCount() {
+    return openFileCount;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public File createFile(String name) throws IOException {
+    if (files.containsKey(name)) {
+      throw new FileAlreadyExistsException(name);
+    }
+    var content = new Content();
+    changeDirectory(directory -> directory.put(name, content));
+    return new OpenFile(content);
+  }
+
+  @Override
+  public File openFile(String name) throws IOException {
+    return new OpenFile(requireFile(name));
+  }
+
+  @Override
+  public void renameFile(String source, String target) throws IOException {
+    Content content = requireFile(source);
+    changeDirectory(
+        directory -> {
+          directory.remove(source);
+          directory.put(target, content);
+        });
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    changeDirectory(directory -> directory.remove(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    countOperation();
+    applyUnsyncedOperations();
+  }
+
+  private void applyUnsyncedOperations() {
+    unsyncedOperations.forEach(operation -> operation.accept(durableFiles));
+    unsyncedOperations.clear();
+  }
+
+  private void changeDirectory(Consumer<Map<String, Content>> operation) throws IOException {
+    countOperation();
+    operation.accept(files);
+    unsyncedOperations.add(operation);
+  }
+
+  private Content requireFile(String name) throws NoSuchFileException {
+    Content content = files.get(name);
+    if (content == null) {
+      throw new NoSuchFileException(name);
+    }
+    return content;
+  }
+
+  private void countOperation() throws IOException {
+    if (remainingOperations == 0) {
+      throw new IOException("Input/output error");
+    }
+    remainingOperations--;
+  }
+
+  private final class OpenFile implements File {
+    private final Content content;
+    private final int powerLossCountAtOpen = powerLossCount;
+    private boolean closed;
+
+    OpenFile(Content content) {
+      this.content = content;
+      openFileCount++;
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      checkOpen();
+      return content.size;
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer destination) throws IOException {
+      if (offset + destination.remaining() > getSize()) {
+        throw new EOFException("the file ends at offset " + content.size);
+      }
+      destination.put(content.bytes, (int) offset, destination.remaining());
+    }
+
+    @Override
+    public void append(ByteBuffer... sources) throws IOException {
+      checkOpen();
+      countOperation();
+      for (ByteBuffer source : sources) {
+        long freeBytes =
+            capacityBytes == Long.MAX_VALUE ? capacityBytes : capacityBytes - getUsedBytes();
+        int length = Math.clamp(freeBytes, 0, source.remaining());
+        if (content.size + length > content.bytes.length) {
+          content.bytes = Arrays.copyOf(content.bytes, 2 * content.size + length);
+        }
+        source.get(content.bytes, content.size, length);
+        content.size += length;
+        if (source.hasRemaining()) {
+          throw new IOException("No space left on device");
+        }
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      checkOpen();
+      countOperation();
+      content.syncedSize = content.size;
+    }
+
+    @Override
+    public void close() {
+      if (isOpen()) {
+        closed = true;
+        openFileCount--;
+      }
+    }
+
+    private boolean isOpen() {
+      return !closed && powerLossCountAtOpen == powerLossCount;
+    }
+
+    private void checkOpen() throws ClosedChannelException {
+      if (!isOpen()) {
+        throw new ClosedChannelException();
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package org.baton.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
+import org.baton.core.archive.storage.ArchiveState;
+import org.baton.core.archive.storage.ArchiveWriter;
+import org.baton.core.archive.storage.RecordFiles;
+import org.junit.jupiter.api.Test;
+
+/** Cuts the power after every disk operation of a workload, with several outcomes each. */
+class ArchivePowerLossTest {
+  private static final int SEED_COUNT = 12;
+
+  @Test
+  void keepsEverySyncedEntryAndReportsNoDamage() throws IOException {
+    int tornTailCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      boolean completed = false;
+      for (int operationCount = 0; !completed; operationCount++) {
+        var fixture = new ArchiveFixture(new SimulatedDisk());
+        var workload = new Workload(fixture);
+        fixture.disk.failAfter(operationCount);
+        completed = workload.runUntilFailure(new Random(seed));
+        fixture.disk.losePower(createRandom(seed, operationCount));
+
+        ArchiveState state = fixture.recoverArchive();
+        if (workload.durableSlot >= 0) {
+          String description = "seed " + seed + ", operation " + operationCount + ": " + state;
+          assertThat(state.damage()).as(description).isEmpty();
+          assertThat(state.end().slotIndex())
+              .as(description)
+              .isGreaterThanOrEqualTo(workload.durableSlot);
+          tornTailCount += state.warnings().size();
+        }
+      }
+    }
+    assertThat(tornTailCount).isGreaterThan(100);
+  }
+
+  @Test
+  void neverPresentsPartlyDeletedArchiveAsIntact() throws IOException {
+    var original = new ArchiveFixture(new SimulatedDisk());
+    original.writeArchive(20);
+    original.writeSnapshot(10);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      for (int operationCount = 0; operationCount < 20; operationCount++) {
+        var fixture = new ArchiveFixture(original.disk.copy());
+        fixture.disk.failAfter(operationCount);
+        boolean deleted = runUntilFailure(fixture.archive::delete);
+        fixture.disk.losePower(createRandom(seed, operationCount));
+
+        ArchiveState state = fixture.recoverArchive();
+        assertThat(state.damage().isPresent() || state.end().slotIndex() == 20).isTrue();
+        assertThat(!deleted || fixture.disk.listFiles().isEmpty()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void recordFileHasOldOrNewContent() throws IOException {
+    byte[] oldContent = ArchiveFixture.createContent(1);
+    byte[] newContent = new byte[150_000];
+    new Random(2).nextBytes(newContent);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      boolean written = false;
+      for (int operationCount = 0; !written; operationCount++) {
+        var disk = new SimulatedDisk();
+        RecordFiles.write(disk, "view", oldContent);
+        disk.failAfter(operationCount);
+        written = runUntilFailure(() -> RecordFiles.write(disk, "view", newContent));
+        disk.losePower(createRandom(seed, operationCount));
+
+        assertThat(RecordFiles.read(disk, "view").orElseThrow())
+            .isIn(newContent, written ? newContent : oldContent);
+        RecordFiles.write(disk, "view", oldContent);
+        assertThat(disk.listFiles()).containsExactly("view");
+        assertThat(RecordFiles.read(disk, "absent")).isEqualTo(Optional.empty());
+      }
+    }
+  }
+
+  private static SplittableRandom createRandom(int seed, int operationCount) {
+    return new SplittableRandom(seed * 100_000L + operationCount);
+  }
+
+  private interface DiskTask {
+    void run() throws IOException;
+  }
+
+  /** Returns whether {@code task} completed. */
+  private static boolean runUntilFailure(DiskTask task) {
+    try {
+      task.run();
+      return true;
+    } catch (IOException e) {
+      assertThat(e).hasMessageContaining("Input/output error");
+      return false;
+    }
+  }
+
+  /** Appends, syncs, snapshots and deletes at random. */
+  private static final class Workload {
+    final ArchiveFixture fixture;
+
+    /** The last slot that the archive has confirmed, or -1 before its first snapshot. */
+    long durableSlot = -1;
+
+    Workload(ArchiveFixture fixture) {
+      this.fixture = fixture;
+    }
+
+    boolean runUntilFailure(Random random) {
+      return ArchivePowerLossTest.runUntilFailure(() -> writeSlots(random));
+    }
+
+    private void writeSlots(Random random) throws IOException {
+      ArchiveWriter writer = fixture.startArchive();
+      durableSlot = 0;
+      for (int slot = 1; slot <= 40; slot++) {
+        ArchiveFixture.appendSlot(writer, slot);
+        if (random.nextInt(3) == 0) {
+          durableSlot = writer.sync().slotIndex();
+        }
+        if (random.nextInt(8) == 0) {
+          fixture.writeSnapshot(slot);
+          durableSlot = slot;
+          fixture.archive.deleteObsoleteFiles();
+        }
+      }
+    }
+  }
+}
