@@ -42,7 +42,7 @@ public interface Platform {
    * Returns the locked data directory, unless the member is memory-only. {@link #shutDown} unlocks
    * it.
    */
-  default Optional<Directory> getDataDirectory() {
+  default Optional<Disk> getDisk() {
     return Optional.empty();
   }
 
