@@ -1,0 +1,84 @@
+# Transport: the event loop, stalls and handshakes
+
+All figures come from one 32-core virtual machine that other builds shared (load average 20 to 130), so
+times are upper bounds, and only figures within one table compare.
+
+## Who runs the event loop
+
+A frame should reach the protocol without a thread hop, and a new thread must be able to replace one that
+is stuck in a module, with all connections intact.
+
+| Option | Verdict |
+| --- | --- |
+| Netty's own event loop thread, with a queue to the protocol thread | A hop per frame. Not built |
+| `ManualIoEventLoop` | Its owner can be set only once, and `inEventLoop` is final |
+| Our own `IoLoop` around Netty's `IoHandler` | Chosen. The owner is one volatile field |
+
+Events are queued while Netty runs and dispatched after it returns. A thread that hangs in the receiver
+therefore holds no half-finished channel state.
+
+**A wrong guess.** The first `IoLoop` computed deadlines on Netty's ticker, but Netty's handlers ask for
+the remaining delay with `System.nanoTime()`, which has another origin. Every wait was zero, and `poll`
+spun. All tests passed, because the timeout test checked only that a 200 µs poll was not rounded up. The
+benchmark gave it away: six different runs at 400 MB/s all cost about one whole core. The tests now check
+a lower bound too. A 200 µs poll takes 280 µs (median) on epoll; Linux's default timer slack is 50 µs of
+that. NIO has only millisecond timeouts, so shorter waits sleep in steps of at most 100 µs.
+
+## Recovery after a partition
+
+TCP retransmits 0.2, 0.6, 1.4, 3.0, 6.2 and 12.6 s after a loss, so it can stay silent for seconds after a
+partition heals. But a peer that is paused for 1 s must keep its connection.
+
+| Option | Verdict |
+| --- | --- |
+| Acknowledgements of our own, with a timeout | Portable, but cannot tell a busy process from a lost path. An overloaded machine would answer with a storm of TLS handshakes. Not built |
+| `TCP_USER_TIMEOUT` of 2 s, and connects that time out after 750 ms | Chosen. A paused peer's kernel still acknowledges, until its receive buffer is full. Linux only |
+
+Time from the end of an outage (nftables drops everything) to the first new frame, one run each:
+
+| Outage, s | 0.3 | 0.7 | 1.5 | 1.9 | 2.5 | 5 | 10 | 10.4 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Resumes after, ms | 15 | 50 | 109 | 470 | 632 | 420 | 449 | 13 |
+
+A partition that starts between a hello and its reply leaves the connecting side with no unacknowledged
+data, and so with no timeout. Keep-alive probes cover that interval, and are turned off after the
+handshake. Frames that have waited 3 s for a connection are discarded, or a healed link would first carry
+the whole outage's traffic.
+
+## Proof of death
+
+After an unexpected close, a link reconnects for up to 1 s even with nothing to send. A killed JVM was
+reported 16 to 42 ms after SIGKILL (7 runs). Of that, 16 to 30 ms passed before the kernel closed its
+sockets; the reconnect took 0.3 to 2 ms, and 18 ms the first time. Only `ECONNREFUSED` counts, at every
+address of the name. Netty's connect timeout is a `ConnectException` too, so the type alone would have
+reported partitioned members as dead.
+
+## TLS handshakes on the protocol thread
+
+A delegated task executor was supposed to move all handshake computation away. A profile showed that with
+BoringSSL it moves about 60%: signatures and certificate checks. The key exchange stays on the event loop.
+One JVM opened 800 connections to another at once:
+
+| Variant | Longest poll, connecting side | Longest poll, listening side | All connected after |
+| --- | --- | --- | --- |
+| BoringSSL, no limit | 273, 310 ms | 108, 152 ms | 2.0 to 3.0 s |
+| BoringSSL, 2 new channels per poll | 25, 29 ms | 20, 27 ms | 1.5 to 2.4 s |
+| JDK, 2 new channels per poll | 23 ms | 14 ms | 4.4 to 4.7 s |
+| BoringSSL, 4 new channels per poll (chosen; 3 runs, both sides) | 15 to 40 ms | 15 to 40 ms | 1.3 to 3.6 s |
+
+The limit is 4 and not 2 because a busy protocol thread polls only a few hundred times per second.
+Poll times are CPU time. Each side grew by 55 to 60 MB for the 800 connections, compiled code included.
+
+## Start-up
+
+CPU time and resident memory of a new JVM up to its first frame between two networks, 3 runs each:
+
+| Variant | CPU, s | Memory, MB | CPU per later handshake, both sides, ms |
+| --- | --- | --- | --- |
+| Plaintext | 1.2 to 1.6 | 85 | 3 to 4 |
+| JDK TLS | 4.8 to 8.9 | 190 to 201 | 39 to 55 |
+| BoringSSL | 3.5 to 4.4 | 125 to 131 | 18 to 23 |
+| BoringSSL, JKS key store (chosen) | 2.5 to 3.5 | 118 | 14 to 20 |
+
+The handshake column includes polling and compilation. Netty passes the key through an in-memory key store,
+and the default type, PKCS #12, runs PBKDF2 on it for nothing.
