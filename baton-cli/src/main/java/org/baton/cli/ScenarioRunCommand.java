@@ -2,23 +2,27 @@ package org.baton.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import org.baton.scenario.deployment.ClusterOptions;
 import org.baton.scenario.run.RunOptions;
 import org.baton.scenario.run.ScenarioRunner;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Runs a scenario file on this machine, and checks the recorded history. */
+/** Runs a scenario file, and checks the recorded history. */
 @Command(
     name = "run",
-    description = "Run a scenario file on this machine, and check the recorded history.",
+    description = "Run a scenario file, and check the recorded history.",
     sortOptions = false,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
@@ -64,6 +68,62 @@ final class ScenarioRunCommand implements Callable<Integer> {
       description = "Replaces the file's archive_members. This version supports only 0.")
   private @Nullable Integer archiveMembers;
 
+  @ArgGroup(exclusive = false, heading = "%nOn several machines, run this on each:%n")
+  private @Nullable ClusterArguments cluster;
+
+  private static final class ClusterArguments {
+    @Option(
+        names = "--hosts",
+        required = true,
+        split = ",",
+        paramLabel = "HOST",
+        description = "Every machine's name or address, in the same order on all.")
+    List<String> hosts;
+
+    @Option(
+        names = "--host-index",
+        required = true,
+        paramLabel = "N",
+        description = "This machine's index in --hosts, from 0.")
+    int hostIndex;
+
+    @Option(
+        names = "--start-time",
+        required = true,
+        paramLabel = "SECONDS",
+        description = "The Unix time at which the load starts. The group must form before it.")
+    long startSeconds;
+
+    @Option(
+        names = "--credentials",
+        paramLabel = "DIR",
+        description = "The output of 'baton credentials create', the same on all machines.")
+    @Nullable Path credentials;
+
+    @Option(
+        names = "--group",
+        paramLabel = "NAME",
+        description = "The group that the credentials are for. Default: scenario.")
+    String group = "scenario";
+
+    @Option(
+        names = "--first-port",
+        paramLabel = "PORT",
+        description =
+            "The UDP port of the clock. Members use the TCP ports after it. Default: 7800.")
+    int firstPort = 7800;
+
+    ClusterOptions toOptions() {
+      return new ClusterOptions(
+          hosts,
+          hostIndex,
+          Instant.ofEpochSecond(startSeconds),
+          firstPort,
+          group,
+          Optional.ofNullable(credentials));
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     var options =
@@ -73,7 +133,8 @@ final class ScenarioRunCommand implements Callable<Integer> {
             seed == null ? OptionalLong.empty() : OptionalLong.of(seed),
             Optional.ofNullable(payloadFile),
             rateFactor,
-            archiveMembers == null ? OptionalInt.empty() : OptionalInt.of(archiveMembers));
+            archiveMembers == null ? OptionalInt.empty() : OptionalInt.of(archiveMembers),
+            Optional.ofNullable(cluster).map(ClusterArguments::toOptions));
     return ScenarioRunner.runAndCheck(options, command.commandLine().getOut());
   }
 }

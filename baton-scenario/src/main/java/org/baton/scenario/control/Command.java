@@ -14,6 +14,7 @@ public sealed interface Command {
    * @param seeds empty for the member that founds the group
    * @param credentialsDirectory empty without TLS
    * @param payloadFile empty for generated payloads
+   * @param clockOffsetNanos converts a local time to the clock of histories and payloads
    */
   record Configure(
       int memberIndex,
@@ -26,7 +27,8 @@ public sealed interface Command {
       long seed,
       double rateFactor,
       String payloadFile,
-      long retentionBytes)
+      long retentionBytes,
+      long clockOffsetNanos)
       implements Command {}
 
   /** Starts sending, once the member has joined. {@code startNanos} is the scenario's time 0. */

@@ -18,7 +18,12 @@ final class Load {
   private final @Nullable Sender callbackSender;
   private volatile BitSet view = new BitSet();
 
-  Load(Workload workload, int memberIndex, int incarnation, HistoryRecorder recorder)
+  Load(
+      Workload workload,
+      int memberIndex,
+      int incarnation,
+      HistoryRecorder recorder,
+      long clockOffsetNanos)
       throws IOException {
     int threadCount = workload.scenario().application().senderThreadCount();
     double callbackFraction = workload.scenario().application().sendFromCallbackFraction();
@@ -31,7 +36,8 @@ final class Load {
               workload.createArrivals(memberIndex, stream, fraction),
               workload.createPayloads(memberIndex, stream, incarnation),
               recorder,
-              () -> view));
+              () -> view,
+              clockOffsetNanos));
     }
     callbackSender = callbackFraction > 0 ? senders.getLast() : null;
   }

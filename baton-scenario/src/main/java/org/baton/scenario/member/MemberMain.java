@@ -60,10 +60,11 @@ public final class MemberMain {
             .withOverrides(settings.seed(), settings.rateFactor(), 0);
     var workload = new Workload(scenario, findPath(settings.payloadFile()));
     var sink = new FileHistorySink(directory.getHistoryFile(index, settings.incarnation()));
-    recorder = new HistoryRecorder(index, sink, System::nanoTime);
-    load = new Load(workload, index, settings.incarnation(), recorder);
+    long offsetNanos = settings.clockOffsetNanos();
+    recorder = new HistoryRecorder(index, sink, () -> System.nanoTime() + offsetNanos);
+    load = new Load(workload, index, settings.incarnation(), recorder, offsetNanos);
     throttle = new DeliveryThrottle(workload);
-    application = new ScenarioApplication(scenario, load, throttle, reports);
+    application = new ScenarioApplication(scenario, load, throttle, reports, offsetNanos);
     unknownSends = new UnknownSends(directory.getHistoryFile(index, settings.incarnation() - 1));
     MemberConfig config = buildConfig(settings, scenario);
     member =
@@ -158,8 +159,7 @@ public final class MemberMain {
       }
       case Command.GetProgress() -> reports.accept(measureProgress());
       case Command.SampleResources(int swapCount) ->
-          reports.accept(
-              new Report.Resources(ResourceSampler.takeSample(settings.memberIndex(), swapCount)));
+          reports.accept(new Report.Resources(ResourceSampler.takeSample(settings, swapCount)));
       case Command.Finish() -> {
         recorder.finish();
         System.err.println("counters: " + new TreeMap<>(member.getStatus().counters()));

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
+import org.baton.scenario.control.Command;
 import org.baton.scenario.report.RunRecord;
 
 /** Measures what this process holds after a full collection. Requires Linux. */
@@ -20,7 +21,8 @@ final class ResourceSampler {
    * Native memory is the resident anonymous memory outside the heap, so it includes what JNI
    * libraries allocate. That requires a heap that was touched in full at startup.
    */
-  static RunRecord.ResourceSample takeSample(int memberIndex, int swapCount) throws IOException {
+  static RunRecord.ResourceSample takeSample(Command.Configure settings, int swapCount)
+      throws IOException {
     // The first call loads the management classes, which must be part of the first sample too.
     trimNativeHeap();
     System.gc();
@@ -36,8 +38,8 @@ final class ResourceSampler {
     }
     trimNativeHeap();
     return new RunRecord.ResourceSample(
-        System.nanoTime(),
-        memberIndex,
+        System.nanoTime() + settings.clockOffsetNanos(),
+        settings.memberIndex(),
         swapCount,
         liveHeapBytes,
         1024 * readStatusField("RssAnon") - heap.getCommitted(),

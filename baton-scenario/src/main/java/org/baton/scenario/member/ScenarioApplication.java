@@ -35,12 +35,18 @@ final class ScenarioApplication implements Application {
   private final DeliveryThrottle throttle;
   private final SeededState state;
   private final long sampleMask;
+  private final long clockOffsetNanos;
 
   ScenarioApplication(
-      Scenario scenario, Load load, DeliveryThrottle throttle, Consumer<Report> reports) {
+      Scenario scenario,
+      Load load,
+      DeliveryThrottle throttle,
+      Consumer<Report> reports,
+      long clockOffsetNanos) {
     this.reports = reports;
     this.load = load;
     this.throttle = throttle;
+    this.clockOffsetNanos = clockOffsetNanos;
     state = new SeededState(scenario.seed(), scenario.application().stateBytes());
     long rate = (long) scenario.rate().getLast().messagesPerSecond();
     sampleMask = Long.highestOneBit(Math.max(1, rate / SAMPLES_PER_SECOND)) - 1;
@@ -64,7 +70,7 @@ final class ScenarioApplication implements Application {
   public void onMessage(Message message) {
     deliveredIndex.setRelease(message.index());
     if ((message.index() & sampleMask) == 0) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = System.nanoTime() + clockOffsetNanos;
       long latencyNanos = nowNanos - HistoryRecorder.getScheduledTime(message.payload(), nowNanos);
       latencyMicros.recordValue(Math.max(0, latencyNanos / 1000));
     }

@@ -24,6 +24,7 @@ final class Sender {
   private final PayloadGenerator payloads;
   private final HistoryRecorder recorder;
   private final Supplier<BitSet> view;
+  private final long clockOffsetNanos;
   private final ReentrantLock lock = new ReentrantLock();
 
   private long startNanos;
@@ -39,11 +40,13 @@ final class Sender {
       ArrivalProcess arrivals,
       PayloadGenerator payloads,
       HistoryRecorder recorder,
-      Supplier<BitSet> view) {
+      Supplier<BitSet> view,
+      long clockOffsetNanos) {
     this.arrivals = arrivals;
     this.payloads = payloads;
     this.recorder = recorder;
     this.view = view;
+    this.clockOffsetNanos = clockOffsetNanos;
   }
 
   /**
@@ -103,7 +106,7 @@ final class Sender {
   private boolean offerArrival() {
     ByteBuffer payload = refusedPayload;
     if (payload == null) {
-      payload = payloads.generatePayload(arrivals.getSize(), dueNanos);
+      payload = payloads.generatePayload(arrivals.getSize(), dueNanos + clockOffsetNanos);
     }
     long result = recorder.offer(payload);
     if (result > 0) {

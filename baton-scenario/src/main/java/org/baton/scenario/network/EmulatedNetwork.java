@@ -7,6 +7,7 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -21,8 +22,8 @@ import org.baton.scenario.workload.Seeds;
  * Links}. Nothing is connected to the machine's own network, and nothing outlives this process.
  */
 public final class EmulatedNetwork implements Testbed {
-  /** 10.77.0.1, the address of index 0. */
-  static final int FIRST_ADDRESS = 10 << 24 | 77 << 16 | 1;
+  /** 198.18.0.1, the address of index 0, in the range that RFC 2544 reserves for benchmarks. */
+  static final int FIRST_ADDRESS = 198 << 24 | 18 << 16 | 1;
 
   private static final int PORT = 7800;
   private static final int MTU_BYTES = 9000;
@@ -100,7 +101,7 @@ public final class EmulatedNetwork implements Testbed {
 
   private static String formatHost(int index) {
     int address = FIRST_ADDRESS + index;
-    return "10.77." + (address >> 8 & 0xff) + "." + (address & 0xff);
+    return "198.18." + (address >> 8 & 0xff) + "." + (address & 0xff);
   }
 
   @Override
@@ -114,8 +115,8 @@ public final class EmulatedNetwork implements Testbed {
   }
 
   @Override
-  public Links getLinks() {
-    return links;
+  public Optional<Links> findLinks() {
+    return Optional.of(links);
   }
 
   @Override

@@ -4,12 +4,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.baton.scenario.format.Scenario;
 
 /** The state of the link between each pair of member indexes. Changes apply to the next packet. */
 public final class Links {
   /** One-way conditions. Each packet's delay is uniform within {@code delayMs ± jitterMs}. */
   public record Conditions(double delayMs, double jitterMs, double lossPercent) {
     public static final Conditions PERFECT = new Conditions(0, 0, 0);
+
+    public static Conditions fromNetwork(Scenario.Network network) {
+      return new Conditions(
+          (double) network.delay().toNanos() / 1e6,
+          (double) network.jitter().toNanos() / 1e6,
+          network.lossPercent());
+    }
   }
 
   private static final int NO_SIDE = -1;

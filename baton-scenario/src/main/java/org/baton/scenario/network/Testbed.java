@@ -1,7 +1,9 @@
 package org.baton.scenario.network;
 
 import java.io.Closeable;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Where member processes run. An index keeps its address through restarts. */
 public interface Testbed extends Closeable {
@@ -9,8 +11,15 @@ public interface Testbed extends Closeable {
   String getAddress(int index);
 
   /** Returns the words that precede a command to run it in the network of {@code index}. */
-  List<String> getCommandPrefix(int index);
+  default List<String> getCommandPrefix(int index) {
+    return List.of();
+  }
 
-  /** Returns the links to inject faults into. They have an effect only on an emulated network. */
-  Links getLinks();
+  /** Returns the links to inject faults into, if the network is emulated. */
+  default Optional<Links> findLinks() {
+    return Optional.empty();
+  }
+
+  @Override
+  default void close() throws IOException {}
 }

@@ -10,7 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.baton.scenario.format.Scenario;
+import org.baton.scenario.deployment.SingleMachine;
 import org.baton.scenario.format.ScenarioReader;
 import org.baton.scenario.report.RunDirectory;
 import org.baton.scenario.workload.Workload;
@@ -37,13 +37,13 @@ final class AotCache {
   private AotCache() {}
 
   /** Returns the JVM options that use the cache, or none if it would not help or has failed. */
-  static List<String> prepareOptions(Scenario scenario, PrintWriter output)
+  static List<String> prepareOptions(int localMemberCount, PrintWriter output)
       throws IOException, InterruptedException {
     List<Path> classPath =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(Path::of)
             .toList();
-    if (scenario.members() < MIN_MEMBERS || !classPath.stream().allMatch(Files::isRegularFile)) {
+    if (localMemberCount < MIN_MEMBERS || !classPath.stream().allMatch(Files::isRegularFile)) {
       return List.of();
     }
     // A build replaces the directory of the jars, and the cache with it.
@@ -70,6 +70,7 @@ final class AotCache {
       new GroupRun(
               RunOptions.withoutOverrides(file, directory),
               workload,
+              new SingleMachine(workload.scenario()),
               index ->
                   index == TRAINED_INDEX ? List.of("-XX:AOTCacheOutput=" + trained) : List.of(),
               new PrintWriter(Writer.nullWriter()))

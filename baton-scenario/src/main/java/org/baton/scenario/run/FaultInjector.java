@@ -34,7 +34,7 @@ final class FaultInjector {
 
   private final Scenario scenario;
   private final Group group;
-  private final Links links;
+  private final Optional<Links> links;
   private final Tasks tasks;
   private final LiveDisplay display;
   private final AtomicInteger nextIndex;
@@ -42,7 +42,8 @@ final class FaultInjector {
   private final Set<CountDownLatch> openEndedFaults = ConcurrentHashMap.newKeySet();
   private volatile List<Integer> minority = List.of();
 
-  FaultInjector(Scenario scenario, Group group, Links links, Tasks tasks, LiveDisplay display) {
+  FaultInjector(
+      Scenario scenario, Group group, Optional<Links> links, Tasks tasks, LiveDisplay display) {
     this.scenario = scenario;
     this.group = group;
     this.links = links;
@@ -92,19 +93,21 @@ final class FaultInjector {
   }
 
   private void applyToTargets(Occurrence occurrence, String verb, MemberAction action) {
-    boolean includesDead = occurrence.event().action() instanceof Action.Restart;
-    List<MemberProcess> targets =
-        occurrence.selectTargets().stream()
-            .flatMap(index -> group.findProcess(index).stream())
-            .filter(process -> includesDead || process.isLive())
-            .toList();
+    Action kind = occurrence.event().action();
+    List<Integer> targets = occurrence.selectTargets();
     for (int i = 0; i < targets.size(); i++) {
-      MemberProcess target = targets.get(i);
-      startStaggered(occurrence, i, targets.size(), () -> action.apply(target));
+      int index = targets.get(i);
+      Optional<MemberProcess> process =
+          group
+              .findProcess(index)
+              .filter(found -> found.isLive() || kind instanceof Action.Restart);
+      if (process.isPresent()) {
+        startStaggered(occurrence, i, targets.size(), () -> action.apply(process.get()));
+      } else if (kind instanceof Action.Kill || kind instanceof Action.Leave) {
+        group.expectDeparture(index);
+      }
     }
-    display.printEvent(
-        "%s %s",
-        verb, LiveDisplay.formatMembers(targets.stream().map(MemberProcess::getIndex).toList()));
+    display.printEvent("%s %s", verb, LiveDisplay.formatMembers(targets));
   }
 
   private void startStaggered(Occurrence occurrence, int rank, int count, Tasks.Task task) {
@@ -117,11 +120,18 @@ final class FaultInjector {
   }
 
   private void killMember(Occurrence occurrence, MemberProcess process, Action.KillMode mode) {
-    if (mode == Action.KillMode.SILENT) {
-      links.setDisconnected(process.getIndex(), true);
+    String detail = LiveDisplay.formatName(mode);
+    if (mode == Action.KillMode.PROCESS) {
+      process.kill();
+    } else if (links.isPresent()) {
+      links.get().setDisconnected(process.getIndex(), true);
+      process.kill();
+    } else {
+      // A real machine's packets are not ours to drop. A stopped process sends no reset either.
+      process.stopForever();
+      detail += ", by SIGSTOP";
     }
-    process.kill();
-    occurrence.logFault(Fault.Kind.KILL, process.getIndex(), LiveDisplay.formatName(mode));
+    occurrence.logFault(Fault.Kind.KILL, process.getIndex(), detail);
   }
 
   private void pauseMember(Occurrence occurrence, MemberProcess process)
@@ -141,10 +151,10 @@ final class FaultInjector {
 
   private void setNetwork(Occurrence occurrence, MemberProcess process, Scenario.Network network)
       throws InterruptedException {
-    Links.Conditions conditions = Testbeds.toConditions(network);
-    links.overrideConditions(process.getIndex(), conditions);
+    Links.Conditions conditions = Links.Conditions.fromNetwork(network);
+    links.orElseThrow().overrideConditions(process.getIndex(), conditions);
     occurrence.logFault(Fault.Kind.SET_NETWORK, process.getIndex(), "");
-    Runnable lift = () -> links.restoreConditions(process.getIndex(), conditions);
+    Runnable lift = () -> links.orElseThrow().restoreConditions(process.getIndex(), conditions);
     holdFault(occurrence, process, Fault.Kind.SET_NETWORK_END, lift);
   }
 
@@ -181,7 +191,7 @@ final class FaultInjector {
     // The process of a terminated member still holds its address.
     process.kill();
     process.awaitExit();
-    links.setDisconnected(process.getIndex(), false);
+    links.ifPresent(network -> network.setDisconnected(process.getIndex(), false));
     occurrence.logFault(Fault.Kind.RESTART, process.getIndex(), "");
     group.startMember(process.getIndex());
   }
@@ -197,8 +207,10 @@ final class FaultInjector {
           i,
           count,
           () -> {
-            occurrence.logFault(Fault.Kind.JOIN, index, "");
-            group.startMember(index);
+            if (group.isLocal(index)) {
+              occurrence.logFault(Fault.Kind.JOIN, index, "");
+              group.startMember(index);
+            }
           });
     }
     List<Integer> indexes = IntStream.range(firstIndex, firstIndex + count).boxed().toList();
@@ -214,11 +226,12 @@ final class FaultInjector {
     // A member that starts during the partition must not bridge it.
     Set<Integer> placed = new HashSet<>(group.listView());
     sides.forEach(placed::addAll);
-    IntStream.range(0, Testbeds.countIndexes(scenario))
+    IntStream.range(0, TargetSelector.countIndexes(scenario))
         .filter(index -> !placed.contains(index))
         .forEach(largest::add);
-    links.setPartition(sides, partition.oneWay());
-    occurrence.logFault(Fault.ofPartition(System.nanoTime(), sides, partition.oneWay()), "");
+    links.orElseThrow().setPartition(sides, partition.oneWay());
+    occurrence.logFault(
+        Fault.ofPartition(occurrence.clock().getAsLong(), sides, partition.oneWay()), "");
     activePartition = occurrence;
     display.printEvent("partition %s", description);
     tasks.startTask(
@@ -240,8 +253,8 @@ final class FaultInjector {
 
   private synchronized void healPartition(Occurrence occurrence) {
     activePartition = null;
-    occurrence.logFault(Fault.of(System.nanoTime(), Fault.Kind.HEAL), "");
-    links.healPartition();
+    occurrence.logFault(Fault.of(occurrence.clock().getAsLong(), Fault.Kind.HEAL), "");
+    links.ifPresent(Links::healPartition);
     display.printEvent("heal");
   }
 }

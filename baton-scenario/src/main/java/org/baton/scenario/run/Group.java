@@ -26,6 +26,7 @@ import org.baton.api.Termination;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
+import org.baton.scenario.deployment.Deployment;
 
 /**
  * The member processes, and the state of their group as they report it. One monitor guards the
@@ -35,7 +36,19 @@ final class Group implements Closeable {
   private static final int SEED_COUNT = 5;
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
+  /**
+   * Machines learn of a change at slightly different times. They select targets from a state this
+   * old, so that a slow one does not take the successor of a killed leader for the target.
+   */
+  private static final long SELECTION_LAG_NANOS = 100_000_000;
+
+  private record Membership(BitSet view, List<Integer> coordinators) {}
+
   private final MemberLauncher launcher;
+  private final Deployment deployment;
+  private final TreeMap<Long, Membership> membershipByTime = new TreeMap<>();
+  // Members of the view that another machine has killed or asked to leave.
+  private final BitSet departingIndexes = new BitSet();
   private final LiveDisplay display;
   private final Consumer<List<ModuleSpec>> activationListener;
   private final List<MemberProcess> allProcesses = new CopyOnWriteArrayList<>();
@@ -51,13 +64,20 @@ final class Group implements Closeable {
   private OptionalLong loadStartNanos = OptionalLong.empty();
   private volatile boolean closed;
 
-  Group(MemberLauncher launcher, LiveDisplay display, Consumer<List<ModuleSpec>> onActivation) {
+  Group(
+      MemberLauncher launcher,
+      Deployment deployment,
+      LiveDisplay display,
+      Consumer<List<ModuleSpec>> onActivation) {
     this.launcher = launcher;
+    this.deployment = deployment;
     this.display = display;
     activationListener = onActivation;
   }
 
-  /** Starts the next incarnation of {@code index}. The first process ever founds the group. */
+  /**
+   * Starts the next incarnation of {@code index}. The first process of index 0 founds the group.
+   */
   MemberProcess startMember(int index) throws IOException {
     int incarnation = findProcess(index).map(old -> old.getIncarnation() + 1).orElse(0);
     MemberProcess process = launcher.launchMember(index, incarnation, selectSeeds(index));
@@ -74,8 +94,12 @@ final class Group implements Closeable {
   }
 
   private synchronized List<Integer> selectSeeds(int index) {
-    // Members that are not live come last, so that a joiner never founds a second group.
-    return Stream.concat(listView().stream(), currentProcesses.keySet().stream())
+    if (index == 0 && currentProcesses.isEmpty()) {
+      return List.of();
+    }
+    // The list is never empty again, or a restarted member would found a second group.
+    return Stream.of(listView(), view.stream().boxed().toList(), List.of(0))
+        .flatMap(List::stream)
         .distinct()
         .sorted(Comparator.comparing(seed -> seed == index))
         .limit(SEED_COUNT)
@@ -133,10 +157,36 @@ final class Group implements Closeable {
 
   /** Returns the indexes of the live members of the latest view. */
   synchronized List<Integer> listView() {
-    return listLiveProcesses().stream()
-        .filter(process -> process.hasJoined() && view.get(process.getIndex()))
-        .map(MemberProcess::getIndex)
+    return listLiveIndexes(view);
+  }
+
+  /** Returns the part of {@link #listView} that runs on this machine. */
+  List<Integer> listLocalView() {
+    return listView().stream().filter(deployment::isLocal).toList();
+  }
+
+  private List<Integer> listLiveIndexes(BitSet indexes) {
+    return indexes.stream()
+        .filter(
+            index ->
+                deployment.isLocal(index)
+                    ? findProcess(index).filter(p -> p.isLive() && p.hasJoined()).isPresent()
+                    : !departingIndexes.get(index))
+        .boxed()
         .toList();
+  }
+
+  boolean isLocal(int index) {
+    return deployment.isLocal(index);
+  }
+
+  boolean isDistributed() {
+    return deployment.getMachineCount() > 1;
+  }
+
+  /** Records that another machine removes the member at {@code index}. */
+  synchronized void expectDeparture(int index) {
+    departingIndexes.set(index, view.get(index));
   }
 
   synchronized int getViewSize() {
@@ -146,7 +196,7 @@ final class Group implements Closeable {
   /** Returns whether the latest view is exactly the live members, and all have installed it. */
   synchronized boolean isViewStable() {
     List<MemberProcess> live = listLiveProcesses();
-    return live.size() == view.cardinality()
+    return listView().size() == view.cardinality()
         && live.stream()
             .map(process -> process.findLastReport(Report.ViewInstalled.class))
             .allMatch(
@@ -171,14 +221,22 @@ final class Group implements Closeable {
    * Returns what target selection needs, at one instant.
    *
    * @param swapEventId the swap that targets refer to; empty for the most recent one
+   * @param needsNewestRoles whether the event is a reaction to a change of roles
    */
-  synchronized TargetSelector.GroupState captureState(String swapEventId) {
+  synchronized TargetSelector.GroupState captureState(
+      String swapEventId, boolean needsNewestRoles) {
+    long lagNanos = isDistributed() && !needsNewestRoles ? SELECTION_LAG_NANOS : 0;
+    Membership membership =
+        Objects.requireNonNullElse(
+                membershipByTime.floorEntry(System.nanoTime() - lagNanos),
+                membershipByTime.lastEntry())
+            .getValue();
     Optional<SwapProgress> swap = listSwaps(swapEventId).reversed().stream().findFirst();
     return new TargetSelector.GroupState(
-        listView(),
-        roles.coordinators(),
+        listLiveIndexes(membership.view()),
+        membership.coordinators(),
         listIndexes(this::isRemoved),
-        listIndexes(MemberProcess::isPaused),
+        isDistributed() ? List.of() : listIndexes(MemberProcess::isPaused),
         swap.stream().map(progress -> progress.initiatorIndex).toList(),
         swap.stream().flatMap(progress -> progress.activatedIndexes.stream()).toList(),
         lastDonor);
@@ -195,6 +253,8 @@ final class Group implements Closeable {
         display.printViewChange(view, newView);
         viewId = installed.viewId();
         view = newView;
+        departingIndexes.and(view);
+        membershipByTime.put(System.nanoTime(), new Membership(view, roles.coordinators()));
       }
       case Report.RolesChanged changed when changed.deliveredIndex() >= roles.deliveredIndex() ->
           onRoles(changed);
@@ -219,6 +279,9 @@ final class Group implements Closeable {
     if (roles.coordinators().indexOf(leader) != 0) {
       leaderChangeCount++;
       display.printEvent("%s is the leader", MemberNames.formatName(leader));
+    }
+    if (!changed.coordinators().equals(roles.coordinators())) {
+      membershipByTime.put(System.nanoTime(), new Membership(view, changed.coordinators()));
     }
     roles = changed;
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ import org.baton.api.SwapRequest;
 import org.baton.checker.FaultLog;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.Report;
+import org.baton.scenario.deployment.Deployment;
 import org.baton.scenario.format.Action;
 import org.baton.scenario.format.Event;
 import org.baton.scenario.format.Scenario;
@@ -34,12 +36,10 @@ final class GroupRun {
 
   private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Lets every member learn time 0 before it comes. */
-  private static final Duration START_DELAY = Duration.ofMillis(200);
-
   private final RunOptions options;
   private final Workload workload;
   private final Scenario scenario;
+  private final Deployment deployment;
   private final IntFunction<List<String>> jvmOptions;
   private final LiveDisplay display;
 
@@ -47,56 +47,65 @@ final class GroupRun {
   GroupRun(
       RunOptions options,
       Workload workload,
+      Deployment deployment,
       IntFunction<List<String>> jvmOptions,
       PrintWriter output) {
     this.options = options;
     this.workload = workload;
+    this.deployment = deployment;
     this.jvmOptions = jvmOptions;
     scenario = workload.scenario();
     display = new LiveDisplay(output);
   }
 
-  /** Writes the run's directory, and returns its fault log. */
-  FaultLog execute(RunDirectory directory, List<Event> events)
+  /** Writes the run's directory, and returns the events that fired, at their real times. */
+  List<Event> execute(RunDirectory directory, List<Event> events)
       throws IOException, InterruptedException {
     try (var cleanup = new Cleanup()) {
       // Holds the private keys, which do not belong in the results.
       Path scratchDirectory = cleanup.createTemporaryDirectory();
+      int indexCount = TargetSelector.countIndexes(scenario);
       var planner =
           new SwapPlanner(
               scenario,
-              IntStream.range(0, Testbeds.countIndexes(scenario))
+              IntStream.range(0, indexCount)
                   .mapToObj(index -> MemberLauncher.getClassPathDirectory(scratchDirectory, index))
                   .toList());
-      Testbed testbed = cleanup.register(Testbeds.openTestbed(scenario));
+      Testbed testbed = cleanup.register(deployment.openTestbed(indexCount));
       Files.createDirectories(directory.path());
       Files.write(directory.getScenarioFile(), Files.readAllBytes(options.scenarioFile()));
       var launcher =
           new MemberLauncher(
-              workload, options.rateFactor(), directory, testbed, scratchDirectory, jvmOptions);
-      Group group = cleanup.register(new Group(launcher, display, planner::recordActivation));
+              workload,
+              options.rateFactor(),
+              directory,
+              deployment,
+              testbed,
+              scratchDirectory,
+              jvmOptions);
+      Group group =
+          cleanup.register(new Group(launcher, deployment, display, planner::recordActivation));
       formGroup(group);
       warmUp(events, launcher);
-      RunRecord record =
-          runLoad(
-              events, group, testbed, new SwapDriver(scenario, group, planner, launcher, display));
-      directory.writeRunRecord(0, record);
+      var swaps = new SwapDriver(scenario, group, planner, launcher, display);
+      List<Event> firedEvents = runLoad(directory, events, group, testbed, swaps);
       group.stopFinishedMembers();
-      return record.faultLog();
+      return firedEvents;
     }
   }
 
   /** Starts a few members per core at a time, so that starting JVMs do not starve the group. */
   private void formGroup(Group group) throws IOException, InterruptedException {
-    display.printLine("Starting %d member processes ...", scenario.members());
+    int[] indexes = IntStream.range(0, scenario.members()).filter(deployment::isLocal).toArray();
+    display.printLine("Starting %d member processes ...", indexes.length);
     long beginNanos = System.nanoTime();
     int concurrency = Math.max(4, Runtime.getRuntime().availableProcessors());
-    for (int index = 0; index < scenario.members(); index++) {
-      int requiredCount = index == 0 ? 0 : Math.max(1, index + 1 - concurrency);
-      awaitFormation(group, () -> group.getViewSize() >= requiredCount);
-      group.startMember(index);
+    for (int rank = 0; rank < indexes.length; rank++) {
+      int requiredCount = rank == 0 ? 0 : Math.max(1, rank + 1 - concurrency);
+      awaitFormation(group, () -> group.listLocalView().size() >= requiredCount);
+      group.startMember(indexes[rank]);
     }
-    awaitFormation(group, group::isViewStable);
+    awaitFormation(group, () -> group.getViewSize() == scenario.members() && group.isViewStable());
     display.printLine(
         "The group formed in %.1f s.", (double) (System.nanoTime() - beginNanos) / 1e9);
   }
@@ -127,22 +136,29 @@ final class GroupRun {
 
   /** Runs the code whose first use would make an event late. */
   private static void warmUp(List<Event> events, MemberLauncher launcher) {
-    if (events.stream().anyMatch(event -> event.action() instanceof Action.Pause)) {
+    if (events.stream()
+        .anyMatch(
+            event ->
+                event.action() instanceof Action.Pause
+                    || event.action().equals(new Action.Kill(Action.KillMode.SILENT)))) {
       Signal.linkNativeCall();
     }
     launcher.authorizeRequest(SwapRequest.rollback());
   }
 
-  private RunRecord runLoad(List<Event> events, Group group, Testbed testbed, SwapDriver swaps)
+  private List<Event> runLoad(
+      RunDirectory directory, List<Event> events, Group group, Testbed testbed, SwapDriver swaps)
       throws IOException, InterruptedException {
     var tasks = new Tasks();
     var monitor = new ProgressMonitor(group, display);
-    var injector = new FaultInjector(scenario, group, testbed.getLinks(), tasks, display);
-    long startCpuNanos = sumCpuNanos(group);
-    long startNanos = System.nanoTime() + START_DELAY.toNanos();
-    var timeline = new Timeline(workload, group, tasks, injector, swaps, startNanos);
+    var injector = new FaultInjector(scenario, group, testbed.findLinks(), tasks, display);
+    long offsetNanos = deployment.getClockOffsetNanos();
+    long startNanos = deployment.chooseStartNanos();
+    var timeline = new Timeline(workload, group, tasks, injector, swaps, startNanos, offsetNanos);
     group.startLoad(startNanos);
     display.start(startNanos);
+    Tasks.sleepUntil(startNanos);
+    long startCpuNanos = sumCpuNanos(group);
     try {
       tasks.startTask(() -> monitor.displayProgress(startNanos));
       timeline.runEvents(events);
@@ -155,18 +171,20 @@ final class GroupRun {
     display.printEvent("%s", drained ? "the group has drained" : "the group did not drain in 30 s");
     long endNanos = System.nanoTime();
     double cpuSeconds = (double) (sumCpuNanos(group) - startCpuNanos) / 1e9;
-    long unsentCount = finishHistories(group);
-    return new RunRecord(
-        new FaultLog(startNanos, endNanos, timeline.getFaults()),
-        scenario.seed(),
-        options.rateFactor(),
-        cpuSeconds,
-        swaps.getResourceSamples(),
-        Map.of(
-            "compression_ratio",
-            workload.measureCompressionRatio(),
-            "unsent_message_count",
-            (double) unsentCount));
+    Map<String, Double> metrics = new TreeMap<>();
+    metrics.put("unsent_message_count", (double) finishHistories(group));
+    metrics.putAll(deployment.finishRun());
+    metrics.put("compression_ratio", workload.measureCompressionRatio());
+    directory.writeRunRecord(
+        deployment.getMachineIndex(),
+        new RunRecord(
+            new FaultLog(startNanos + offsetNanos, endNanos + offsetNanos, timeline.getFaults()),
+            scenario.seed(),
+            options.rateFactor(),
+            cpuSeconds,
+            swaps.getResourceSamples(),
+            metrics));
+    return timeline.getFiredEvents();
   }
 
   /** Returns the number of scheduled messages that the members could not send. */

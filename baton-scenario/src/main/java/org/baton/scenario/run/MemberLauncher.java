@@ -8,14 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.SwapRequest;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.MemberNames;
+import org.baton.scenario.deployment.Deployment;
 import org.baton.scenario.member.MemberMain;
 import org.baton.scenario.network.Testbed;
 import org.baton.scenario.report.RunDirectory;
@@ -36,13 +35,15 @@ final class MemberLauncher {
   private final Path scratchDirectory;
   private final IntFunction<List<String>> extraOptions;
   private final long memoryBudgetBytes;
-  // Unique, so that concurrent runs share neither members nor shared memory.
-  private final String groupName = "scenario-" + Long.toHexString(new Random().nextLong());
+  private final Deployment deployment;
+  private final Deployment.GroupIdentity identity;
+  private final int localMemberCount;
 
   MemberLauncher(
       Workload workload,
       double rateFactor,
       RunDirectory directory,
+      Deployment deployment,
       Testbed testbed,
       Path scratchDirectory,
       IntFunction<List<String>> extraOptions)
@@ -51,16 +52,15 @@ final class MemberLauncher {
     this.workload = workload;
     this.rateFactor = rateFactor;
     this.directory = directory;
+    this.deployment = deployment;
     this.testbed = testbed;
     this.scratchDirectory = scratchDirectory;
+    identity = deployment.prepareIdentity(scratchDirectory);
+    localMemberCount = Math.ceilDiv(workload.scenario().members(), deployment.getMachineCount());
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    memoryBudgetBytes =
-        Math.clamp(machineBytes * 4 / 5 / workload.scenario().members(), 256 * MIB, 4096 * MIB);
+    memoryBudgetBytes = Math.clamp(machineBytes * 4 / 5 / localMemberCount, 256 * MIB, 4096 * MIB);
     Files.createDirectories(directory.path().resolve("logs"));
-    if (workload.scenario().tls()) {
-      Baton.createCredentials(getCredentialsDirectory(), groupName);
-    }
   }
 
   /** Returns a directory that is on the class path of the member at {@code index} alone. */
@@ -70,9 +70,10 @@ final class MemberLauncher {
 
   /** Signs {@code request} as the group's operator, if the group has credentials. */
   SwapRequest authorizeRequest(SwapRequest request) {
-    return workload.scenario().tls()
-        ? Credentials.inDirectory(getCredentialsDirectory(), "operator").sign(groupName, request)
-        : request;
+    return identity
+        .credentialsDirectory()
+        .map(path -> Credentials.inDirectory(path, "operator").sign(identity.name(), request))
+        .orElse(request);
   }
 
   /** Starts a member that joins through {@code seedIndexes}, or founds the group without any. */
@@ -98,15 +99,16 @@ final class MemberLauncher {
         new Command.Configure(
             index,
             incarnation,
-            groupName,
+            identity.name(),
             testbed.getAddress(index),
             seedIndexes.stream().map(testbed::getAddress).toList(),
-            workload.scenario().tls() ? getCredentialsDirectory().toString() : "",
+            identity.credentialsDirectory().map(Path::toString).orElse(""),
             directory.path().toString(),
             workload.scenario().seed(),
             rateFactor,
             workload.payloadFile().map(Path::toString).orElse(""),
-            memoryBudgetBytes / 2));
+            memoryBudgetBytes / 2,
+            deployment.getClockOffsetNanos()));
     return process;
   }
 
@@ -151,16 +153,11 @@ final class MemberLauncher {
   }
 
   private boolean isLightLoadOnFewCores() {
-    double membersPerCore =
-        (double) workload.scenario().members() / Runtime.getRuntime().availableProcessors();
+    double membersPerCore = (double) localMemberCount / Runtime.getRuntime().availableProcessors();
     return membersPerCore >= 0.5
         && workload.scenario().rate().stream()
             .allMatch(
                 segment ->
                     segment.messagesPerSecond() * membersPerCore <= LIGHT_DELIVERIES_PER_CORE);
-  }
-
-  private Path getCredentialsDirectory() {
-    return scratchDirectory.resolve("credentials");
   }
 }

@@ -94,6 +94,12 @@ final class MemberProcess {
     process.toHandle().destroyForcibly();
   }
 
+  /** Counts as a kill, but leaves the process's connections open. */
+  void stopForever() {
+    killed = true;
+    pause();
+  }
+
   /** Ends the input, after which the JVM exits in order and writes what its options ask for. */
   void requestExit() {
     killed = true;

@@ -60,6 +60,9 @@ final class ProgressMonitor {
   /** Returns whether, within 30 s, all live members were idle in one view at one index. */
   boolean awaitDrain() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    // Other machines' members may still be sending, which shows only as deliveries here.
+    int requiredQuietCount = group.isDistributed() ? 10 : 1;
+    int quietCount = 0;
     Set<Long> previousIndexes = Set.of();
     while (System.nanoTime() < deadlineNanos) {
       Collection<Report.Progress> replies = pollMembers().values();
@@ -69,7 +72,9 @@ final class ProgressMonitor {
               && (replies.isEmpty() || group.isViewStable());
       Set<Long> indexes =
           replies.stream().map(Report.Progress::deliveredIndex).collect(Collectors.toSet());
-      if (idle && indexes.size() <= 1 && indexes.equals(previousIndexes)) {
+      quietCount =
+          idle && indexes.size() <= 1 && indexes.equals(previousIndexes) ? quietCount + 1 : 0;
+      if (quietCount == requiredQuietCount) {
         return true;
       }
       previousIndexes = indexes;

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import org.baton.scenario.deployment.ClusterOptions;
 
 /** What to run. An empty value leaves the scenario file's own in force. */
 public record RunOptions(
@@ -12,7 +13,8 @@ public record RunOptions(
     OptionalLong seed,
     Optional<Path> payloadFile,
     double rateFactor,
-    OptionalInt archiveMembers) {
+    OptionalInt archiveMembers,
+    Optional<ClusterOptions> cluster) {
 
   public RunOptions {
     if (!(rateFactor > 0 && Double.isFinite(rateFactor))) {
@@ -27,6 +29,7 @@ public record RunOptions(
         OptionalLong.empty(),
         Optional.empty(),
         1,
-        OptionalInt.empty());
+        OptionalInt.empty(),
+        Optional.empty());
   }
 }

@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
-import org.baton.checker.Fault;
-import org.baton.checker.FaultLog;
+import org.baton.scenario.deployment.Deployment;
+import org.baton.scenario.deployment.SeveralMachines;
+import org.baton.scenario.deployment.SingleMachine;
 import org.baton.scenario.format.Action;
 import org.baton.scenario.format.Event;
 import org.baton.scenario.format.Scenario;
@@ -20,7 +18,7 @@ import org.baton.scenario.report.ScenarioChecker;
 import org.baton.scenario.swap.SwapPlanner;
 import org.baton.scenario.workload.Workload;
 
-/** Runs a scenario file on member processes of this machine. */
+/** Runs a scenario file, or this machine's part of it, on member processes. */
 public final class ScenarioRunner {
   private ScenarioRunner() {}
 
@@ -28,7 +26,8 @@ public final class ScenarioRunner {
    * Records the run, and its control run if a limit needs one, and checks them.
    *
    * @param output receives the live display and the verdict
-   * @return the exit code of {@link ScenarioChecker#check}
+   * @return the exit code of {@link ScenarioChecker#check}; 0 for one of several machines, whose
+   *     output can be checked only together
    * @throws IllegalArgumentException for bad input
    * @throws IOException if the run could not be carried out
    */
@@ -53,14 +52,29 @@ public final class ScenarioRunner {
     // Refuses unknown module names before anything starts.
     var _ = new SwapPlanner(scenario, List.of());
 
-    List<String> jvmOptions = AotCache.prepareOptions(scenario, output);
-    var run = new GroupRun(options, workload, _ -> jvmOptions, output);
-    FaultLog faults = run.execute(directory, scenario.events());
-    if (scenario.limits().needsControlRun()) {
-      output.println("\nControl run: the same seed, without swaps.");
-      run.execute(directory.getControlDirectory(), listControlEvents(scenario.events(), faults));
+    try (Deployment deployment =
+        options.cluster().isPresent()
+            ? new SeveralMachines(scenario, options.cluster().get())
+            : new SingleMachine(scenario)) {
+      List<String> jvmOptions =
+          AotCache.prepareOptions(scenario.members() / deployment.getMachineCount(), output);
+      var run = new GroupRun(options, workload, deployment, _ -> jvmOptions, output);
+      List<Event> firedEvents = run.execute(directory, scenario.events());
+      if (scenario.limits().needsControlRun()) {
+        output.println("\nControl run: the same seed, without swaps.");
+        run.execute(
+            directory.getControlDirectory(),
+            firedEvents.stream()
+                .filter(event -> !(event.action() instanceof Action.Swap))
+                .toList());
+      }
     }
     output.println();
+    if (options.cluster().isPresent()) {
+      output.println(
+          "Copy every machine's output into one directory, and run 'scenario check' on it.");
+      return 0;
+    }
     return ScenarioChecker.check(directory.path(), output);
   }
 
@@ -75,28 +89,5 @@ public final class ScenarioRunner {
         }
       }
     }
-  }
-
-  /** Drops the swaps. Every other event happens at the time at which it did in the first run. */
-  static List<Event> listControlEvents(List<Event> events, FaultLog log) {
-    List<Event> controlEvents = new ArrayList<>();
-    for (Event event : events) {
-      Optional<Fault> first =
-          log.faults().stream().filter(fault -> fault.eventIndex() == event.index()).findFirst();
-      if (first.isPresent() && !(event.action() instanceof Action.Swap)) {
-        controlEvents.add(
-            new Event(
-                event.index(),
-                new Event.Trigger.At(Duration.ofNanos(first.get().timeNanos() - log.startNanos())),
-                Duration.ZERO,
-                event.action(),
-                event.selection(),
-                event.duration(),
-                event.stagger(),
-                event.repeat(),
-                event.expect()));
-      }
-    }
-    return controlEvents;
   }
 }

@@ -18,6 +18,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.checker.Fault;
 import org.baton.scenario.control.Command;
+import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.format.Action;
 import org.baton.scenario.format.Scenario;
@@ -65,38 +66,27 @@ final class SwapDriver {
     occurrence.selectTargets().forEach(index -> targets.add(new Target.Index(index)));
     targets.addAll(Collections.nCopies(swap.concurrentRequestCount(), Target.Role.RANDOM));
     targets.add(Target.Role.ALL);
-    List<MemberProcess> initiators =
-        occurrence.selector().selectMembers(targets).stream()
-            .filter(view::contains)
-            .flatMap(index -> group.findProcess(index).stream())
-            .toList();
+    List<Integer> initiators =
+        occurrence.selector().selectMembers(targets).stream().filter(view::contains).toList();
     if (initiators.isEmpty()) {
       display.printEvent("%s has no live member to request it", swap.id());
       return false;
     }
-    SwapRequest template =
-        planner.planRequest(
-            swap,
-            occurrence.repetition(),
-            view.size(),
-            occurrence.selector().withNextSeed().selectMembers(swap.faultyTargets()));
-    List<Command.Swap> commands = new ArrayList<>();
+    // Registration comes first, because the initiator may be on a faster machine.
+    Map<String, SwapProgress> requests = new LinkedHashMap<>();
     for (int i = 0; i < swap.concurrentRequestCount(); i++) {
       String id =
           swap.id()
               + (occurrence.event().repeat().count() > 1 ? "." + occurrence.repetition() : "")
               + (swap.concurrentRequestCount() > 1 ? "/" + i : "");
-      commands.add(Command.Swap.fromRequest(launcher.authorizeRequest(template.withId(id))));
+      requests.put(id, group.registerSwap(id, swap.id(), initiators.get(i % initiators.size())));
     }
-
-    Map<String, SwapProgress> requests = new LinkedHashMap<>();
-    for (Command.Swap command : commands) {
-      MemberProcess initiator = initiators.get(requests.size() % initiators.size());
-      requests.put(command.id(), group.registerSwap(command.id(), swap.id(), initiator.getIndex()));
-      display.printEvent("%s: %s requests %s", command.id(), initiator, describeModules(command));
-      occurrence.logFault(Fault.Kind.SWAP, initiator.getIndex(), command.id());
-      initiator.sendCommand(command);
-    }
+    List<Integer> faultyIndexes =
+        occurrence.selector().withNextSeed().selectMembers(swap.faultyTargets());
+    submitRequests(
+        occurrence,
+        planner.planRequest(swap, occurrence.repetition(), view.size(), faultyIndexes),
+        requests);
     boolean ended = true;
     for (var request : requests.entrySet()) {
       ended &= awaitOutcome(request.getValue());
@@ -105,16 +95,41 @@ final class SwapDriver {
     return ended;
   }
 
-  private static String describeModules(Command.Swap command) {
-    return command.modules().stream()
+  /** Signs all requests before it submits any, so that they are really concurrent. */
+  private void submitRequests(
+      Occurrence occurrence, SwapRequest template, Map<String, SwapProgress> requests) {
+    Map<Command.Swap, MemberProcess> commands = new LinkedHashMap<>();
+    requests.forEach(
+        (id, progress) -> {
+          String initiator = MemberNames.formatName(progress.initiatorIndex);
+          display.printEvent("%s: %s requests %s", id, initiator, describeModules(template));
+          group
+              .findProcess(progress.initiatorIndex)
+              .ifPresent(
+                  process ->
+                      commands.put(
+                          Command.Swap.fromRequest(launcher.authorizeRequest(template.withId(id))),
+                          process));
+        });
+    commands.forEach(
+        (command, process) -> {
+          occurrence.logFault(Fault.Kind.SWAP, process.getIndex(), command.id());
+          process.sendCommand(command);
+        });
+  }
+
+  private static String describeModules(SwapRequest request) {
+    return request.modules().stream()
         .map(module -> LiveDisplay.formatName(module.kind()) + " -> " + module)
         .collect(Collectors.joining(", "));
   }
 
   private boolean awaitOutcome(SwapProgress progress) throws InterruptedException {
-    BooleanSupplier settled = () -> progress.isSettled(group.listView());
+    BooleanSupplier settled = () -> progress.isSettled(group.listLocalView());
     BooleanSupplier orphaned =
-        () -> !progress.isOrdered() && !group.listView().contains(progress.initiatorIndex);
+        () ->
+            group.listLocalView().isEmpty()
+                || (!progress.isOrdered() && !group.listView().contains(progress.initiatorIndex));
     return group.waitUntil(settled, ORPHAN_TIMEOUT)
         || group.waitUntil(
             () -> settled.getAsBoolean() || orphaned.getAsBoolean(), OUTCOME_TIMEOUT);
@@ -130,7 +145,7 @@ final class SwapDriver {
           "%s completed on %d members in %d ms",
           id,
           progress.activatedIndexes.size(),
-          (nowNanos - progress.submittedNanos.orElse(nowNanos)) / 1_000_000);
+          (nowNanos - progress.submittedNanos.orElse(progress.registeredNanos)) / 1_000_000);
       sampleResources(completedCount.incrementAndGet());
     } else {
       display.printEvent(

@@ -14,6 +14,7 @@ final class SwapProgress {
   final String eventId;
   final int initiatorIndex;
   final int leaderChangeCountAtRequest;
+  final long registeredNanos = System.nanoTime();
   final Set<Integer> activatedIndexes = new LinkedHashSet<>();
   final Set<Integer> informedIndexes = new HashSet<>();
   OptionalLong submittedNanos = OptionalLong.empty();

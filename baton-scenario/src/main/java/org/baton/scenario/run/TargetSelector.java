@@ -52,6 +52,19 @@ final class TargetSelector {
     this.seed = seed;
   }
 
+  /** Returns an upper bound on the number of member indexes, those of joiners included. */
+  static int countIndexes(Scenario scenario) {
+    int count = scenario.members();
+    for (Event event : scenario.events()) {
+      if (event.action() instanceof Action.Join) {
+        for (int i = 0; i < event.repeat().count() && count < Short.MAX_VALUE; i++) {
+          count += countJoiners(event.selection(), scenario, count);
+        }
+      }
+    }
+    return count;
+  }
+
   /** Returns how many members a join event adds to a view of {@code viewSize}. */
   static int countJoiners(Event.Selection selection, Scenario scenario, int viewSize) {
     int count = findRequestedCount(selection, viewSize).orElse(1);

@@ -27,6 +27,8 @@ final class Timeline {
   private final FaultInjector injector;
   private final SwapDriver swaps;
   private final long startNanos;
+  private final LongSupplier historyClock;
+  private final Queue<Event> firedEvents = new ConcurrentLinkedQueue<>();
   private final Queue<Fault> log = new ConcurrentLinkedQueue<>();
   // By event index, how far its serialized repetitions have fallen behind their schedule.
   private final Map<Integer, LongSupplier> shifts = new ConcurrentHashMap<>();
@@ -37,13 +39,15 @@ final class Timeline {
       Tasks tasks,
       FaultInjector injector,
       SwapDriver swaps,
-      long startNanos) {
+      long startNanos,
+      long clockOffsetNanos) {
     this.workload = workload;
     this.group = group;
     this.tasks = tasks;
     this.injector = injector;
     this.swaps = swaps;
     this.startNanos = startNanos;
+    historyClock = () -> System.nanoTime() + clockOffsetNanos;
   }
 
   /** Starts {@code events}, and returns at the end of the scenario's duration. */
@@ -61,12 +65,30 @@ final class Timeline {
     return List.copyOf(log);
   }
 
+  /** Returns the events that have fired, each with the time at which it did as its trigger. */
+  List<Event> getFiredEvents() {
+    return List.copyOf(firedEvents);
+  }
+
   private void runEvent(Event event) throws IOException, InterruptedException {
     long firstNanos = awaitTrigger(event) + event.delay().toNanos();
+    firedEvents.add(
+        new Event(
+            event.index(),
+            new Event.Trigger.At(Duration.ofNanos(firstNanos - startNanos)),
+            Duration.ZERO,
+            event.action(),
+            event.selection(),
+            event.duration(),
+            event.stagger(),
+            event.repeat(),
+            event.expect()));
     for (int repetition = 0; repetition < event.repeat().count(); repetition++) {
       long dueNanos = firstNanos + repetition * event.repeat().interval().toNanos();
       Tasks.sleepUntil(dueNanos);
-      var occurrence = new Occurrence(event, repetition, createSelector(event, repetition), log);
+      var occurrence =
+          new Occurrence(
+              event, repetition, createSelector(event, repetition, dueNanos), historyClock, log);
       if (!(event.action() instanceof Action.Swap swap)) {
         injector.injectFault(occurrence);
       } else if (!event.repeat().serialize()) {
@@ -101,11 +123,11 @@ final class Timeline {
   private long awaitTrigger(Event event) throws InterruptedException {
     switch (event.trigger()) {
       case Event.Trigger.At(Duration time) -> {
-        for (long dueNanos;
-            (dueNanos = shiftTime(time.toNanos(), event.index())) > System.nanoTime(); ) {
+        long dueNanos;
+        while ((dueNanos = shiftTime(time.toNanos(), event.index())) > System.nanoTime()) {
           Tasks.sleepUntil(dueNanos);
         }
-        return System.nanoTime();
+        return dueNanos;
       }
       case Event.Trigger.On trigger -> {
         long notBeforeNanos = startNanos + trigger.notBefore().toNanos();
@@ -119,29 +141,37 @@ final class Timeline {
   private boolean hasFired(Event.Trigger.On trigger, long notBeforeNanos) {
     Stream<SwapProgress> requests = group.listSwaps(trigger.swapId()).stream();
     return switch (trigger.condition()) {
-      case SWAP_REQUESTED -> requests.anyMatch(swap -> swap.submittedNanos.isPresent());
+      case SWAP_REQUESTED ->
+          requests.anyMatch(swap -> swap.submittedNanos.isPresent() || swap.isOrdered());
       case SWAP_FIRST_ACTIVATED -> requests.anyMatch(swap -> !swap.activatedIndexes.isEmpty());
       case SWAP_HALF_ACTIVATED ->
-          requests.anyMatch(swap -> 2 * swap.activatedIndexes.size() >= group.getViewSize());
+          requests.anyMatch(
+              swap ->
+                  2 * swap.activatedIndexes.size() >= Math.max(1, group.listLocalView().size()));
       case SWAP_COMPLETED ->
-          requests.anyMatch(swap -> swap.activatedIndexes.containsAll(group.listView()));
+          requests.anyMatch(
+              swap ->
+                  !swap.activatedIndexes.isEmpty()
+                      && swap.activatedIndexes.containsAll(group.listLocalView()));
       case LEADER_CHANGED ->
           requests.anyMatch(swap -> group.getLeaderChangeCount() > swap.leaderChangeCountAtRequest);
       case STATE_TRANSFER_STARTED -> group.getLastSnapshotNanos() >= notBeforeNanos;
     };
   }
 
-  private TargetSelector createSelector(Event event, int repetition) {
+  private TargetSelector createSelector(Event event, int repetition, long dueNanos) {
     Scenario scenario = workload.scenario();
     TargetSelector.GroupState state =
-        group.captureState(event.trigger() instanceof Event.Trigger.On on ? on.swapId() : "");
+        event.trigger() instanceof Event.Trigger.On on
+            ? group.captureState(on.swapId(), on.condition() == Event.Condition.LEADER_CHANGED)
+            : group.captureState("", false);
     var view = new BitSet();
     state.view().forEach(view::set);
     // The complement keeps these seeds apart from those of the workload.
     long seed = Seeds.derive(Seeds.derive(~scenario.seed(), event.index()), repetition);
     return new TargetSelector(
         state,
-        workload.rankSenders(view, System.nanoTime() - startNanos),
+        workload.rankSenders(view, dueNanos - startNanos),
         injector.getMinority(),
         scenario.membersPerHost(),
         seed);

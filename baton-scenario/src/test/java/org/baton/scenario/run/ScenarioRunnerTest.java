@@ -9,6 +9,20 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.baton.scenario.deployment.ClusterOptions;
+import org.baton.scenario.network.Loopback;
+import org.baton.scenario.report.ScenarioChecker;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -84,6 +98,64 @@ class ScenarioRunnerTest {
         .containsPattern("event_0 aborted: .*injected initialization failure on member-1")
         .containsPattern("event_1 aborted: cannot load faulty.* on member-1")
         .containsPattern("event_2 aborted: .*timed out");
+  }
+
+  @Test
+  void twoMachinesEachActOnTheirOwnMembers() throws Exception {
+    Path file = directory.resolve("scenario.json");
+    String fields =
+        """
+        'tls': false,
+        'events': [{'at_s': 1, 'action': 'swap', 'id': 'order', 'module': 'total_order', 'target': 1,
+                    'repeat': {'count': 1, 'serialize': true}, 'expect': {'outcome': 'complete'}},
+                   {'on': 'swap_first_activated', 'swap_id': 'order', 'action': 'kill',
+                    'target': 'leader', 'mode': 'silent', 'expect': {'eviction': 'required'}}]""";
+    Files.writeString(file, formatScenario(3, 3, 300, fields));
+    Instant startTime = Instant.now().plusSeconds(20);
+    Path merged = directory.resolve("results");
+    try (var ports = new Loopback(4);
+        var machines = Executors.newCachedThreadPool()) {
+      int firstPort = Integer.parseInt(ports.getAddress(0).replaceAll(".*:", ""));
+      List<String> hosts = List.of("127.0.0.1", "127.0.0.1");
+      List<Callable<Integer>> runs = new ArrayList<>();
+      for (int index = 0; index < hosts.size(); index++) {
+        var cluster =
+            new ClusterOptions(hosts, index, startTime, firstPort, "test", Optional.empty());
+        var options =
+            new RunOptions(
+                file,
+                directory.resolve("machine-" + index),
+                OptionalLong.empty(),
+                Optional.empty(),
+                1,
+                OptionalInt.empty(),
+                Optional.of(cluster));
+        runs.add(() -> ScenarioRunner.runAndCheck(options, new PrintWriter(output)));
+      }
+      for (Future<Integer> run : machines.invokeAll(runs)) {
+        assertThat(run.get()).isZero();
+      }
+    }
+    copyFiles(directory.resolve("machine-0"), merged);
+    copyFiles(directory.resolve("machine-1"), merged);
+
+    assertThat(ScenarioChecker.check(merged, new PrintWriter(output)))
+        .as(output::toString)
+        .isZero();
+    assertThat(readMetrics().get("clock_error_bound_ms").asDouble()).isPositive();
+    assertThat(JsonMapper.shared().readTree(merged.resolve("report.json")).get("faults"))
+        .filteredOn(fault -> fault.toString().contains("kill"))
+        .hasSize(1);
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        Path copy = target.resolve(source.relativize(path));
+        Files.createDirectories(copy.getParent());
+        Files.copy(path, copy, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
   }
 
   @ParameterizedTest

@@ -1,0 +1,196 @@
+package org.baton.scenario.deployment;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.baton.scenario.format.Action;
+import org.baton.scenario.format.Event;
+import org.baton.scenario.format.Scenario;
+import org.baton.scenario.format.Target;
+import org.baton.scenario.network.Testbed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of several machines that run the same file. The scenario's hosts are dealt to the machines in
+ * turn. Each machine evaluates every event from what its own members report, and acts on those
+ * members only. Histories use the first machine's clock.
+ */
+public final class SeveralMachines implements Deployment {
+  private static final int READING_COUNT = 50;
+  private static final Duration READING_INTERVAL = Duration.ofMillis(10);
+  private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration FINISH_POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** How long the first machine still answers after all have finished, for their last readings. */
+  private static final Duration LINGER = Duration.ofSeconds(3);
+
+  /** The time from the end of the run to time 0 of its control run. */
+  private static final Duration CONTROL_START_DELAY = Duration.ofSeconds(60);
+
+  private final Scenario scenario;
+  private final ClusterOptions options;
+  private final InetSocketAddress serverAddress;
+  private final @Nullable DatagramSocket server;
+  private ClockService.Reading reading;
+  private int finishedRunCount;
+
+  /** Checks that the file can run on several machines, and synchronizes with the first. */
+  public SeveralMachines(Scenario scenario, ClusterOptions options)
+      throws IOException, InterruptedException {
+    this.scenario = scenario;
+    this.options = options;
+    validateScenario();
+    long startNanos =
+        System.nanoTime() + Duration.between(Instant.now(), options.startTime()).toNanos();
+    if (startNanos < System.nanoTime()) {
+      throw new IllegalArgumentException("the start time " + options.startTime() + " has passed");
+    }
+    serverAddress =
+        new InetSocketAddress(
+            InetAddress.getByName(options.hosts().getFirst()), options.firstPort());
+    DatagramSocket socket = options.hostIndex() == 0 ? new DatagramSocket(serverAddress) : null;
+    server = socket;
+    if (socket != null) {
+      Thread.ofPlatform()
+          .name("clock-service")
+          .daemon()
+          .start(() -> ClockService.serveRequests(socket, options, startNanos));
+    }
+    reading =
+        takeBestReading(startNanos)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "no answer from UDP %s before the start time; every machine needs the same --hosts and --start-time"
+                            .formatted(serverAddress)));
+  }
+
+  private void validateScenario() {
+    int hostCount = Math.ceilDiv(scenario.members(), scenario.membersPerHost());
+    require(
+        hostCount >= getMachineCount(),
+        "the file has " + hostCount + " hosts for " + getMachineCount() + " machines");
+    require(
+        !scenario.tls() || options.credentialsDirectory().isPresent(),
+        "tls requires --credentials, a directory with the same files on every machine");
+    require(
+        scenario.network().equals(Scenario.Network.IDEAL), "the field network is not supported");
+    for (Event event : scenario.events()) {
+      require(
+          !(event.action() instanceof Action.Partition
+              || event.action() instanceof Action.SetNetwork),
+          "events[" + event.index() + "] needs the emulated network of one machine");
+      require(
+          !event.selection().targets().contains(Target.Role.FIRST_ACTIVATED),
+          "the target first_activated of events[" + event.index() + "] is known to no machine");
+    }
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException("on several machines, " + message);
+    }
+  }
+
+  /** Returns the reading with the shortest round trip. */
+  private Optional<ClockService.Reading> takeBestReading(long deadlineNanos)
+      throws InterruptedException {
+    List<ClockService.Reading> readings = new ArrayList<>();
+    while (readings.size() < READING_COUNT && System.nanoTime() < deadlineNanos) {
+      ClockService.takeReading(serverAddress, options, finishedRunCount).ifPresent(readings::add);
+      Thread.sleep(READING_INTERVAL);
+    }
+    return readings.stream().min(Comparator.comparingLong(ClockService.Reading::errorNanos));
+  }
+
+  @Override
+  public int getMachineIndex() {
+    return options.hostIndex();
+  }
+
+  @Override
+  public int getMachineCount() {
+    return options.hosts().size();
+  }
+
+  @Override
+  public boolean isLocal(int memberIndex) {
+    return findMachine(memberIndex) == options.hostIndex();
+  }
+
+  private int findMachine(int memberIndex) {
+    return memberIndex / scenario.membersPerHost() % getMachineCount();
+  }
+
+  @Override
+  public Testbed openTestbed(int indexCount) {
+    return index ->
+        options.hosts().get(findMachine(index)) + ":" + (options.firstPort() + 1 + index);
+  }
+
+  @Override
+  public GroupIdentity prepareIdentity(Path scratchDirectory) {
+    return new GroupIdentity(
+        options.group(),
+        options.credentialsDirectory().filter(_ -> scenario.tls()).map(Path::toAbsolutePath));
+  }
+
+  @Override
+  public long getClockOffsetNanos() {
+    return reading.offsetNanos();
+  }
+
+  @Override
+  public long chooseStartNanos() throws IOException {
+    if (reading.finishedRunCount() != finishedRunCount) {
+      throw new IOException("the control run cannot start: a machine did not finish the first run");
+    }
+    long delayNanos = finishedRunCount == 0 ? 0 : CONTROL_START_DELAY.toNanos();
+    long startNanos = reading.baseNanos() + delayNanos - reading.offsetNanos();
+    if (startNanos < System.nanoTime()) {
+      throw new IOException(
+          "the group formed %d ms after the start time"
+              .formatted((System.nanoTime() - startNanos) / 1_000_000));
+    }
+    return startNanos;
+  }
+
+  /** The bound covers the first reading's error, and any drift that a second reading shows. */
+  @Override
+  public Map<String, Double> finishRun() throws InterruptedException {
+    finishedRunCount++;
+    long deadlineNanos = System.nanoTime() + FINISH_TIMEOUT.toNanos();
+    while (System.nanoTime() < deadlineNanos
+        && ClockService.takeReading(serverAddress, options, finishedRunCount)
+            .filter(reply -> reply.finishedRunCount() >= finishedRunCount)
+            .isEmpty()) {
+      Thread.sleep(FINISH_POLL_INTERVAL);
+    }
+    ClockService.Reading first = reading;
+    Optional<ClockService.Reading> last = takeBestReading(System.nanoTime() + LINGER.toNanos() / 2);
+    if (server != null) {
+      Thread.sleep(LINGER);
+    }
+    reading = last.orElse(first);
+    long driftNanos = Math.abs(reading.offsetNanos() - first.offsetNanos());
+    long errorNanos = Math.max(first.errorNanos(), driftNanos + reading.errorNanos());
+    // A latency is the difference of two machines' clocks, each of which has an error.
+    return Map.of("clock_error_bound_ms", 2 * (double) errorNanos / 1e6);
+  }
+
+  @Override
+  public void close() {
+    if (server != null) {
+      server.close();
+    }
+  }
+}
