@@ -26,6 +26,7 @@
     <module>baton-simulator</module>
     <module>baton-scenario</module>
     <module>baton-cli</module>
+    <module>baton-blackbox</module>
     <!-- Aggregated, not inherited: it gets baton-spi from this build, without "mvn install". -->
     <module>examples/chain-order</module>
   </modules>

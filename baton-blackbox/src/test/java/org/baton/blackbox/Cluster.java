@@ -1,0 +1,173 @@
+package org.baton.blackbox;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.baton.api.Baton;
+import org.baton.api.View;
+import org.baton.blackbox.Event.Accepted;
+
+/** The client processes of one run. */
+final class Cluster implements AutoCloseable {
+  /** The group did not reach a required state, so the run cannot continue. */
+  static final class StalledException extends RuntimeException {
+    StalledException(String condition) {
+      super(condition);
+    }
+  }
+
+  final Network network;
+  final List<Integer> indexes;
+
+  private final Driver.Settings settings;
+  private final Path directory;
+  private final ClientProcess[] clients;
+  private final int[] diskNumbers;
+  private int startCount;
+
+  Cluster(Driver.Settings settings, Path directory) throws IOException {
+    this.settings = settings;
+    this.directory = directory;
+    network = new Network(settings.clientCount());
+    indexes = IntStream.range(0, settings.clientCount()).boxed().toList();
+    clients = new ClientProcess[indexes.size()];
+    diskNumbers = new int[indexes.size()];
+    Baton.createCredentials(directory.resolve("credentials"), Client.GROUP);
+  }
+
+  ClientProcess getClient(int index) {
+    return clients[index];
+  }
+
+  Set<Long> getMemberIds(Collection<Integer> clientIndexes) {
+    return clientIndexes.stream().map(i -> clients[i].self.id()).collect(Collectors.toSet());
+  }
+
+  List<Integer> listOthers(Collection<Integer> excluded) {
+    return indexes.stream().filter(index -> !excluded.contains(index)).toList();
+  }
+
+  /** Returns the indexes of the leader and then its standbys, as {@code observer} knows them. */
+  List<Integer> listCoordinators(int observer) {
+    return clients[observer].roles.coordinators().stream()
+        .map(peer -> network.getAddresses().indexOf(peer.address()))
+        .toList();
+  }
+
+  void killClients(Collection<Integer> victims) {
+    victims.forEach(index -> clients[index].killProcess());
+    victims.forEach(index -> clients[index].awaitExit());
+  }
+
+  /** Gives the client an empty data directory from its next start. */
+  void replaceDisk(int index) {
+    diskNumbers[index]++;
+  }
+
+  void startClient(int index) {
+    List<String> command = new ArrayList<>(network.getCommandPrefix(index));
+    Collections.addAll(
+        command,
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "@" + Path.of(System.getProperty("baton.home"), "bin", "jvm.options"),
+        // Many JVMs share few cores.
+        "-XX:TieredStopAtLevel=1",
+        "-XX:+UseSerialGC",
+        "-XX:-UsePerfData",
+        "-Xmx512m",
+        "-XX:MaxDirectMemorySize=5g",
+        "-Djava.io.tmpdir=" + directory,
+        "-Dorg.slf4j.simpleLogger.showDateTime=true",
+        "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
+        "-cp",
+        System.getProperty("java.class.path"),
+        Main.class.getName(),
+        "client",
+        "--driven",
+        "--index=" + index,
+        "--addresses=" + String.join(",", network.getAddresses()),
+        "--credentials=" + directory.resolve("credentials"),
+        "--output=" + directory.resolve("records"),
+        "--seconds=86400",
+        // Uneven senders: the rates are proportional to 1, 2, 3 and so on.
+        "--rate="
+            + Math.ceilDiv(
+                2 * settings.rate() * (index + 1), clients.length * (clients.length + 1)),
+        "--seed=" + (settings.seed() * 1000 + startCount++));
+    if (settings.archive()) {
+      command.add("--data=" + directory.resolve("data" + index + "-" + diskNumbers[index]));
+    }
+    // Only a used data directory makes a second call of found safe.
+    if (clients[index] != null && (!settings.archive() || diskNumbers[index] > 0)) {
+      command.add("--join");
+    }
+    try {
+      clients[index] = new ClientProcess(command, directory.resolve("client" + index + ".log"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Waits until all clients are in one view, and each has had a new message accepted. */
+  void awaitRecovery() {
+    awaitCondition("a common view of all clients", this::haveCommonView);
+    for (int index : indexes) {
+      awaitEvent(index, Client.Instruction.REPORT_ACCEPTED, event -> event instanceof Accepted);
+    }
+    awaitCondition("a common view of all clients", this::haveCommonView);
+  }
+
+  void awaitEvent(int index, Client.Instruction instruction, Predicate<Event> matcher) {
+    boolean matched =
+        clients[index]
+            .instruct(instruction, matcher)
+            .orTimeout(Client.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            .handle((_, failure) -> failure == null)
+            .join();
+    if (!matched) {
+      throw new StalledException("the effect of " + instruction + " at client " + index);
+    }
+  }
+
+  void finishRun() {
+    var _ = clients[0].instruct(Client.Instruction.FINISH, _ -> false);
+    awaitCondition("the end of the run", () -> Stream.of(clients).allMatch(c -> c.finished));
+  }
+
+  @Override
+  public void close() {
+    killClients(indexes.stream().filter(index -> clients[index] != null).toList());
+    network.close();
+  }
+
+  private void awaitCondition(String description, BooleanSupplier condition) {
+    BooleanSupplier exited = () -> !Stream.of(clients).allMatch(ClientProcess::isAlive);
+    if (!Waits.waitUntil(Client.TIMEOUT, () -> exited.getAsBoolean() || condition.getAsBoolean())
+        || exited.getAsBoolean()) {
+      throw new StalledException(
+          description
+              + "; the clients have "
+              + Stream.of(clients).map(c -> c.isAlive() ? c.view : "exited").toList());
+    }
+  }
+
+  private boolean haveCommonView() {
+    View view = clients[0].view;
+    return view != null
+        && view.members().size() == clients.length
+        && Stream.of(clients)
+            .allMatch(
+                c -> view.equals(c.view) && c.roles != null && view.members().contains(c.self));
+  }
+}

@@ -1,0 +1,30 @@
+package org.baton.blackbox;
+
+import java.io.IOException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Longer runs, selected by system properties. See README.md. */
+@EnabledIfSystemProperty(named = "blackbox.seeds", matches = ".+")
+class RandomSchedulesTest {
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("blackbox.firstSeed", 1);
+    return LongStream.range(
+        firstSeed, firstSeed + Long.parseLong(System.getProperty("blackbox.seeds")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryPromise(long seed) throws IOException {
+    Driver.Settings settings =
+        Driver.drawSettings(
+            seed,
+            Integer.getInteger("blackbox.rate", 1000),
+            !Boolean.getBoolean("blackbox.memoryOnly"),
+            Integer.getInteger("blackbox.faults", Fault.values().length),
+            null);
+    PromisesTest.assertNoViolation(PromisesTest.runInNewDirectory(settings));
+  }
+}

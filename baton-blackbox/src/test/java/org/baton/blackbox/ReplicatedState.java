@@ -1,0 +1,79 @@
+package org.baton.blackbox;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.baton.api.Snapshot;
+import org.baton.api.View;
+import org.baton.blackbox.Event.Delivered;
+
+/** The application's state: a hash of all deliveries, and who has sent its final message. */
+final class ReplicatedState {
+  private static final int MAX_PADDING_BYTES = 3 << 20;
+
+  private final Set<Long> finishedSenders = ConcurrentHashMap.newKeySet();
+  private long hash;
+
+  static long extendHash(long hash, Delivered delivery) {
+    long multiplier = 0x9E3779B97F4A7C15L;
+    return ((hash * multiplier + delivery.id().senderId()) * multiplier + delivery.id().sequence())
+            * multiplier
+        + delivery.digest();
+  }
+
+  void applyDelivery(Delivered delivery) {
+    hash = extendHash(hash, delivery);
+    if (delivery.length() == Payloads.FINAL_LENGTH) {
+      finishedSenders.add(delivery.id().senderId());
+    }
+  }
+
+  boolean isRunEnding() {
+    return !finishedSenders.isEmpty();
+  }
+
+  boolean haveAllFinished(View view) {
+    return view.members().stream().allMatch(peer -> finishedSenders.contains(peer.id()));
+  }
+
+  Snapshot takeSnapshot() {
+    long hashCopy = hash;
+    List<Long> senders = List.copyOf(finishedSenders);
+    return stream -> {
+      DataOutputStream output = new DataOutputStream(stream);
+      output.writeLong(hashCopy);
+      output.writeInt(senders.size());
+      for (long sender : senders) {
+        output.writeLong(sender);
+      }
+      output.write(createPadding(hashCopy));
+    };
+  }
+
+  /** Returns the restored hash. Throws unless the snapshot is complete and intact. */
+  long restoreSnapshot(InputStream stream) throws IOException {
+    DataInputStream input = new DataInputStream(stream);
+    hash = input.readLong();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      finishedSenders.add(input.readLong());
+    }
+    if (!Arrays.equals(input.readAllBytes(), createPadding(hash))) {
+      throw new IOException("the snapshot with the hash " + hash + " has wrong padding");
+    }
+    return hash;
+  }
+
+  /** Makes snapshots span several chunks, and often exceed the part that stays in memory. */
+  private static byte[] createPadding(long seed) {
+    Random random = new Random(seed);
+    byte[] padding = new byte[random.nextInt(MAX_PADDING_BYTES)];
+    random.nextBytes(padding);
+    return padding;
+  }
+}
