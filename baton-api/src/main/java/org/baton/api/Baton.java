@@ -13,7 +13,7 @@ public final class Baton {
    * member calls {@link #join}. With a data directory that has been used, it is the same as {@code
    * join}, and never founds a second group.
    *
-   * @throws java.io.UncheckedIOException if the bind address is unavailable
+   * @throws java.io.UncheckedIOException if the bind address or the data directory is unavailable
    */
   public static Member found(MemberConfig config, Application application) {
     return loadImplementation().found(config, application);
@@ -25,7 +25,7 @@ public final class Baton {
    * that has been used, the member also contacts its last view, and takes part in a restart from
    * disk if the group has stopped.
    *
-   * @throws java.io.UncheckedIOException if the bind address is unavailable
+   * @throws java.io.UncheckedIOException if the bind address or the data directory is unavailable
    */
   public static Member join(MemberConfig config, Application application) {
     return loadImplementation().join(config, application);

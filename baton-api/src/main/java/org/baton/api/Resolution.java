@@ -6,7 +6,7 @@ public enum Resolution {
   DELIVERED,
   /** No member has delivered the message, and none will. */
   NEVER_DELIVERED,
-  /** The sender is still in the view. Query again after the next view. */
+  /** The sender is still in the view, or its last messages are not durable yet. Query again. */
   PENDING,
   /** The sender is not among the departures that the group retains. */
   SENDER_UNKNOWN

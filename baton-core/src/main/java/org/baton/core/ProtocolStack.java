@@ -11,10 +11,10 @@ import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.api.View;
+import org.baton.core.archive.LocalDisk;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.DeliveryModule;
-import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.OutboxModule;
 import org.baton.core.log.ReplicatedLog;
 import org.baton.core.membership.MembershipModule;
@@ -74,7 +74,10 @@ public final class ProtocolStack implements Network.Receiver {
                 new ReplacementModule(context, local, services, application, members::terminate));
   }
 
-  /** Adds a fixed module before the start. One of them must provide {@link ModuleLibrary}. */
+  /**
+   * Adds a fixed module before the start. They must provide {@link ModuleLibrary} and {@link
+   * LocalDisk}.
+   */
   public <M extends ProtocolModule> M install(
       String name, Function<FixedModuleContext, M> constructor) {
     if (lastModuleId == Deployment.LAST_FIXED_MODULE_ID) {
@@ -83,16 +86,14 @@ public final class ProtocolStack implements Network.Receiver {
     return services.install(new ModuleIdentity(++lastModuleId, name), constructor);
   }
 
-  /** Starts as the only member of a new group. */
-  public void found() {
+  /** Starts the installed modules. One of them must found or join a group. */
+  public void start() {
     services.start();
-    delivery.enter(EpochStart.found(local.self(), local.config().modules()));
   }
 
-  /** Starts, and asks the seeds for admission. */
-  public void join() {
-    services.start();
-    membership.join();
+  /** Returns the module through which this member joins a group and terminates. */
+  public MembershipModule getMembership() {
+    return membership;
   }
 
   /**
@@ -128,6 +129,7 @@ public final class ProtocolStack implements Network.Receiver {
     membership.leave();
   }
 
+  /** Returns the status, apart from that of the archive. */
   public MemberStatus getStatus() {
     Map<String, Long> counters = local.counters().toMap();
     counters.put("malformed_messages", services.getMalformedMessageCount());

@@ -38,7 +38,7 @@ public final class BatonRuntime implements Baton.Implementation {
 
   @Override
   public Member join(MemberConfig config, Application application) {
-    if (config.seeds().isEmpty()) {
+    if (config.seeds().isEmpty() && config.dataDirectory().isEmpty()) {
       throw new IllegalArgumentException("seeds is empty; a member joins through at least one");
     }
     return RuntimeMember.start(

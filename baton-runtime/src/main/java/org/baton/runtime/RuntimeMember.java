@@ -2,7 +2,10 @@ package org.baton.runtime;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
@@ -26,6 +29,7 @@ import org.baton.core.member.StackMember;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.admin.AdminServer;
+import org.baton.runtime.disk.FileDisk;
 import org.baton.transport.TcpNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,10 +77,12 @@ final class RuntimeMember implements Member {
               .formatted(config.advertisedAddress()));
     }
     TcpNetwork network = TcpNetwork.bind(config);
+    FileDisk disk = null;
     try {
+      disk = config.dataDirectory().map(RuntimeMember::openDisk).orElse(null);
       Peer self = createIdentity(config, network.getPort());
       ProtocolLoop loop = new ProtocolLoop(network);
-      RuntimePlatform platform = new RuntimePlatform(self, network, loader, loop);
+      RuntimePlatform platform = new RuntimePlatform(self, network, disk, loader, loop);
       StackMember stackMember = createMember.apply(self, platform);
       RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
       network.setAdminHandler(new AdminServer(member));
@@ -85,7 +91,18 @@ final class RuntimeMember implements Member {
       return member;
     } catch (RuntimeException | Error e) {
       network.close();
+      if (disk != null) {
+        RuntimePlatform.unlock(disk);
+      }
       throw e;
+    }
+  }
+
+  private static FileDisk openDisk(Path directory) {
+    try {
+      return FileDisk.open(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the data directory " + directory + ": " + e, e);
     }
   }
 

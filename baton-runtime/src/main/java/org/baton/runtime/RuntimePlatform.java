@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -15,17 +17,25 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
+import org.baton.core.platform.Disk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
+import org.baton.runtime.disk.FileDisk;
 import org.baton.transport.TcpNetwork;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The real threads, clock, network and temporary files of one member. */
 final class RuntimePlatform implements Platform {
+  private static final Logger LOG = LoggerFactory.getLogger(RuntimePlatform.class);
+  private static final Duration DISK_CLOSE_TIMEOUT = Duration.ofSeconds(3);
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 10;
   private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
 
   private final TcpNetwork network;
+  private final @Nullable FileDisk disk;
   private final ModuleLoader moduleLoader;
   private final ProtocolLoop protocolLoop;
   private final RandomGenerator random;
@@ -33,7 +43,13 @@ final class RuntimePlatform implements Platform {
   private final ThreadPoolExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
 
-  RuntimePlatform(Peer self, TcpNetwork network, ModuleLoader moduleLoader, ProtocolLoop loop) {
+  RuntimePlatform(
+      Peer self,
+      TcpNetwork network,
+      @Nullable FileDisk disk,
+      ModuleLoader moduleLoader,
+      ProtocolLoop loop) {
+    this.disk = disk;
     this.network = network;
     this.moduleLoader = moduleLoader;
     this.protocolLoop = loop;
@@ -110,6 +126,11 @@ final class RuntimePlatform implements Platform {
     return backgroundExecutor;
   }
 
+  @Override
+  public Optional<Disk> getDisk() {
+    return Optional.ofNullable(disk);
+  }
+
   /** On POSIX systems the file is unlinked at once, so even a crash leaves nothing behind. */
   @Override
   public SeekableByteChannel createSpoolFile() throws IOException {
@@ -127,5 +148,30 @@ final class RuntimePlatform implements Platform {
     deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
     resultExecutor.setKeepAliveTime(1, MILLISECONDS);
     network.close();
+    if (disk != null) {
+      closeDisk(disk);
+    }
+  }
+
+  /**
+   * A disk that hangs keeps the directory locked, but does not keep the member from terminating.
+   */
+  private static void closeDisk(FileDisk disk) {
+    Thread closer = Thread.ofPlatform().name("baton-disk-close").daemon().start(() -> unlock(disk));
+    try {
+      if (!closer.join(DISK_CLOSE_TIMEOUT)) {
+        LOG.warn("data directory {} stays locked until a write to it returns", disk);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  static void unlock(FileDisk disk) {
+    try {
+      disk.close();
+    } catch (IOException e) {
+      LOG.warn("cannot unlock data directory {}", disk, e);
+    }
   }
 }

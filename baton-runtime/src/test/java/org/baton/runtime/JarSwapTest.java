@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.WeakReference;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -23,6 +24,7 @@ import org.baton.api.Member;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.protocols.order.Sequencer;
@@ -31,7 +33,9 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 public class JarSwapTest extends GroupTestBase {
   /** The class loaders of all {@link PackagedFactory} instances. */
@@ -67,6 +71,11 @@ public class JarSwapTest extends GroupTestBase {
     }
   }
 
+  @BeforeEach
+  void forgetLoaders() {
+    LOADERS.clear();
+  }
+
   @Test
   void jarReachesMembersAndJoinersAndIsCollectedAfterItsRetirement() throws Exception {
     List<RecordingApplication> members = new ArrayList<>(group.startMembers(3));
@@ -90,6 +99,26 @@ public class JarSwapTest extends GroupTestBase {
           System.gc();
           return LOADERS.stream().allMatch(loader -> loader.refersTo(null));
         });
+  }
+
+  @Test
+  void groupRestartsWithTheJarThatItLastRan(@TempDir Path directory) throws Exception {
+    group.dataRoot = directory;
+    List<RecordingApplication> members = group.startMembers(3);
+    Artifact jar = createJar();
+    ModuleSpec spec = jar.selectModule(ModuleKind.TOTAL_ORDER, "packaged");
+    Member initiator = members.getLast().getMember();
+    completeSwap(initiator, SwapRequest.of(spec).withArtifacts(jar));
+    assertThat(initiator.multicast(new byte[1]).join()).isInstanceOf(SendResult.Accepted.class);
+
+    members.forEach(member -> member.getMember().close());
+    List<RecordingApplication> restarted = members.stream().map(group::restartMember).toList();
+
+    LocalGroup.waitForView(restarted);
+    sendMessages(restarted.getFirst().getMember(), 1, 1);
+    assertSameDeliveries(restarted, 2);
+    assertThat(restarted).allMatch(it -> it.getMember().getStatus().modules().contains(spec));
+    group.closeMembers();
   }
 
   private static void completeSwap(Member member, SwapRequest request) {

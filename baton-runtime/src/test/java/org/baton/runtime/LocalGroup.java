@@ -3,6 +3,7 @@ package org.baton.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,11 +13,13 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
+import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
@@ -36,6 +39,10 @@ final class LocalGroup implements AfterEachCallback {
   /** Applies to members that start later. */
   UnaryOperator<MemberConfig.Builder> settings = MemberConfig.Builder::disableSecurity;
 
+  /** If set, each member that starts later gets a data directory in it. */
+  Path dataRoot;
+
+  private final Map<RecordingApplication, MemberConfig> configs = new HashMap<>();
   private final List<RecordingApplication> applications = new ArrayList<>();
   private final Map<Peer, Platform> platforms = new HashMap<>();
 
@@ -107,7 +114,34 @@ final class LocalGroup implements AfterEachCallback {
     MemberConfig config = createConfig(bindAddress);
     Member member =
         applications.isEmpty() ? Baton.found(config, application) : Baton.join(config, application);
+    configs.put(application, config);
     return register(application, member);
+  }
+
+  /**
+   * Starts a new member with the address and the data directory of {@code stopped}, and no seeds.
+   */
+  RecordingApplication restartMember(RecordingApplication stopped) {
+    return restartMember(stopped, Baton::join);
+  }
+
+  RecordingApplication restartMember(
+      RecordingApplication stopped, BiFunction<MemberConfig, Application, Member> start) {
+    Peer previous = stopped.getMember().getSelf();
+    MemberConfig config =
+        settings
+            .apply(MemberConfig.builder(NAME, previous.address()))
+            .name(previous.name())
+            .dataDirectory(getDataDirectory(stopped))
+            .build();
+    RecordingApplication application = new RecordingApplication();
+    configs.put(application, config);
+    register(application, start.apply(config, application));
+    return application;
+  }
+
+  Path getDataDirectory(RecordingApplication member) {
+    return configs.get(member).dataDirectory().orElseThrow();
   }
 
   /** Adds a member that {@link #pauseMember} can stop. */
@@ -148,9 +182,12 @@ final class LocalGroup implements AfterEachCallback {
             .filter(it -> !it.termination.isDone())
             .map(it -> it.getMember().getSelf().address())
             .toList();
+    String name = "m" + applications.size();
+    MemberConfig.Builder builder = MemberConfig.builder(NAME, bindAddress);
     return settings
-        .apply(MemberConfig.builder(NAME, bindAddress).memoryOnly())
-        .name("m" + applications.size())
+        .apply(
+            dataRoot == null ? builder.memoryOnly() : builder.dataDirectory(dataRoot.resolve(name)))
+        .name(name)
         .seeds(seeds)
         .build();
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.Message;
+import org.baton.api.Restart;
 import org.baton.api.Snapshot;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
@@ -25,6 +26,7 @@ class RecordingApplication implements Application {
   final CompletableFuture<Termination> termination = new CompletableFuture<>();
   final List<SwapRecord> swaps = new CopyOnWriteArrayList<>();
   volatile View view;
+  volatile Restart restart;
   volatile boolean calledAfterTermination;
   private final List<Delivery> deliveries = Collections.synchronizedList(new ArrayList<>());
 
@@ -60,6 +62,11 @@ class RecordingApplication implements Application {
   @Override
   public void onSwap(SwapRecord swap) {
     swaps.add(swap);
+  }
+
+  @Override
+  public void onRestart(Restart newRestart) {
+    restart = newRestart;
   }
 
   @Override

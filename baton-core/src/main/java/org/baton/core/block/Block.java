@@ -136,6 +136,12 @@ public final class Block {
     return runOffsets[runIndex];
   }
 
+  public byte[] copyMessages(int runIndex) {
+    byte[] messages = new byte[headers.getInt(getRunHeaderOffset(runIndex) + 20)];
+    headers.get(runOffsets[runIndex], messages);
+    return messages;
+  }
+
   /** Returns a read-only view whose position and limit belong to the delivery thread. */
   public ByteBuffer getDeliveryBuffer() {
     return deliveryBuffer;

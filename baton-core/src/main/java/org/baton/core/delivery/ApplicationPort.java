@@ -1,5 +1,7 @@
 package org.baton.core.delivery;
 
+import java.util.List;
+import org.baton.api.Departure;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.core.block.SealedRun;
@@ -16,6 +18,9 @@ public interface ApplicationPort {
 
   /** This member's messages up to {@code sequence} are accepted. */
   void onAccepted(long sequence);
+
+  /** No restart can change the last messages of these members any more. */
+  void onDeparturesFinal(List<Departure> departures);
 
   /** Queues a slot for the delivery thread. Slots arrive in order, without gaps. */
   void deliver(ExecutedSlot slot);

@@ -90,6 +90,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return filter.getOrderedIndex();
   }
 
+  @Override
+  public long getLastSequence(long senderId) {
+    return filter.getLastSequence(senderId);
+  }
+
   /** Returns the current state, or null before this member has entered the group. */
   public @Nullable GroupState getState() {
     return current == null ? null : current.state();
@@ -105,10 +110,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
       }
       execute(slot, current);
     }
-    long acceptedSequence = filter.getLastSequence(self.id());
-    if (acceptedSequence > previousSequence) {
-      application.onAccepted(acceptedSequence);
-      events.onAccepted(acceptedSequence);
+    long orderedSequence = filter.getLastSequence(self.id());
+    if (orderedSequence > previousSequence) {
+      events.onOrdered(orderedSequence);
     }
     releaseBlocks();
   }
@@ -121,12 +125,19 @@ public final class DeliveryModule implements ProtocolModule, Group {
     List<ExecutedSlot.DeliveredRun> runs = orderBlocks(slot.cut());
     List<Consumer<Application>> eventsAfter =
         slot.commands().isEmpty() ? List.of() : applyCommands(slot, before);
-    application.deliver(
+    ExecutedSlot executed =
         new ExecutedSlot(
-            slot.index(), firstIndex, filter.getOrderedIndex(), eventsBefore, runs, eventsAfter));
+            slot.index(),
+            firstIndex,
+            filter.getOrderedIndex(),
+            eventsBefore,
+            runs,
+            slot.commands(),
+            eventsAfter);
+    application.deliver(executed);
     if (!removed) {
       log.markExecuted(slot.index(), requireNonNull(current).roster());
-      events.onExecuted(slot.index());
+      events.onExecuted(executed);
     }
   }
 
@@ -213,7 +224,10 @@ public final class DeliveryModule implements ProtocolModule, Group {
       positions.put(voter.id(), lanePositions.getOrDefault(voter.id(), 0L));
       sequences.put(voter.id(), filter.getLastSequence(voter.id()));
     }
-    boolean viewChanged = !membership.voters().equals(before.state().membership().voters());
+    boolean viewChanged =
+        before.state().isProvisional()
+            ? !state.isProvisional()
+            : !membership.voters().equals(before.state().membership().voters());
     boolean dropsOwnRuns = filter.hasHeldRuns(self.id());
     enterEpoch(
         new EpochStart(

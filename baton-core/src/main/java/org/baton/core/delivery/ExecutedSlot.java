@@ -2,6 +2,7 @@ package org.baton.core.delivery;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Application;
@@ -9,6 +10,7 @@ import org.baton.api.Message;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.SealedRun;
+import org.baton.core.state.Command;
 
 /** What one slot means to the application: a view if one starts here, messages, and then events. */
 public final class ExecutedSlot {
@@ -20,6 +22,7 @@ public final class ExecutedSlot {
   private final long lastIndex;
   private final List<Consumer<Application>> eventsBefore;
   private final List<DeliveredRun> runs;
+  private final List<Command> commands;
   private final List<Consumer<Application>> eventsAfter;
 
   ExecutedSlot(
@@ -28,12 +31,14 @@ public final class ExecutedSlot {
       long lastIndex,
       List<Consumer<Application>> eventsBefore,
       List<DeliveredRun> runs,
+      List<Command> commands,
       List<Consumer<Application>> eventsAfter) {
     this.slotIndex = slotIndex;
     this.firstIndex = firstIndex;
     this.lastIndex = lastIndex;
     this.eventsBefore = eventsBefore;
     this.runs = runs;
+    this.commands = commands;
     this.eventsAfter = eventsAfter;
   }
 
@@ -44,6 +49,33 @@ public final class ExecutedSlot {
   /** Returns the index of the last message in or before this slot. */
   public long getLastIndex() {
     return lastIndex;
+  }
+
+  public List<Command> getCommands() {
+    return commands;
+  }
+
+  public List<Consumer<Application>> getEventsBefore() {
+    return eventsBefore;
+  }
+
+  public List<Consumer<Application>> getEventsAfter() {
+    return eventsAfter;
+  }
+
+  /** Called on the protocol thread, before the application has consumed this slot. */
+  public List<CopiedRun> copyRuns() {
+    List<CopiedRun> copies = new ArrayList<>(runs.size());
+    for (DeliveredRun run : runs) {
+      Block block = run.block();
+      copies.add(
+          new CopiedRun(
+              run.sender(),
+              block.getFirstSequence(run.runIndex()),
+              block.getMessageCount(run.runIndex()),
+              block.copyMessages(run.runIndex())));
+    }
+    return copies;
   }
 
   /** Runs the callbacks. Called at most once, on the delivery thread. */

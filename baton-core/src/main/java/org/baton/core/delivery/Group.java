@@ -22,6 +22,9 @@ public interface Group {
   /** Returns the index of the last message that was ordered. */
   long getOrderedIndex();
 
+  /** Returns the sequence number of a voter's last message that was ordered, or 0. */
+  long getLastSequence(long senderId);
+
   /** The notifications. */
   interface Events {
     /**
@@ -34,7 +37,7 @@ public interface Group {
     default void onState(GroupState state, Roster roster) {}
 
     /** A slot was executed. Follows the notifications of its effects. */
-    default void onExecuted(long slotIndex) {}
+    default void onExecuted(ExecutedSlot slot) {}
 
     default void onCheckpoint(Command.Checkpoint checkpoint) {}
 
@@ -42,7 +45,7 @@ public interface Group {
     default void onEpochEstablished(long epoch) {}
 
     /** This member's messages up to {@code sequence} were ordered. */
-    default void onAccepted(long sequence) {}
+    default void onOrdered(long sequence) {}
 
     /** A view change dropped runs of this member that were waiting for their predecessor. */
     default void onRunsDropped() {}

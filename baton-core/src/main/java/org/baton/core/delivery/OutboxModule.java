@@ -118,7 +118,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   }
 
   @Override
-  public void onAccepted(long sequence) {
+  public void onOrdered(long sequence) {
     long nowNanos = clock.getNanos();
     long lastSentNanos = nowNanos;
     while (!unacceptedRuns.isEmpty()
@@ -139,7 +139,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   /** The resend timeout runs only while slots are executed: a stalled log has lost nothing. */
   @Override
-  public void onExecuted(long slotIndex) {
+  public void onExecuted(ExecutedSlot slot) {
     long nowNanos = clock.getNanos();
     long previousNanos = lastExecutionNanos;
     lastExecutionNanos = nowNanos;

@@ -10,11 +10,13 @@ import java.util.function.BiConsumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
+import org.baton.api.Restart;
 import org.baton.api.Roles;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.restart.RecoveryPort;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.SnapshotPort;
 import org.baton.core.transfer.SnapshotPosition;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Runs every callback of the application, in order, on the delivery executor. Thread-safe. */
-final class DeliveryQueue implements SnapshotPort {
+final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private static final Logger LOG = PlainTextLogger.getLogger(DeliveryQueue.class);
 
   /** What the member learns from the delivery thread. */
@@ -59,15 +61,15 @@ final class DeliveryQueue implements SnapshotPort {
   private volatile boolean restored;
   private volatile boolean stopped;
   private volatile long consumedSlot;
+  private volatile @Nullable Restart unannouncedRestart;
 
   // Confined to the delivery thread.
   private SnapshotPosition position = new SnapshotPosition(0, 0);
   private boolean joined;
 
-  DeliveryQueue(
-      Peer self, boolean founder, Application application, Executor executor, Observer observer) {
+  DeliveryQueue(Peer self, Application application, Executor executor, Observer observer) {
     this.self = self;
-    this.restored = founder;
+
     this.application = application;
     this.executor = executor;
     this.observer = observer;
@@ -107,6 +109,27 @@ final class DeliveryQueue implements SnapshotPort {
           restored = true;
         };
     wakeIfIdle();
+  }
+
+  @Override
+  public void skipRestore() {
+    restored = true;
+  }
+
+  @Override
+  public synchronized void replay(Replay replay, Runnable onRestored) {
+    restoreStep =
+        () -> {
+          position = new SnapshotPosition(0, replay.replayTo(filter));
+          restored = true;
+          onRestored.run();
+        };
+    wakeIfIdle();
+  }
+
+  @Override
+  public void announceRestart(Restart restart) {
+    unannouncedRestart = restart;
   }
 
   /** Suppresses every callback that has not started, except {@link Application#onTerminated}. */
@@ -195,8 +218,14 @@ final class DeliveryQueue implements SnapshotPort {
   /** Detects the join, and lets {@link #stop} take effect in the middle of a slot. */
   private final class CallbackFilter implements Application {
     @Override
+    public void restore(long index, InputStream snapshot) throws IOException {
+      application.restore(index, snapshot);
+    }
+
+    @Override
     public void onMessage(Message message) {
       if (!stopped) {
+        deliverRestart();
         application.onMessage(message);
       }
     }
@@ -206,6 +235,7 @@ final class DeliveryQueue implements SnapshotPort {
       if (stopped) {
         return;
       }
+      deliverRestart();
       if (joined || !view.members().contains(self)) {
         application.onView(view);
         return;
@@ -227,6 +257,14 @@ final class DeliveryQueue implements SnapshotPort {
     public void onRoles(Roles roles) {
       if (!stopped) {
         application.onRoles(roles);
+      }
+    }
+
+    private void deliverRestart() {
+      Restart restart = unannouncedRestart;
+      if (restart != null) {
+        unannouncedRestart = null;
+        application.onRestart(restart);
       }
     }
   }

@@ -9,9 +9,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Application;
+import org.baton.api.Departure;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
@@ -25,11 +27,15 @@ import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.ProtocolStack;
+import org.baton.core.archive.ArchiveModule;
 import org.baton.core.block.SealedRun;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.membership.MembershipModule;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
+import org.baton.core.restart.RestartModule;
+import org.baton.core.restart.Startup;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.system.Counters;
@@ -61,10 +67,12 @@ public final class StackMember implements Member {
   private final StatusPublisher statusPublisher;
   private final StateTransfer stateTransfer;
   private final JarLibrary library;
+  private final RestartModule restart;
   private final SwapRequests swapRequests;
   private final Network.Receiver receiver = new GuardedReceiver();
   private final CompletableFuture<View> joined = new CompletableFuture<>();
   private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private final CompletableFuture<IllegalStateException> terminated = new CompletableFuture<>();
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
 
   // Confined to the protocol thread.
@@ -74,7 +82,7 @@ public final class StackMember implements Member {
   private boolean leaveSubmitted;
   private boolean shutDown;
 
-  private StackMember(LocalMember local, boolean founder, Application application) {
+  private StackMember(LocalMember local, Application application) {
     self = local.self();
     platform = local.platform();
     Executor protocolExecutor = this::executeOnProtocolThread;
@@ -88,8 +96,9 @@ public final class StackMember implements Member {
             () -> platform.getProtocolExecutor().execute(notifyStack));
     deliveryQueue =
         new DeliveryQueue(
-            self, founder, application, platform.getDeliveryExecutor(), new DeliveryObserver());
-    stack = new ProtocolStack(local, new Port());
+            self, application, platform.getDeliveryExecutor(), new DeliveryObserver());
+    Port port = new Port();
+    stack = new ProtocolStack(local, port);
     statusPublisher = stack.install("status-publisher", StatusPublisher::new);
     stateTransfer =
         stack.install(
@@ -98,6 +107,30 @@ public final class StackMember implements Member {
                 new StateTransfer(context, local, protocolExecutor, deliveryQueue, this::failWith));
     library =
         stack.install("jar-library", context -> new JarLibrary(context, local, protocolExecutor));
+    MembershipModule membership = stack.getMembership();
+    ArchiveModule archive =
+        stack.install(
+            "archive",
+            context ->
+                new ArchiveModule(
+                    context,
+                    local,
+                    protocolExecutor,
+                    port,
+                    deliveryQueue,
+                    library,
+                    membership::terminate));
+    restart =
+        stack.install(
+            "restart",
+            context ->
+                new RestartModule(
+                    context,
+                    local,
+                    new Startup(
+                        context, local, protocolExecutor, deliveryQueue, membership, library),
+                    membership,
+                    archive));
     swapRequests = new SwapRequests(local, protocolExecutor, stack, library);
   }
 
@@ -114,8 +147,12 @@ public final class StackMember implements Member {
   }
 
   private static StackMember start(LocalMember local, boolean founder, Application application) {
-    StackMember member = new StackMember(local, founder, application);
-    member.executeOnProtocolThread(founder ? member.stack::found : member.stack::join);
+    StackMember member = new StackMember(local, application);
+    member.executeOnProtocolThread(
+        () -> {
+          member.stack.start();
+          member.restart.startMember(founder);
+        });
     return member;
   }
 
@@ -169,7 +206,7 @@ public final class StackMember implements Member {
 
   /** The status goes first, so that it is never older than a callback or a result. */
   private void publishResults() {
-    statusPublisher.publishIfStale(stack, platform.nanoTime());
+    statusPublisher.publishIfStale(stack, restart, platform.nanoTime());
     if (!executedSlots.isEmpty()) {
       deliveryQueue.addSlots(executedSlots);
       executedSlots.clear();
@@ -221,6 +258,7 @@ public final class StackMember implements Member {
       platform.shutDown();
     } finally {
       completeFuture(() -> joined.completeExceptionally(error));
+      completeFuture(() -> terminated.complete(error));
       if (cause.cause() != Termination.Cause.LEFT) {
         completeFuture(() -> left.completeExceptionally(error));
       }
@@ -311,8 +349,17 @@ public final class StackMember implements Member {
   }
 
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
   public CompletableFuture<Restart> forceRestart() {
-    return CompletableFuture.failedFuture(new IllegalStateException(self + " has no archive"));
+    CompletableFuture<Restart> result = new CompletableFuture<>();
+    Consumer<String> refuse =
+        reason ->
+            completeFuture(() -> result.completeExceptionally(new IllegalStateException(reason)));
+    Runnable awaitView =
+        () -> joined.thenRun(() -> result.complete(getStatus().archive().restart().orElseThrow()));
+    executeOnProtocolThread(() -> restart.forceRestart(awaitView, refuse));
+    terminated.thenAccept(result::completeExceptionally);
+    return result;
   }
 
   @Override
@@ -338,6 +385,11 @@ public final class StackMember implements Member {
     @Override
     public void onAccepted(long sequence) {
       sendQueue.acceptUpTo(sequence);
+    }
+
+    @Override
+    public void onDeparturesFinal(List<Departure> departures) {
+      statusPublisher.setFinalDepartures(departures);
     }
 
     @Override

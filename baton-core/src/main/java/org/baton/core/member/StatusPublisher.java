@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.baton.api.ArchiveStatus;
 import org.baton.api.Departure;
 import org.baton.api.MemberStatus;
@@ -14,6 +15,7 @@ import org.baton.api.Roles;
 import org.baton.api.View;
 import org.baton.core.ProtocolStack;
 import org.baton.core.delivery.Group;
+import org.baton.core.restart.RestartModule;
 import org.baton.core.state.GroupState;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -37,7 +39,9 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
           Map.of());
 
   private volatile MemberStatus status = INITIAL_STATUS;
+  private volatile ArchiveStatus archiveStatus = ArchiveStatus.NONE;
   private volatile long orderedIndex;
+  private volatile List<Departure> finalDepartures = List.of();
   private boolean stale = true;
   private long publishedNanos;
 
@@ -63,9 +67,14 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
     orderedIndex = index;
   }
 
-  void publishIfStale(ProtocolStack stack, long nowNanos) {
+  void setFinalDepartures(List<Departure> departures) {
+    finalDepartures = departures;
+  }
+
+  void publishIfStale(ProtocolStack stack, RestartModule restart, long nowNanos) {
     if (stale || nowNanos - publishedNanos >= MAX_AGE_NANOS) {
       status = stack.getStatus();
+      archiveStatus = restart.getStatus();
       stale = false;
       publishedNanos = nowNanos;
     }
@@ -82,22 +91,25 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
         Math.max(published.orderedIndex(), orderedIndex),
         published.swaps(),
         published.departures(),
-        published.archive(),
+        archiveStatus,
         published.counters());
   }
 
   /** See {@link Member#resolve}. Thread-safe. */
   Resolution resolve(MessageId id) {
     MemberStatus published = status;
-    for (Departure departure : published.departures()) {
+    for (Departure departure : finalDepartures) {
       if (departure.member().id() == id.senderId()) {
         return id.sequence() <= departure.lastSequence()
             ? Resolution.DELIVERED
             : Resolution.NEVER_DELIVERED;
       }
     }
-    List<Peer> members = published.view().members();
-    return members.isEmpty() || members.stream().anyMatch(member -> member.id() == id.senderId())
+    Stream<Peer> known =
+        Stream.concat(
+            published.view().members().stream(),
+            published.departures().stream().map(Departure::member));
+    return published.view().id() == 0 || known.anyMatch(member -> member.id() == id.senderId())
         ? Resolution.PENDING
         : Resolution.SENDER_UNKNOWN;
   }

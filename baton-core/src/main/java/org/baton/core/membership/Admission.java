@@ -64,6 +64,7 @@ final class Admission {
   private @Nullable Peer knownLeader;
   private byte @Nullable [] encodedEpochStart;
   private int retryCount;
+  private boolean joining;
 
   Admission(ModuleContext context, LocalMember local, Consumer<Termination> terminator) {
     this.self = local.self();
@@ -81,20 +82,35 @@ final class Admission {
             .toList();
   }
 
-  /** Asks the next seed, and the leader if it is known, until this member is welcomed. */
-  void apply() {
-    if (membership != null) {
-      return;
-    }
-    if (seeds.isEmpty()) {
+  void start(boolean requiresSeeds) {
+    joining = true;
+    if (requiresSeeds && seeds.isEmpty()) {
       fail("joining needs a seed other than this member's own address " + self.address());
+    } else {
+      apply();
+    }
+  }
+
+  void stop() {
+    joining = false;
+  }
+
+  void applyTo(Peer member) {
+    channel.send(member, new Apply());
+  }
+
+  /** Asks the next seed, and the leader if it is known, until this member is welcomed. */
+  private void apply() {
+    if (!joining) {
       return;
     }
-    channel.send(seeds.get(retryCount++ % seeds.size()), new Apply());
-    if (knownLeader != null) {
-      channel.send(knownLeader, new Apply());
+    if (!seeds.isEmpty()) {
+      applyTo(seeds.get(retryCount % seeds.size()));
     }
-    if (retryCount % RETRIES_PER_WARNING == 0) {
+    if (knownLeader != null) {
+      applyTo(knownLeader);
+    }
+    if (++retryCount % RETRIES_PER_WARNING == 0) {
       LOG.warn(
           "{} is still waiting for admission through {}",
           self,
@@ -104,7 +120,9 @@ final class Admission {
   }
 
   void onHandshakeRefused(Peer peer, String reason) {
-    if (membership == null && peer.id() == Network.ANY_ID) {
+    if (joining
+        && peer.id() == Network.ANY_ID
+        && seeds.stream().anyMatch(seed -> seed.address().equals(peer.address()))) {
       refusingSeeds.add(peer.address());
       if (refusingSeeds.size() >= seeds.size()) {
         fail("the seed " + peer.address() + " refused the connection: " + reason);
@@ -137,7 +155,7 @@ final class Admission {
       }
     } else if (message instanceof Redirect redirect && !redirect.leader().equals(knownLeader)) {
       knownLeader = redirect.leader();
-      channel.send(redirect.leader(), new Apply());
+      applyTo(redirect.leader());
     } else if (message instanceof Refuse refuse) {
       Termination.Cause cause =
           refuse.evicted() ? Termination.Cause.EVICTED : Termination.Cause.FAILED;
@@ -169,9 +187,10 @@ final class Admission {
   }
 
   private void enter(ByteBuf body) {
-    if (membership == null) {
+    if (joining) {
       EpochStart start = EPOCH_START_CODEC.decode(ByteBufUtil.getBytes(body));
       if (start.state().membership().learners().contains(self)) {
+        joining = false;
         group.enter(start);
       }
     }

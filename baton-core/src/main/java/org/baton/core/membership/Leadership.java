@@ -14,6 +14,7 @@ import org.baton.core.block.Lanes;
 import org.baton.core.log.GroupLog;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.spi.ModuleContext;
@@ -35,7 +36,8 @@ final class Leadership {
   private final LagPolicy lagPolicy;
   private final EvictionPolicy evictionPolicy;
   private final Admission admission;
-  private final RepeatedCommand viewChange;
+  private final ArchivePolicy archivePolicy;
+  private final ViewChanger viewChanger;
   private final RepeatedCommand roleChange;
   private List<Removal> lagRemovals = List.of();
   private long nextCheckpointNanos;
@@ -55,7 +57,8 @@ final class Leadership {
     this.lagPolicy = lagPolicy;
     this.evictionPolicy = new EvictionPolicy(health, self);
     this.admission = admission;
-    this.viewChange = new RepeatedCommand(context);
+    this.archivePolicy = new ArchivePolicy(health);
+    this.viewChanger = new ViewChanger(context, archivePolicy);
     this.roleChange = new RepeatedCommand(context);
   }
 
@@ -65,13 +68,12 @@ final class Leadership {
     lagRemovals = List.of();
     if (epochChanged) {
       epochStartNanos = nowNanos;
-      viewChange.reset();
     }
   }
 
   /** Runs on the first responsive coordinator. A standby only demotes those ahead of it. */
-  void run(Membership membership, Roster roster, long nowNanos) {
-    changeRoles(membership, roster, nowNanos);
+  void run(GroupState state, Roster roster, long nowNanos) {
+    changeRoles(state.membership(), roster, nowNanos);
     if (!roster.getLeader().equals(self)) {
       return;
     }
@@ -79,10 +81,16 @@ final class Leadership {
       nextCheckpointNanos = nowNanos + CHECKPOINT_INTERVAL_NANOS;
       LagPolicy.Assessment lag = lagPolicy.assess(roster, nowNanos, lanes.getStatistics());
       lagRemovals = lag.removals();
-      log.submit(new Command.Checkpoint(lag.stableSlot(), lag.throttled(), health.listSilences()));
+      boolean throttled =
+          lag.throttled()
+              || state
+                  .durability()
+                  .filter(it -> archivePolicy.throttlesSenders(it, nowNanos))
+                  .isPresent();
+      log.submit(new Command.Checkpoint(lag.stableSlot(), throttled, health.listSilences()));
     }
     if (health.hasMajorityContact() && !evictionPolicy.isOwnLinkFaulty(nowNanos)) {
-      changeView(membership.epoch(), roster, nowNanos);
+      changeView(state, roster, nowNanos);
     }
   }
 
@@ -112,7 +120,7 @@ final class Leadership {
     }
   }
 
-  private void changeView(long epoch, Roster roster, long nowNanos) {
+  private void changeView(GroupState state, Roster roster, long nowNanos) {
     List<Removal> removals = new ArrayList<>(evictionPolicy.listFailedMembers(nowNanos));
     removals.addAll(lagRemovals);
     long batchNanos = roster.getMembers().size() * BATCH_NANOS_PER_MEMBER;
@@ -155,8 +163,10 @@ final class Leadership {
       }
     }
     List<Peer> admitted = admission.listApplicants(roster);
-    if (!removals.isEmpty() || !promoted.isEmpty() || !admitted.isEmpty()) {
-      viewChange.submit(new Command.ChangeView(epoch, admitted, promoted, removals));
-    }
+    viewChanger.run(
+        new Command.ChangeView(state.getEpoch(), admitted, promoted, removals),
+        state,
+        roster,
+        nowNanos);
   }
 }

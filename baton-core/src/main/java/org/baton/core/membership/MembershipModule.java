@@ -8,6 +8,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ApplicationPort;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
 import org.baton.core.log.GroupLog;
 import org.baton.core.platform.Platform;
@@ -89,8 +90,19 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     context.subscribe(Transport.SERVICE, this::onPeerDown);
   }
 
-  public void join() {
-    admission.apply();
+  /** Asks the seeds for admission, if there are any or {@code requiresSeeds} is set. */
+  public void join(boolean requiresSeeds) {
+    admission.start(requiresSeeds);
+  }
+
+  /** Also asks {@code member}, once. */
+  public void joinThrough(Peer member) {
+    admission.applyTo(member);
+  }
+
+  /** Ignores any admission from now on, because this member starts a generation itself. */
+  public void stopJoining() {
+    admission.stop();
   }
 
   public void leave() {
@@ -149,8 +161,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   }
 
   @Override
-  public void onExecuted(long slotIndex) {
-    executedSlot = slotIndex;
+  public void onExecuted(ExecutedSlot slot) {
+    executedSlot = slot.getSlotIndex();
     if (!hasMajority) {
       updateMajority();
     }
@@ -189,7 +201,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       int standbyIndex = countResponsiveCoordinatorsAhead(roster);
       recovery.runAsCoordinator(roster, standbyIndex, nowNanos);
       if (standbyIndex == 0) {
-        leadership.run(state.membership(), roster, nowNanos);
+        leadership.run(state, roster, nowNanos);
       }
       tickTimer.schedule(COORDINATOR_TICK_NANOS);
     } else {

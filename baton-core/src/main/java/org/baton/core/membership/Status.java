@@ -2,6 +2,7 @@ package org.baton.core.membership;
 
 import java.util.List;
 import java.util.Optional;
+import org.baton.core.archive.DiskStatus;
 import org.baton.spi.service.Round;
 
 /**
@@ -27,4 +28,5 @@ record Status(
     boolean multicastFailing,
     List<Long> suspectIds,
     List<Long> downIds,
-    Optional<List<Long>> silentIds) {}
+    Optional<List<Long>> silentIds,
+    DiskStatus disk) {}

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
+import org.baton.core.archive.LocalDisk;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.Group;
@@ -46,6 +47,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final GroupLog log;
   private final Lanes lanes;
   private final Replacement replacement;
+  private final LocalDisk disk;
   private final Outbox outbox;
   private final Channel<HealthMessage> channel;
   private final HealthTable health;
@@ -75,10 +77,12 @@ final class StatusReporter implements FailureDetector.Events {
     this.lanes = context.require(Lanes.SERVICE);
     this.replacement = context.require(Replacement.SERVICE);
     this.outbox = context.require(Outbox.SERVICE);
+    this.disk = context.require(LocalDisk.SERVICE);
     this.channel = channel;
     this.health = health;
     this.timer = new Timer(context, this::report);
     context.subscribe(FailureDetector.SERVICE, this);
+    context.subscribe(LocalDisk.SERVICE, this::reportSoon);
   }
 
   /** The interval grows with the group, which bounds the rate of reports at a coordinator. */
@@ -184,7 +188,8 @@ final class StatusReporter implements FailureDetector.Events {
         health.listDownIds(),
         current.getCoordinators().contains(current.getSelf())
             ? health.listSilentIds()
-            : Optional.empty());
+            : Optional.empty(),
+        disk.getStatus());
   }
 
   /**

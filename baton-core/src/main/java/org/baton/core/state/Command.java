@@ -23,7 +23,11 @@ public sealed interface Command {
 
   /** Ends {@code epoch}: admits learners, promotes learners to voters, and removes members. */
   record ChangeView(long epoch, List<Peer> admitted, List<Long> promoted, List<Removal> removals)
-      implements Command {}
+      implements Command {
+    public boolean isEmpty() {
+      return admitted.isEmpty() && promoted.isEmpty() && removals.isEmpty();
+    }
+  }
 
   /** Moves roles away from suspected members, and makes recovered ones eligible again. */
   record ChangeRoles(long epoch, long coordinatorId, List<Long> demoted, List<Long> restored)
@@ -45,4 +49,21 @@ public sealed interface Command {
 
   /** An instance of a running module failed, so the group installs its fallback. */
   record ReportFault(ModuleKind kind, long moduleId, String reason) implements Command {}
+
+  /**
+   * Adds the next view to the {@link ViewRecord} with {@code revision}, or replaces a prepared one.
+   */
+  record PrepareView(long revision, List<Long> voterIds, List<Long> archiveIds)
+      implements Command {}
+
+  record CancelView(long revision) implements Command {}
+
+  /** Enough members have synced {@code revision}, and {@code change} leads to its prepared view. */
+  record CommitView(long revision, ChangeView change) implements Command {}
+
+  /** Replaces {@link Durability#nomineeIds}. */
+  record Nominate(List<Long> replacedIds, List<Long> nomineeIds) implements Command {}
+
+  /** A member's archive can restore the messages up to {@code index}. */
+  record ReportSync(long memberId, long index) implements Command {}
 }

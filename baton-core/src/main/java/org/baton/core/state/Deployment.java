@@ -69,6 +69,14 @@ public record Deployment(
     return retained;
   }
 
+  public Set<String> getRetainedJarHashes() {
+    Set<String> hashes = new LinkedHashSet<>();
+    getRetainedModules().stream()
+        .filter(ModuleSpec::hasArtifact)
+        .forEach(spec -> hashes.add(spec.artifactHash()));
+    return hashes;
+  }
+
   public Optional<SwapRecord> findSwap(String swapId) {
     return history.stream().filter(swap -> swap.id().equals(swapId)).findAny();
   }

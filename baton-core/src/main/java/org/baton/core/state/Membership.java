@@ -21,9 +21,12 @@ public record Membership(
   public static final int COORDINATOR_COUNT = 3;
   static final int MAX_DEPARTURES = 2048;
 
-  static Membership found(Peer founder) {
+  static Membership found(Peer founder, long epoch, List<Departure> departures) {
     List<Peer> members = List.of(founder);
-    return new Membership(1, members, List.of(), new Roles(members, List.of()), List.of());
+    List<Departure> recent =
+        departures.subList(Math.max(departures.size() - MAX_DEPARTURES, 0), departures.size());
+    return new Membership(
+        epoch, members, List.of(), new Roles(members, List.of()), List.copyOf(recent));
   }
 
   public Roster createRoster(Peer self) {

@@ -22,6 +22,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     List<SwapRecord> swapEvents = new ArrayList<>();
     DeploymentEditor editor =
         new DeploymentEditor(current.deployment(), orderedIndex, swapEvents::add);
+    DurabilityEditor views = new DurabilityEditor(current.durability(), orderedIndex);
     Membership membership = current.membership();
     boolean recovered = false;
     for (Command command : commands) {
@@ -30,9 +31,20 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.ChangeView change -> {
           // One slot ends at most one epoch.
           if (membership.epoch() == current.getEpoch()) {
-            membership = MembershipRules.changeView(membership, change, lastSequences);
+            Membership changed = MembershipRules.changeView(membership, change, lastSequences);
+            membership = views.changeView(membership, changed);
           }
         }
+        case Command.CommitView(long revision, Command.ChangeView change) -> {
+          if (membership.epoch() == current.getEpoch() && change.epoch() == current.getEpoch()) {
+            Membership changed = MembershipRules.changeView(membership, change, lastSequences);
+            membership = views.commitView(revision, membership, changed);
+          }
+        }
+        case Command.PrepareView prepare -> views.prepareView(prepare, membership);
+        case Command.CancelView cancel -> views.cancelView(cancel.revision(), membership);
+        case Command.Nominate nomination -> views.nominate(nomination);
+        case Command.ReportSync _ -> {}
         case Command.ChangeRoles change ->
             membership = MembershipRules.changeRoles(membership, change);
         case Command.Recover recovery -> {
@@ -57,7 +69,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
       editor.restartTrial();
     }
     editor.advanceSwap(membership.voters());
-    GroupState next = new GroupState(membership, editor.build());
+    GroupState next = new GroupState(membership, editor.build(), views.build());
     return new Transition(next.equals(current) ? current : next, swapEvents);
   }
 }

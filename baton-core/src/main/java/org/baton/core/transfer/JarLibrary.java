@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -110,6 +111,18 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
     return retainedModules.stream().anyMatch(spec -> spec.artifactHash().equals(hash));
   }
 
+  /** Returns a blocking reader of the jar with this hash, if this member holds all of it. */
+  public Optional<Callable<Artifact>> findJar(String hash) {
+    return Optional.ofNullable(jars.findContent(new ContentKey.Jar(hash)))
+        .filter(Content::isComplete)
+        .map(jar -> () -> readJar(hash, jar));
+  }
+
+  /** Adds a jar from the archive, before the group's first state, which must retain it. */
+  public void addJar(Artifact jar) {
+    jars.addJar(jar);
+  }
+
   /** Holds the jars of a local request until {@link #unpinJars}. */
   public void pinJars(SwapRequest request) {
     pinnedModules.put(request.id(), request.modules());
@@ -157,7 +170,10 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
     }
     code.loading = true;
     runInBackground(
-        () -> platform.getModuleLoader().load(code.spec, jar == null ? null : readJar(code, jar)),
+        () ->
+            platform
+                .getModuleLoader()
+                .load(code.spec, jar == null ? null : readJar(code.spec.artifactHash(), jar)),
         factory -> finishLoading(code, factory),
         failure -> {
           failLoading(code, describeFailure(failure));
@@ -167,11 +183,11 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
         });
   }
 
-  private static Artifact readJar(Code code, Content jar) throws IOException {
+  private static Artifact readJar(String hash, Content jar) throws IOException {
     try (InputStream input = jar.openStream(() -> {})) {
       Artifact artifact = new Artifact(input.readNBytes(Artifact.MAX_BYTES));
-      if (!artifact.getHash().equals(code.spec.artifactHash())) {
-        throw new IOException("the jar of " + code.spec + " has the hash " + artifact.getHash());
+      if (!artifact.getHash().equals(hash)) {
+        throw new IOException("the jar " + hash + " has the hash " + artifact.getHash());
       }
       return artifact;
     }

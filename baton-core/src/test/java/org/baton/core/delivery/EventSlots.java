@@ -11,6 +11,6 @@ public final class EventSlots {
   /** Returns a slot whose last index is ten times {@code slotIndex}. */
   public static ExecutedSlot createSlot(long slotIndex, List<Consumer<Application>> events) {
     return new ExecutedSlot(
-        slotIndex, 10 * slotIndex + 1, 10 * slotIndex, events, List.of(), List.of());
+        slotIndex, 10 * slotIndex + 1, 10 * slotIndex, events, List.of(), List.of(), List.of());
   }
 }

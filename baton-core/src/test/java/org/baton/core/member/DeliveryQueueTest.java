@@ -65,7 +65,11 @@ class DeliveryQueueTest {
   }
 
   private DeliveryQueue createQueue(boolean founder) {
-    return new DeliveryQueue(SELF, founder, new Recorder(), tasks::add, new Recorder());
+    DeliveryQueue queue = new DeliveryQueue(SELF, new Recorder(), tasks::add, new Recorder());
+    if (founder) {
+      queue.skipRestore();
+    }
+    return queue;
   }
 
   /** Each slot delivers a view whose id is the slot's index. */

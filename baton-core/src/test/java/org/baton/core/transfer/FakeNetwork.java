@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -83,6 +84,7 @@ final class FakeNetwork {
   /** Returns a state in which the first voter is the only coordinator. */
   static GroupState createState(List<Peer> voters, List<Peer> learners, Deployment deployment) {
     Roles roles = new Roles(voters.subList(0, 1), List.of());
-    return new GroupState(new Membership(1, voters, learners, roles, List.of()), deployment);
+    return new GroupState(
+        new Membership(1, voters, learners, roles, List.of()), deployment, Optional.empty());
   }
 }

@@ -162,7 +162,8 @@ public final class Archive {
     return listPositions(SEGMENT);
   }
 
-  List<ArchivePosition> listSnapshots() throws IOException {
+  /** Returns the positions of the snapshots, oldest first, without verifying them. */
+  public List<ArchivePosition> listSnapshots() throws IOException {
     return listPositions(SNAPSHOT);
   }
 

@@ -1,0 +1,119 @@
+package org.baton.core.archive;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.baton.api.Artifact;
+import org.baton.api.Snapshot;
+import org.baton.core.archive.storage.Archive;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.ArchiveWriter;
+import org.baton.core.archive.storage.AtomicOutputStream;
+import org.baton.core.platform.Disk;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
+
+/**
+ * The blocking side of one archive that is being written. One thread at a time commits batches,
+ * while another may write a snapshot.
+ */
+final class ArchiveFiles {
+  private static final Logger LOG = PlainTextLogger.getLogger(ArchiveFiles.class);
+  private static final long MAX_SEGMENT_BYTES = 64 << 20;
+
+  record Entry(ArchivePosition position, ArchivedSlot slot) {}
+
+  /**
+   * What one sync makes durable.
+   *
+   * @param jars reads the jars to add, which are durable before the entries that name them
+   * @param retainedHashes if present, all other jars are deleted afterwards
+   */
+  record Batch(
+      List<Callable<Artifact>> jars, List<Entry> entries, Optional<Set<String>> retainedHashes) {}
+
+  private final ArchiveCatalog catalog;
+  private final Archive archive;
+  private final ArchiveWriter writer;
+
+  /** Creates an empty archive that starts at {@code start}. */
+  ArchiveFiles(Disk disk, long generation, ArchivePosition start, long snapshotIntervalBytes)
+      throws IOException {
+    catalog = new ArchiveCatalog(disk);
+    archive = catalog.createArchive(generation);
+    writer = archive.createWriter(start, Math.min(snapshotIntervalBytes, MAX_SEGMENT_BYTES));
+  }
+
+  /** Returns the position up to which the entries are synced. */
+  ArchivePosition commit(Batch batch) throws IOException {
+    for (Callable<Artifact> source : batch.jars()) {
+      Optional<Artifact> jar = readJar(source);
+      if (jar.isPresent()) {
+        catalog.writeJar(jar.get());
+      }
+    }
+    for (Entry entry : batch.entries()) {
+      writer.append(entry.position(), entry.slot().encode());
+    }
+    ArchivePosition end = writer.sync();
+    if (batch.retainedHashes().isPresent()) {
+      catalog.deleteJarsExcept(batch.retainedHashes().get());
+    }
+    return end;
+  }
+
+  /** Returns the size of the snapshot, and deletes the files that it makes obsolete. */
+  long writeSnapshot(ArchivePosition position, SnapshotHeader header, Snapshot snapshot)
+      throws IOException {
+    CountingOutputStream counted;
+    try (AtomicOutputStream output = archive.createSnapshot(position)) {
+      counted = new CountingOutputStream(output);
+      header.writeTo(counted);
+      snapshot.writeTo(counted);
+      output.commit();
+    }
+    catalog.deleteArchivesBefore(archive);
+    archive.deleteObsoleteFiles();
+    return counted.byteCount;
+  }
+
+  ArchiveFiles close() throws IOException {
+    writer.close();
+    return this;
+  }
+
+  /** The group may have dropped the jar since it was queued. */
+  private static Optional<Artifact> readJar(Callable<Artifact> source) {
+    try {
+      return Optional.of(source.call());
+    } catch (Exception e) {
+      LOG.info("a jar is not archived: {}", e.toString());
+      return Optional.empty();
+    }
+  }
+
+  /** Also ignores {@code close}, which would discard the snapshot before its commit. */
+  private static final class CountingOutputStream extends OutputStream {
+    private final OutputStream output;
+    private long byteCount;
+
+    CountingOutputStream(OutputStream output) {
+      this.output = output;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      output.write(value);
+      byteCount++;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      output.write(bytes, offset, length);
+      byteCount += length;
+    }
+  }
+}

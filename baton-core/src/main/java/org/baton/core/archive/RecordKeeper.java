@@ -1,0 +1,115 @@
+package org.baton.core.archive;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.baton.core.platform.Disk;
+import org.baton.core.state.ViewRecord;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Keeps the {@link MemberRecord} on disk equal to the latest one, and repeats a failed write. */
+public final class RecordKeeper {
+  private static final Logger LOG = PlainTextLogger.getLogger(RecordKeeper.class);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  private final LocalMember local;
+  private final DiskQueue queue;
+  private final Timer retryTimer;
+  private final Runnable onChange;
+  private @Nullable MemberRecord latest;
+  private @Nullable MemberRecord synced;
+  private boolean failed;
+
+  RecordKeeper(
+      ModuleContext context, LocalMember local, Executor protocolExecutor, Runnable onChange) {
+    this.local = local;
+    this.queue = new DiskQueue(local.platform(), protocolExecutor);
+    this.retryTimer = new Timer(context, this::writeIfChanged);
+    this.onChange = onChange;
+  }
+
+  /** Adopts the record that the directory held when this member started. */
+  public void adopt(MemberRecord record) {
+    latest = record;
+    synced = record;
+  }
+
+  public Optional<MemberRecord> getLatest() {
+    return Optional.ofNullable(latest);
+  }
+
+  public Optional<MemberRecord> getSynced() {
+    return Optional.ofNullable(synced);
+  }
+
+  /** Agrees to {@code ballot} if it is above every generation that this directory knows. */
+  public void promise(MemberRecord.Ballot ballot) {
+    if (latest != null && ballot.generation() > latest.getFencedGeneration()) {
+      latest = latest.withPromise(ballot);
+      writeIfChanged();
+    }
+  }
+
+  /** Records {@code view} unless the directory already knows a later one. */
+  void recordView(ViewRecord view) {
+    long memberId = local.self().id();
+    if (latest == null) {
+      latest = MemberRecord.create(local.config().group(), memberId, view);
+    } else if (view.version().isAfter(latest.view().version())
+        || (view.version().equals(latest.view().version())
+            && !latest.memberIds().contains(memberId))) {
+      latest = latest.withView(memberId, view);
+    }
+    writeIfChanged();
+  }
+
+  /** Returns the revision that is on disk along with this member's identity, or 0. */
+  long getSyncedRevision() {
+    return synced != null && synced.memberIds().contains(local.self().id())
+        ? synced.view().version().revision()
+        : 0;
+  }
+
+  /** Returns the earlier identities, unless they have promised to ignore {@code generation}. */
+  List<Long> listFormerIds(long generation) {
+    return latest == null || latest.getFencedGeneration() > generation
+        ? List.of()
+        : latest.memberIds().stream().filter(id -> id != local.self().id()).toList();
+  }
+
+  boolean hasFailed() {
+    return failed || queue.isHung();
+  }
+
+  private void writeIfChanged() {
+    MemberRecord record = latest;
+    if (record != null && !record.equals(synced) && !queue.isBusy()) {
+      Disk disk = local.platform().getDisk().orElseThrow();
+      queue.run(() -> record.write(disk), this::onWritten, this::onWriteFailed);
+    }
+  }
+
+  private void onWritten(MemberRecord record) {
+    synced = record;
+    failed = false;
+    onChange.run();
+    writeIfChanged();
+  }
+
+  private void onWriteFailed(Throwable cause) {
+    if (!failed) {
+      LOG.error(
+          "{} cannot record the view in its data directory: {}", local.self(), cause.toString());
+    }
+    failed = true;
+    onChange.run();
+    retryTimer.schedule(RETRY_DELAY_NANOS);
+  }
+}

@@ -1,0 +1,112 @@
+package org.baton.core.restart;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.baton.api.Peer;
+import org.baton.api.Restart;
+import org.baton.api.Termination;
+import org.baton.core.archive.ArchiveCatalog;
+import org.baton.core.archive.DiskQueue;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.Group;
+import org.baton.core.membership.MembershipModule;
+import org.baton.core.platform.Disk;
+import org.baton.core.state.Durability;
+import org.baton.core.state.ViewRecord;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.transfer.JarLibrary;
+import org.baton.spi.ModuleContext;
+import org.slf4j.Logger;
+
+/**
+ * The ways in which a member enters its first epoch: it founds a group, joins one, or restarts one.
+ */
+public final class Startup {
+  private static final Logger LOG = PlainTextLogger.getLogger(Startup.class);
+
+  private final LocalMember local;
+  private final Executor protocolExecutor;
+  private final RecoveryPort application;
+  private final MembershipModule membership;
+  private final JarLibrary library;
+  private final Group group;
+
+  public Startup(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      RecoveryPort application,
+      MembershipModule membership,
+      JarLibrary library) {
+    this.local = local;
+    this.protocolExecutor = protocolExecutor;
+    this.application = application;
+    this.membership = membership;
+    this.library = library;
+    this.group = context.require(Group.SERVICE);
+  }
+
+  /** With a used data directory, even a founder joins, and {@code onUsedDirectory} is called. */
+  void start(boolean founder, Consumer<DirectoryContents> onUsedDirectory) {
+    Disk disk = local.platform().getDisk().orElse(null);
+    if (disk == null) {
+      startAfresh(founder);
+      return;
+    }
+    new DiskQueue(local.platform(), protocolExecutor)
+        .run(
+            () -> DirectoryContents.read(disk, local),
+            contents -> {
+              if (contents.record().isEmpty()) {
+                startAfresh(founder);
+              } else {
+                onUsedDirectory.accept(contents);
+                membership.join(false);
+              }
+            },
+            cause -> {
+              String reason = cause instanceof IOException ? cause.getMessage() : cause.toString();
+              String detail = "cannot use the data directory " + disk + ": " + reason;
+              membership.terminate(new Termination(Termination.Cause.FAILED, detail));
+            });
+  }
+
+  /** Replays {@code archive} to the application, and then enters the provisional generation. */
+  void restartGroup(ArchiveCatalog.Restorable archive, Restart restart, ViewRecord fenced) {
+    LOG.info("{} restarts the group from its archive: {}", local.self(), restart);
+    membership.stopJoining();
+    ArchiveReplay replay = new ArchiveReplay(local.platform().getDisk().orElseThrow(), archive);
+    Runnable enterGeneration =
+        () -> {
+          replay.getJars().forEach(library::addJar);
+          group.enter(replay.createEpochStart(local.self(), restart, fenced));
+        };
+    application.replay(replay, () -> protocolExecutor.execute(enterGeneration));
+  }
+
+  void announceRestart(Restart restart) {
+    application.announceRestart(restart);
+  }
+
+  private void startAfresh(boolean founder) {
+    if (!founder) {
+      membership.join(true);
+      return;
+    }
+    application.skipRestore();
+    Peer self = local.self();
+    EpochStart start = EpochStart.found(self, local.config().modules());
+    if (local.platform().getDisk().isPresent()) {
+      ViewRecord record = new ViewRecord(self.id(), new ViewRecord.Version(1, 1), 1, List.of());
+      Durability durability =
+          Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
+      start =
+          EpochStart.startGeneration(start.state().startGeneration(self, List.of(), durability), 0);
+    }
+    group.enter(start);
+  }
+}

@@ -1,0 +1,118 @@
+package org.baton.core.state;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How commands change the {@link Durability}, and which changes of the membership it permits. In a
+ * memory-only group it permits all of them.
+ */
+final class DurabilityEditor {
+  private final long orderedIndex;
+  private @Nullable Durability state;
+
+  DurabilityEditor(Optional<Durability> current, long orderedIndex) {
+    this.state = current.orElse(null);
+    this.orderedIndex = orderedIndex;
+  }
+
+  Optional<Durability> build() {
+    return Optional.ofNullable(state);
+  }
+
+  /** Returns {@code changed}, unless it has other voters and must therefore be prepared first. */
+  Membership changeView(Membership current, Membership changed) {
+    if (state == null || changed.epoch() == current.epoch()) {
+      return changed;
+    }
+    if (state.established() && !changed.voters().equals(current.voters())) {
+      return current;
+    }
+    cancelView(state.getRevision(), changed);
+    return changed;
+  }
+
+  void prepareView(Command.PrepareView command, Membership membership) {
+    if (state == null || command.revision() != state.getRevision()) {
+      return;
+    }
+    Map<Long, Peer> known = new HashMap<>();
+    Stream.of(membership.voters(), membership.learners(), state.getArchiveMembers())
+        .flatMap(List::stream)
+        .forEach(member -> known.put(member.id(), member));
+    if (known.keySet().containsAll(command.voterIds())
+        && known.keySet().containsAll(command.archiveIds())) {
+      List<DurableView> views = new ArrayList<>(state.getBaseViews());
+      views.add(
+          new DurableView(
+              command.voterIds().stream().map(known::get).toList(),
+              command.archiveIds().stream().map(known::get).toList()));
+      revise(state, state.established(), membership, views, Optional.of(orderedIndex));
+    }
+  }
+
+  void cancelView(long revision, Membership membership) {
+    if (state != null && revision == state.getRevision() && state.preparedIndex().isPresent()) {
+      revise(state, state.established(), membership, state.getBaseViews(), Optional.empty());
+    }
+  }
+
+  /** Returns {@code changed} if it has the voters that {@code revision} prepared. */
+  Membership commitView(long revision, Membership current, Membership changed) {
+    if (state == null || revision != state.getRevision()) {
+      return current;
+    }
+    DurableView view = state.getPreparedView().orElse(null);
+    if (view == null || !Set.copyOf(view.voters()).equals(Set.copyOf(changed.voters()))) {
+      return current;
+    }
+    // Only a new epoch announces a view, so the first view of a generation needs one.
+    Membership next =
+        state.established()
+            ? changed
+            : new Membership(
+                current.epoch() + 1,
+                changed.voters(),
+                changed.learners(),
+                changed.roles(),
+                changed.departures());
+    revise(state, true, next, List.of(view), Optional.empty());
+    return next;
+  }
+
+  void nominate(Command.Nominate command) {
+    if (state != null && command.replacedIds().equals(state.nomineeIds())) {
+      state =
+          new Durability(
+              state.archiveSize(),
+              state.restart(),
+              state.established(),
+              state.record(),
+              state.preparedIndex(),
+              command.nomineeIds());
+    }
+  }
+
+  private void revise(
+      Durability current,
+      boolean established,
+      Membership membership,
+      List<DurableView> views,
+      Optional<Long> preparedIndex) {
+    state =
+        new Durability(
+            current.archiveSize(),
+            current.restart(),
+            established,
+            current.record().revise(membership.epoch(), views),
+            preparedIndex,
+            current.nomineeIds());
+  }
+}

@@ -1,0 +1,21 @@
+package org.baton.core.state;
+
+import java.util.List;
+import java.util.Set;
+import org.baton.api.Peer;
+
+/**
+ * A view as it is recorded on disk.
+ *
+ * @param archiveMembers a removed member stays here, and counts as failed, until it is replaced
+ */
+public record DurableView(List<Peer> voters, List<Peer> archiveMembers) {
+  public static List<Long> listIds(List<Peer> members) {
+    return members.stream().map(Peer::id).toList();
+  }
+
+  /** Tells whether more than half of {@code members} are among {@code memberIds}. */
+  public static boolean hasMajority(List<Peer> members, Set<Long> memberIds) {
+    return 2 * members.stream().filter(it -> memberIds.contains(it.id())).count() > members.size();
+  }
+}

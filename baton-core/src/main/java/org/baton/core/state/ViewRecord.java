@@ -1,0 +1,48 @@
+package org.baton.core.state;
+
+import java.util.List;
+import java.util.Set;
+import org.baton.api.Peer;
+
+/**
+ * The views that may be in force, which every member keeps on disk. A view takes effect only after
+ * a majority of each listed view has synced a record that lists it. Such majorities therefore
+ * always include a disk that knows of any later view.
+ *
+ * @param groupId the id of the first member, which tells apart groups with the same name
+ * @param epoch no view that this record lists has an id above {@code epoch + 1}
+ */
+public record ViewRecord(long groupId, Version version, long epoch, List<DurableView> views) {
+  /** Orders the records of one group. */
+  public record Version(long generation, long revision) {
+    public boolean isAfter(Version other) {
+      return generation != other.generation
+          ? generation > other.generation
+          : revision > other.revision;
+    }
+  }
+
+  /** Tells whether {@code memberIds} include a majority of the voters of every view. */
+  public boolean hasVoterMajorities(Set<Long> memberIds) {
+    return views.stream().allMatch(view -> DurableView.hasMajority(view.voters(), memberIds));
+  }
+
+  /** Tells whether {@code memberIds} include a majority of the archive members of every view. */
+  public boolean hasArchiveMajorities(Set<Long> memberIds) {
+    return views.stream()
+        .allMatch(view -> DurableView.hasMajority(view.archiveMembers(), memberIds));
+  }
+
+  public List<Peer> listVoters() {
+    return views.stream().flatMap(view -> view.voters().stream()).distinct().toList();
+  }
+
+  public List<Peer> listArchiveMembers() {
+    return views.stream().flatMap(view -> view.archiveMembers().stream()).distinct().toList();
+  }
+
+  ViewRecord revise(long newEpoch, List<DurableView> newViews) {
+    Version next = new Version(version.generation(), version.revision() + 1);
+    return new ViewRecord(groupId, next, newEpoch, List.copyOf(newViews));
+  }
+}
