@@ -24,6 +24,7 @@ final class ChannelSetup implements AutoCloseable {
   final TransportSettings settings;
   final @Nullable TlsContexts tls;
   private final ByteBuf sharedReadBuffer;
+  private int handshakeCount;
 
   ChannelSetup(TransportSettings settings, @Nullable TlsContexts tls) {
     this.settings = settings;
@@ -39,12 +40,19 @@ final class ChannelSetup implements AutoCloseable {
     return tls == null ? 16 : 4;
   }
 
+  boolean hasHandshakes() {
+    return handshakeCount > 0;
+  }
+
   ChannelInitializer<Channel> createInitializer(Supplier<HandshakeHandler> handshake) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         configureChannel(channel);
-        channel.pipeline().addLast(handshake.get());
+        HandshakeHandler handler = handshake.get();
+        handshakeCount++;
+        handler.setEndListener(() -> handshakeCount--);
+        channel.pipeline().addLast(handler);
       }
     };
   }

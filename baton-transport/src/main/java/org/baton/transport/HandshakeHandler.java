@@ -24,7 +24,13 @@ abstract class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int TIMEOUT_SECONDS = 10;
 
   private @Nullable Future<?> timeout;
+  private Runnable endListener = () -> {};
   private boolean finished;
+
+  /** {@code listener} runs when this handler leaves its pipeline, with either outcome. */
+  final void setEndListener(Runnable listener) {
+    endListener = listener;
+  }
 
   /** Processes the other side's handshake frame, and calls {@link #finish} if it is accepted. */
   abstract void onFrame(ChannelHandlerContext context, ByteBuf frame) throws IOException;
@@ -62,6 +68,7 @@ abstract class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public final void handlerRemoved(ChannelHandlerContext context) {
+    endListener.run();
     if (timeout != null) {
       timeout.cancel(false);
     }

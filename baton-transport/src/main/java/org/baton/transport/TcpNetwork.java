@@ -159,6 +159,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
     events.dispatchTo(getSession().receiver());
   }
 
+  /** Tells whether a connection is being opened, which takes several polls. */
+  public boolean hasHandshakes() {
+    return setup.hasHandshakes();
+  }
+
   /** Writes the frames that were sent since the last flush, control frames first. */
   public void flush() {
     getLinks().flushLinks();

@@ -1,5 +1,6 @@
 package org.baton.core.membership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -32,6 +33,8 @@ final class HealthTable {
   private static final long REPORT_SLACK_NANOS = MILLISECONDS.toNanos(250);
 
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final int RESPONSE_TIME_FACTOR = 6;
 
   /** An answer within this time shows a slow member or network, rather than a paused member. */
   private static final long LATE_ANSWER_NANOS = MILLISECONDS.toNanos(700);
@@ -42,6 +45,7 @@ final class HealthTable {
   /** Below any silence that evicts, so a new coordinator also observes for itself. */
   private static final long MAX_INHERITED_NANOS = MILLISECONDS.toNanos(1800);
 
+  private static final long CONGESTED_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
   private static final long NONE = Long.MIN_VALUE / 2;
 
   /** The observations of one member. */
@@ -82,6 +86,8 @@ final class HealthTable {
   private Map<Long, Long> leaderSilenceMillis = Map.of();
   private long leaderSilencesNanos;
   private long overdueNanos;
+  private long lastSampleNanos;
+  private int sampledRank;
   private long startNanos;
   private long observingSinceNanos;
   private boolean hasMajorityContact;
@@ -90,7 +96,7 @@ final class HealthTable {
     this.clock = context.require(Clock.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.channel = channel;
-    this.pingTimeout = new AdaptiveTimeout(clock, 40, 100, 600);
+    this.pingTimeout = new AdaptiveTimeout(clock, 40, 100, 1000);
   }
 
   void updateMembers(Roster roster) {
@@ -145,7 +151,7 @@ final class HealthTable {
    */
   boolean wasHealthySince(long sinceNanos, Roster roster) {
     return observingSinceNanos <= sinceNanos
-        && !pingTimeout.isExtended()
+        && pingTimeout.getNanos() < CONGESTED_TIMEOUT_NANOS
         && entries.values().stream()
             .filter(entry -> roster.isEligible(entry.peer))
             .allMatch(entry -> !entry.unresponsive && entry.responsiveSinceNanos <= sinceNanos);
@@ -251,6 +257,7 @@ final class HealthTable {
         contactCount++;
       }
     }
+    sampleResponseTime(roster, nowNanos);
     hasMajorityContact = contactCount >= roster.getMajority();
     if (!hasMajorityContact && nowNanos - startNanos > overdueNanos) {
       // Otherwise the first side of a partition to heal would evict the other.
@@ -263,7 +270,7 @@ final class HealthTable {
     boolean pinged = entry.firstUnansweredPingNanos != NONE;
     if (lastHeardNanos > entry.lastHeardNanos && lastHeardNanos > entry.firstUnansweredPingNanos) {
       recordAnswer(entry, lastHeardNanos);
-    } else if (pinged && nowNanos - entry.firstUnansweredPingNanos > pingTimeout.getNanos()) {
+    } else if (pinged && nowNanos - entry.firstUnansweredPingNanos > getTimeoutNanos(entry)) {
       entry.unresponsive = true;
       entry.accusers.clear();
     }
@@ -273,7 +280,27 @@ final class HealthTable {
     }
   }
 
+  /** A member that has never reached this one may still be opening its connection. */
+  private long getTimeoutNanos(Entry entry) {
+    boolean isConnecting = entry.lastHeardNanos < 0 && entry.accusers.isEmpty();
+    return isConnecting ? CONTACT_NANOS : pingTimeout.getNanos();
+  }
+
+  /** Pings one member after another, so that the timeout follows the group's response time. */
+  private void sampleResponseTime(Roster roster, long nowNanos) {
+    if (nowNanos - lastSampleNanos >= SAMPLE_INTERVAL_NANOS) {
+      lastSampleNanos = nowNanos;
+      sampledRank = (sampledRank + 1) % roster.getVoters().size();
+      ping(requireNonNull(entries.get(roster.getVoters().get(sampledRank).id())));
+    }
+  }
+
   private void recordAnswer(Entry entry, long heardNanos) {
+    if (!entry.unresponsive
+        && entry.firstUnansweredPingNanos != NONE
+        && entry.lastHeardNanos >= 0) {
+      pingTimeout.raiseTo(RESPONSE_TIME_FACTOR * (heardNanos - entry.firstUnansweredPingNanos));
+    }
     if (entry.unresponsive) {
       entry.responsiveSinceNanos = heardNanos;
       if (heardNanos - entry.firstUnansweredPingNanos < LATE_ANSWER_NANOS) {

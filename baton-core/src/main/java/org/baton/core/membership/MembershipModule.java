@@ -15,6 +15,7 @@ import org.baton.core.platform.Platform;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
@@ -54,6 +55,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private final RecoveryTrigger recovery;
   private final ModuleAudit audit;
   private final Timer tickTimer;
+  private final Counters.Counter rosterChanges;
 
   private @Nullable GroupState state;
   private @Nullable Roster roster;
@@ -84,6 +86,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.leadership = new Leadership(context, self, health, lagPolicy, admission);
     this.recovery = new RecoveryTrigger(context, self, health);
     this.audit = new ModuleAudit(context, health);
+    this.rosterChanges = local.counters().register("roster_changes");
     this.tickTimer = new Timer(context, this::tick);
 
     context.subscribe(Group.SERVICE, this);
@@ -140,6 +143,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       return;
     }
     long nowNanos = clock.getNanos();
+    rosterChanges.increment();
     health.updateMembers(newRoster);
     if (isCoordinator(newRoster) && (previous == null || !isCoordinator(previous))) {
       health.startObserving();

@@ -40,8 +40,12 @@ public final class AdaptiveTimeout {
     return Math.max(floorNanos, (long) (peakNanos * decay));
   }
 
-  public boolean isExtended() {
-    return getNanos() > floorNanos;
+  /** Reports that a timeout below {@code nanos} would now be too short. It at most doubles. */
+  public void raiseTo(long nanos) {
+    if (nanos > getNanos()) {
+      peakNanos = Math.min(Math.min(nanos, 2 * getNanos()), maxNanos);
+      peakTimeNanos = clock.getNanos();
+    }
   }
 
   /** Reports a needless expiry. Reports that arrive together count as one. */

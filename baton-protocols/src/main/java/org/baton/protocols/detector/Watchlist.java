@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import org.baton.spi.service.Transport;
  */
 final class Watchlist implements FailureDetector {
   private static final int MAX_SUBJECT_COUNT = 2 * ObserverRing.MAX_DISTANCE;
+  private static final long TIMEOUT_MILLIS_PER_COLOCATED_MEMBER = 10;
   private static final long MAX_PERIOD_NANOS = SECONDS.toNanos(1);
 
   /** Extra time for a subject that has never been heard, whose link needs a handshake. */
@@ -77,13 +80,22 @@ final class Watchlist implements FailureDetector {
     this.self = roster.getSelf();
     this.ring = new ObserverRing(roster.getMembers(), parameters.getInt("observers", 2, 1, 8));
     this.ownSubjects = ring.getSubjects(self);
-    int timeoutMillis = parameters.getInt("timeout_ms", 100, 20, 600_000);
+    int timeoutMillis =
+        parameters.getInt("timeout_ms", getDefaultTimeoutMillis(roster), 20, 600_000);
     this.timeout = new AdaptiveTimeout(MILLISECONDS.toNanos(timeoutMillis));
     this.clock = context.require(Clock.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.events = context.getNotifier(FailureDetector.SERVICE);
     context.subscribe(Transport.SERVICE, this::suspect);
     context.provide(FailureDetector.SERVICE, this);
+  }
+
+  /** Members of one host share its cores, so the default bounds the heartbeats per host. */
+  private static int getDefaultTimeoutMillis(Roster roster) {
+    Map<String, Integer> memberCounts = new HashMap<>();
+    roster.getMembers().forEach(member -> memberCounts.merge(member.host(), 1, Integer::sum));
+    return Math.clamp(
+        TIMEOUT_MILLIS_PER_COLOCATED_MEMBER * Collections.max(memberCounts.values()), 100, 1000);
   }
 
   /** Returns the members that monitor this one. */

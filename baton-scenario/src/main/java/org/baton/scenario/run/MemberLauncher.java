@@ -121,6 +121,7 @@ final class MemberLauncher {
             // Members outnumber cores, so none may size its thread pools for the whole machine.
             "-XX:ActiveProcessorCount=2",
             "-XX:+UseSerialGC",
+            "-XX:+UseTransparentHugePages",
             "-Xmx" + budgetMib + "m",
             "-Xms" + Math.min(budgetMib, 512) + "m",
             "-Xmn" + Math.min(budgetMib / 4, 128) + "m",
@@ -141,6 +142,11 @@ final class MemberLauncher {
     if (isLightLoadOnFewCores()) {
       // The optimizing compiler would take more CPU time from the members than its code saves.
       options.add("-XX:TieredStopAtLevel=1");
+    }
+    if (workload.scenario().members() > 2 * Runtime.getRuntime().availableProcessors()) {
+      // Every JVM compiles the same code. The optimizing compiler would take minutes of the whole
+      // machine for that, during which the group would starve (journal/dense-machines.md).
+      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-Xmn32m"));
     }
     if (workload.scenario().limits().resourceGrowth().isPresent()) {
       // Keeps the resident heap constant, so that the rest of the resident memory is native.
