@@ -66,7 +66,7 @@ final class BlockRepair {
 
   void updateRoster(Roster roster) {
     this.roster = roster;
-    sources = new RepairSources(roster, randomness);
+    sources = new RepairSources(roster, randomness, false);
     timeout.setMemberCount(roster.getMembers().size());
   }
 

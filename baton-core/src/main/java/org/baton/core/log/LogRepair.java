@@ -52,7 +52,7 @@ final class LogRepair {
   }
 
   void updateRoster(Roster roster) {
-    sources = new RepairSources(roster, randomness);
+    sources = new RepairSources(roster, randomness, true);
     timeout.setMemberCount(roster.getMembers().size());
     timer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
   }

@@ -26,6 +26,7 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.Randomness;
 import org.baton.spi.service.Timer;
+import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** Reports this member's progress and suspicions to the coordinators. */
@@ -35,13 +36,16 @@ final class StatusReporter implements FailureDetector.Events {
   private static final long INTERVAL_NANOS_PER_MEMBER = MICROSECONDS.toNanos(750);
   private static final long NEWS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
-  /** Without a decision for this long, the member also looks beyond its coordinators. */
+  /** Without a decision for this long, the member asks its coordinators for a sign of life. */
   private static final long STALL_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final long SEARCH_DELAY_NANOS = MILLISECONDS.toNanos(1200);
 
   private static final int MAX_SUSPECT_IDS = 64;
 
   private final ApplicationPort application;
   private final Clock clock;
+  private final Transport transport;
   private final Randomness randomness;
   private final Group group;
   private final GroupLog log;
@@ -71,6 +75,7 @@ final class StatusReporter implements FailureDetector.Events {
       HealthTable health) {
     this.application = application;
     this.clock = context.require(Clock.SERVICE);
+    this.transport = context.require(Transport.SERVICE);
     this.randomness = context.require(Randomness.SERVICE);
     this.group = context.require(Group.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
@@ -159,13 +164,23 @@ final class StatusReporter implements FailureDetector.Events {
     lastReportNanos = clock.getNanos();
     Status status = createStatus(roster);
     channel.send(recipients, new HealthMessage.Report(status));
-    if (lastReportNanos - Math.max(log.getProgress().lastProgressNanos(), lastSearchNanos)
-        > 3 * STALL_NANOS) {
+    if (isSearchDue(roster, lastReportNanos)) {
       // The group may have moved on without this member. Any member can tell it so.
-      lastSearchNanos = lastReportNanos - 2 * STALL_NANOS;
+      lastSearchNanos = lastReportNanos;
       reportTo(searchCandidates.get((int) randomness.nextLong(searchCandidates.size())));
     }
     timer.schedule(intervalNanos);
+  }
+
+  /** A search opens a connection, so a member that hears a coordinator leaves it to that one. */
+  private boolean isSearchDue(Roster current, long nowNanos) {
+    if (nowNanos - log.getProgress().lastProgressNanos() < SEARCH_DELAY_NANOS
+        || nowNanos - lastSearchNanos < 3 * intervalNanos) {
+      return false;
+    }
+    return recipients.contains(current.getSelf())
+        || recipients.stream()
+            .allMatch(peer -> nowNanos - transport.getLastHeardNanos(peer) > SEARCH_DELAY_NANOS);
   }
 
   private Status createStatus(Roster current) {

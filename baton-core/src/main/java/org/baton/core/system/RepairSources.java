@@ -10,18 +10,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the member to ask for missing data. A few fixed neighbors come first, which bounds the
  * number of links; they are far apart in rank, so they rarely depend on the same relay.
+ *
+ * <p>Any other source may need a new connection. When the whole group is late, hundreds of members
+ * opening those would keep it late, so only a few do, and the others learn from their neighbors.
  */
 public final class RepairSources {
   private static final int NEIGHBOR_COUNT = 4;
+
+  /** About this many members ask beyond their links in one attempt. */
+  private static final int UNLINKED_REQUESTER_COUNT = 32;
 
   /** After this many attempts, every kind of source has been asked. */
   public static final int CYCLE_LENGTH = 5;
 
   private final Roster roster;
   private final Randomness randomness;
+  private final boolean holdersAreLinked;
   private final List<Peer> neighbors = new ArrayList<>();
 
-  public RepairSources(Roster roster, Randomness randomness) {
+  /** {@code holdersAreLinked} tells whether holders and origins already have a connection here. */
+  public RepairSources(Roster roster, Randomness randomness, boolean holdersAreLinked) {
+    this.holdersAreLinked = holdersAreLinked;
     this.roster = roster;
     this.randomness = randomness;
     List<Peer> voters = roster.getVoters();
@@ -42,12 +51,13 @@ public final class RepairSources {
    * @param originId the member that created the data
    */
   public Peer select(int attempt, @Nullable Peer holder, long originId) {
+    boolean mayConnect = randomness.nextLong(roster.getMembers().size()) < UNLINKED_REQUESTER_COUNT;
     Peer source =
         switch (attempt % CYCLE_LENGTH) {
-          case 0, 2 -> neighbors.isEmpty() ? null : pickRandom(neighbors);
-          case 1 -> holder;
-          case 3 -> roster.findMember(originId);
-          default -> pickRandom(roster.getVoters());
+          case 1 -> holdersAreLinked || mayConnect ? holder : null;
+          case 3 -> holdersAreLinked || mayConnect ? roster.findMember(originId) : null;
+          case 4 -> mayConnect ? pickRandom(roster.getVoters()) : null;
+          default -> null;
         };
     if (source == null || source.equals(roster.getSelf())) {
       return pickRandom(neighbors.isEmpty() ? roster.getVoters() : neighbors);
