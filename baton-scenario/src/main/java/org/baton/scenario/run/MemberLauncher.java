@@ -151,6 +151,8 @@ final class MemberLauncher {
     if (workload.scenario().limits().resourceGrowth().isPresent()) {
       // Keeps the resident heap constant, so that the rest of the resident memory is native.
       options.add("-XX:+AlwaysPreTouch");
+      // By default a full collection leaves up to 5% of the heap dead, and counts it as used.
+      options.add("-XX:MarkSweepDeadRatio=0");
     }
     Stream.of(System.getenv().getOrDefault("BATON_MEMBER_JAVA_OPTIONS", "").split(" "))
         .filter(option -> !option.isEmpty())
