@@ -28,6 +28,12 @@ final class SimulateCommand implements Callable<Integer> {
       description = "The size of the initial view. Default: 3 to 30, drawn from the seed.")
   private @Nullable Integer requestedMemberCount;
 
+  @Option(
+      names = "--archive",
+      description =
+          "Give the members disks, and add disk faults, power loss and restarts from disk.")
+  private boolean archive;
+
   @Override
   public Integer call() {
     int memberCount = requestedMemberCount == null ? 0 : requestedMemberCount;
@@ -39,8 +45,13 @@ final class SimulateCommand implements Callable<Integer> {
     PrintWriter output = command.commandLine().getOut();
     boolean passed =
         seeds.runSeeds(
-            seed -> RandomRun.run(seed, memberCount, seeds.getTraceOutput(output)),
-            "bin/baton simulate" + (memberCount == 0 ? "" : " --members " + memberCount),
+            seed ->
+                archive
+                    ? RandomRun.runWithArchive(seed, memberCount, seeds.getTraceOutput(output))
+                    : RandomRun.run(seed, memberCount, seeds.getTraceOutput(output)),
+            "bin/baton simulate"
+                + (archive ? " --archive" : "")
+                + (memberCount == 0 ? "" : " --members " + memberCount),
             /* stopsAtFailure= */ false,
             output);
     return passed ? ExitCode.OK : ExitCode.SOFTWARE;

@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -21,6 +24,7 @@ import org.baton.api.Termination;
 import org.baton.checker.Invariant;
 import org.baton.simulator.platform.EventQueue;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.NodeDisk;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.baton.simulator.platform.Trace;
@@ -45,6 +49,7 @@ public final class Cluster {
   private final FaultInjector faults;
   private final List<SimulatedMember> members = new ArrayList<>();
   private final List<SimulatedMember> incarnations = new ArrayList<>();
+  private final Map<Integer, NodeDisk> disks = new HashMap<>();
   private final List<Violation> violations = new ArrayList<>();
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
@@ -83,6 +88,11 @@ public final class Cluster {
 
   public Totals getTotals() {
     return totals;
+  }
+
+  /** Returns the disk of a node, unless the group is memory-only. */
+  public Optional<NodeDisk> findDisk(int nodeIndex) {
+    return settings.archive().map(_ -> disks.computeIfAbsent(nodeIndex, _ -> new NodeDisk(world)));
   }
 
   /** Returns the latest incarnation at each node, by node index. */
@@ -141,6 +151,10 @@ public final class Cluster {
   /** {@code newObserver} runs inside callbacks, so it must {@link #schedule} any fault. */
   public void setObserver(BiConsumer<Milestone, SimulatedMember> newObserver) {
     observer = newObserver;
+  }
+
+  public void addObserver(BiConsumer<Milestone, SimulatedMember> other) {
+    observer = observer.andThen(other);
   }
 
   /** Makes any eviction of a running member a violation. */
@@ -258,7 +272,7 @@ public final class Cluster {
   /** An evicted member joins again, as an application would make it do. */
   void onTerminated(SimulatedMember member, Termination termination) {
     totals.add("terminations", termination.cause().name(), 1);
-    if (termination.cause() != Termination.Cause.EVICTED) {
+    if (!termination.shouldRejoin()) {
       return;
     }
     if (evictionForbidden) {

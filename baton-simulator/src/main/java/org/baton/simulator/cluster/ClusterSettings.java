@@ -1,6 +1,8 @@
 package org.baton.simulator.cluster;
 
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
 import org.baton.simulator.platform.SimulatedNetwork;
@@ -12,6 +14,7 @@ import org.baton.simulator.platform.SimulatedNetwork;
  * @param hostCount the number of failure domains over which members are spread
  * @param modules the initial modules; a kind that is missing gets its default
  * @param snapshotBytes the size of the application's state
+ * @param archive empty for a memory-only group
  */
 public record ClusterSettings(
     int memberCount,
@@ -19,7 +22,29 @@ public record ClusterSettings(
     List<ModuleSpec> modules,
     int sendBufferBytes,
     long retentionBytes,
-    int snapshotBytes) {
+    int snapshotBytes,
+    Optional<Archive> archive) {
+
+  /** The archive's settings in {@link MemberConfig}. */
+  public record Archive(int memberCount, long snapshotIntervalBytes) {}
+
+  /** Describes a memory-only group. */
+  public ClusterSettings(
+      int memberCount,
+      int hostCount,
+      List<ModuleSpec> modules,
+      int sendBufferBytes,
+      long retentionBytes,
+      int snapshotBytes) {
+    this(
+        memberCount,
+        hostCount,
+        modules,
+        sendBufferBytes,
+        retentionBytes,
+        snapshotBytes,
+        Optional.empty());
+  }
 
   /** One member per host, with the default modules. */
   public static ClusterSettings of(int memberCount) {
@@ -28,23 +53,51 @@ public record ClusterSettings(
 
   public ClusterSettings withModules(List<ModuleSpec> newModules) {
     return new ClusterSettings(
-        memberCount, hostCount, newModules, sendBufferBytes, retentionBytes, snapshotBytes);
+        memberCount,
+        hostCount,
+        newModules,
+        sendBufferBytes,
+        retentionBytes,
+        snapshotBytes,
+        archive);
   }
 
   public ClusterSettings withBuffers(int newSendBufferBytes, long newRetentionBytes) {
     return new ClusterSettings(
-        memberCount, hostCount, modules, newSendBufferBytes, newRetentionBytes, snapshotBytes);
+        memberCount,
+        hostCount,
+        modules,
+        newSendBufferBytes,
+        newRetentionBytes,
+        snapshotBytes,
+        archive);
   }
 
   public ClusterSettings withSnapshotBytes(int newSnapshotBytes) {
     return new ClusterSettings(
-        memberCount, hostCount, modules, sendBufferBytes, retentionBytes, newSnapshotBytes);
+        memberCount,
+        hostCount,
+        modules,
+        sendBufferBytes,
+        retentionBytes,
+        newSnapshotBytes,
+        archive);
+  }
+
+  public ClusterSettings withArchive(Archive newArchive) {
+    return new ClusterSettings(
+        memberCount,
+        hostCount,
+        modules,
+        sendBufferBytes,
+        retentionBytes,
+        snapshotBytes,
+        Optional.of(newArchive));
   }
 
   MemberConfig createConfig(int nodeIndex, List<String> seeds) {
     MemberConfig.Builder builder =
         MemberConfig.builder("simulation", SimulatedNetwork.getAddress(nodeIndex))
-            .memoryOnly()
             .name("m" + nodeIndex)
             .host("host" + nodeIndex % hostCount)
             .seeds(seeds)
@@ -52,6 +105,13 @@ public record ClusterSettings(
             .retentionBytes(retentionBytes)
             .disableSecurity();
     modules.forEach(builder::module);
+    archive.ifPresentOrElse(
+        it ->
+            builder
+                .dataDirectory(Path.of("m" + nodeIndex))
+                .archiveMembers(it.memberCount())
+                .snapshotIntervalBytes(it.snapshotIntervalBytes()),
+        builder::memoryOnly);
     return builder.build();
   }
 }

@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.baton.checker.Fault;
 import org.baton.checker.TimeSpan;
+import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.NodeDisk;
 import org.baton.simulator.platform.SerialExecutor;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.baton.simulator.platform.SimulatedProcess;
@@ -182,6 +184,41 @@ public final class FaultInjector {
         duration,
         () -> network.setConditions(original.withErrorRates(loss, duplicate, reorder)),
         () -> network.setConditions(original));
+  }
+
+  /** Delays each task on the member's disk. */
+  public void slowDisk(SimulatedMember member, Duration latency, Duration duration) {
+    NodeDisk disk = cluster.findDisk(member.getIndex()).orElseThrow();
+    applyToMember(
+        "slow_disk",
+        Effect.DEGRADE,
+        member,
+        duration,
+        () -> disk.setExtraLatencyNanos(latency.toNanos()),
+        () -> disk.setExtraLatencyNanos(0));
+  }
+
+  public void hangDisk(SimulatedMember member, Duration duration) {
+    NodeDisk disk = cluster.findDisk(member.getIndex()).orElseThrow();
+    applyToMember(
+        "hung_disk",
+        Effect.DEGRADE,
+        member,
+        duration,
+        () -> disk.setHung(true),
+        () -> disk.setHung(false));
+  }
+
+  /** Leaves {@code freeBytes} on the member's disk. */
+  public void fillDisk(SimulatedMember member, long freeBytes, Duration duration) {
+    SimulatedDisk files = cluster.findDisk(member.getIndex()).orElseThrow().getFiles();
+    applyToMember(
+        "full_disk",
+        Effect.DEGRADE,
+        member,
+        duration,
+        () -> files.setCapacityBytes(files.getUsedBytes() + freeBytes),
+        () -> files.setCapacityBytes(Long.MAX_VALUE));
   }
 
   /** Lifts every fault that has a duration. */

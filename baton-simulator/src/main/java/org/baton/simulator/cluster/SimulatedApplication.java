@@ -10,6 +10,7 @@ import java.util.List;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
+import org.baton.api.Restart;
 import org.baton.api.Roles;
 import org.baton.api.Snapshot;
 import org.baton.api.SwapRecord;
@@ -118,6 +119,11 @@ public final class SimulatedApplication implements Application {
     roles = newRoles;
     cluster.print(member, roles);
     cluster.reportMilestone(Milestone.ROLES_CHANGED, member);
+  }
+
+  @Override
+  public void onRestart(Restart restart) {
+    cluster.print(member, restart);
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.baton.api.MessageId;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.api.Resolution;
+import org.baton.api.Restart;
 import org.baton.api.Roles;
 import org.baton.api.Snapshot;
 import org.baton.api.SwapRecord;
@@ -45,7 +46,13 @@ public final class SimulatedMember {
   /** Founds the group if {@code config} has no seeds. */
   SimulatedMember(Cluster cluster, int nodeIndex, Peer self, MemberConfig config) {
     this.cluster = cluster;
-    process = new SimulatedProcess(cluster.getWorld(), nodeIndex, self, cluster.getCatalog());
+    process =
+        new SimulatedProcess(
+            cluster.getWorld(),
+            nodeIndex,
+            self,
+            cluster.getCatalog(),
+            cluster.findDisk(nodeIndex).orElse(null));
     recorder = new HistoryRecorder(nodeIndex, sink, cluster.getWorld()::getNanos);
     application = new SimulatedApplication(cluster, this);
     Application callbacks = new CrashFilter(recorder.wrap(application));
@@ -119,6 +126,10 @@ public final class SimulatedMember {
     requests.add(result);
     cluster.reportMilestone(Milestone.SWAP_REQUESTED, this);
     return result;
+  }
+
+  public CompletableFuture<Restart> forceRestart() {
+    return member.forceRestart();
   }
 
   void leave() {
@@ -199,6 +210,11 @@ public final class SimulatedMember {
     @Override
     public void onRoles(Roles roles) {
       runUnlessCrashed(() -> next.onRoles(roles));
+    }
+
+    @Override
+    public void onRestart(Restart restart) {
+      runUnlessCrashed(() -> next.onRestart(restart));
     }
 
     @Override

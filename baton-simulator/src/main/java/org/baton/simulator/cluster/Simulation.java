@@ -29,7 +29,9 @@ public final class Simulation {
           "log_repair_requests",
           "module_faults",
           "snapshots_taken",
-          "snapshot_donors_replaced");
+          "snapshot_donors_replaced",
+          "archive_snapshots",
+          "archive_failures");
 
   private final long seed;
   private final World world;
@@ -117,6 +119,15 @@ public final class Simulation {
     cluster.listSwapOutcomes().forEach(swap -> totals.add("swaps", swap.state().name(), 1));
     REPORTED_COUNTERS.forEach(name -> totals.add("protocol", name, cluster.sumCounter(name)));
     totals.add("protocol", "views", viewIds.size());
+    totals.add(
+        "protocol",
+        "restarts",
+        cluster.getIncarnations().stream()
+            .flatMap(
+                member -> member.readHistory().getEvents(HistoryEvent.Restarted.class).stream())
+            .map(HistoryEvent.Restarted::generation)
+            .distinct()
+            .count());
     totals.add("activity", "frames", world.getNetwork().getFrameCount());
     totals.add("activity", "events", world.getEvents().getExecutedCount());
     totals.add("activity", "virtual_seconds", NANOSECONDS.toSeconds(world.getNanos()));

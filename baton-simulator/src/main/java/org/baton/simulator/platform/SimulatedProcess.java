@@ -11,10 +11,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
 import org.baton.core.member.StackMember;
+import org.baton.core.platform.Disk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
@@ -38,6 +40,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final Peer self;
   private final String name;
   private final ModuleLoader loader;
+  private final @Nullable NodeDisk disk;
   private final long clockOriginNanos;
   private final TrackingAllocator allocator = new TrackingAllocator();
   private final List<MemoryFile> spoolFiles = new ArrayList<>();
@@ -57,7 +60,10 @@ public final class SimulatedProcess implements Platform, Network {
   private boolean silent;
   private boolean shutDown;
 
-  public SimulatedProcess(World world, int nodeIndex, Peer self, ModuleLoader loader) {
+  /** {@code disk} is null for a memory-only member. */
+  public SimulatedProcess(
+      World world, int nodeIndex, Peer self, ModuleLoader loader, @Nullable NodeDisk disk) {
+    this.disk = disk;
     this.world = world;
     this.events = world.getEvents();
     this.random = world.splitRandom();
@@ -117,6 +123,12 @@ public final class SimulatedProcess implements Platform, Network {
     crashed = true;
     silent = isSilent;
     resultThread.stop();
+    if (disk != null) {
+      disk.interruptTasks();
+      if (isSilent) {
+        disk.losePower();
+      }
+    }
     world.getNetwork().resetConnections(this);
   }
 
@@ -304,6 +316,20 @@ public final class SimulatedProcess implements Platform, Network {
   }
 
   @Override
+  public Executor getDiskExecutor() {
+    return task -> {
+      if (isListening()) {
+        requireNonNull(disk).execute(() -> runTask(task));
+      }
+    };
+  }
+
+  @Override
+  public Optional<Disk> getDisk() {
+    return Optional.ofNullable(disk).map(NodeDisk::getFiles);
+  }
+
+  @Override
   public SeekableByteChannel createSpoolFile() {
     spoolFiles.add(new MemoryFile());
     return spoolFiles.getLast();
@@ -319,6 +345,9 @@ public final class SimulatedProcess implements Platform, Network {
     backgroundThread.stop();
     if (!crashed) {
       world.getNetwork().resetConnections(this);
+      if (disk != null) {
+        disk.interruptTasks();
+      }
     }
   }
 

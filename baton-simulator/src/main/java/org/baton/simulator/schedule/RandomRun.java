@@ -8,9 +8,11 @@ import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
 import org.baton.simulator.platform.World;
 import org.baton.spi.ModuleFactory;
@@ -32,6 +34,19 @@ public final class RandomRun {
         .run(cluster -> runSchedule(cluster, settings, new SwapSchedule(cluster, settings)));
   }
 
+  /** Runs one seed with an archive. Unless the seed is mild, disks fail and power is lost too. */
+  public static Outcome runWithArchive(
+      long seed, int memberCount, @Nullable Consumer<String> traceOutput) {
+    RunSettings settings = RunSettings.draw(seed, memberCount);
+    SeededRandom random = new SeededRandom(seed);
+    ClusterSettings.Archive archive =
+        new ClusterSettings.Archive(
+            random.choose(List.of(1, 2, 3, 3, 3, 3, 5)),
+            (long) random.nextLogUniform(1 << 10, 1 << 20));
+    return new Simulation(seed, settings.cluster().withArchive(archive), traceOutput)
+        .run(cluster -> runDiskSchedule(cluster, settings));
+  }
+
   /** Runs the faults of {@code settings}, with most swaps going to or from one module. */
   public static void runWithModule(
       Cluster cluster,
@@ -50,6 +65,19 @@ public final class RandomRun {
             .getFirst()
             .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)));
     runSchedule(cluster, settings, swaps);
+  }
+
+  /** Disk faults last longer than the others, because one restart can take seconds. */
+  private static void runDiskSchedule(Cluster cluster, RunSettings settings) {
+    DiskSchedule disks =
+        new DiskSchedule(
+            cluster, cluster.getWorld().getNanos() + 2 * settings.duration().toNanos());
+    if (settings.profile() != Profile.MILD) {
+      cluster.schedule(0, disks::start);
+    }
+    runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
+    cluster.runFor(settings.duration());
+    disks.finish();
   }
 
   private static void runSchedule(Cluster cluster, RunSettings settings, SwapSchedule swaps) {
