@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import org.baton.cli.operator.ArchiveCommand;
 import org.baton.cli.operator.ClusterCommand;
 import org.baton.cli.operator.CredentialsCommand;
 import org.baton.cli.operator.HistoryCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ParseResult;
       RollbackCommand.class,
       HistoryCommand.class,
       StatusCommand.class,
+      ArchiveCommand.class,
       CredentialsCommand.class,
       MemberCommand.class,
       DemoCommand.class,

@@ -30,7 +30,7 @@ class LocalClusterTest {
     JsonNode members =
         run("cluster", "up", "--rate=300", "--json").assertExitCode(0).parseJson().get("members");
     assertThat(run("cluster", "up").assertExitCode(2).errors()).contains("already running");
-    awaitStatus(status -> status.get("ordered_index").asLong() > 0);
+    awaitStatus(status -> status.at("/archive/durable_index").asLong() > 0);
 
     run("swap", "multi-paxos").assertExitCode(0);
 
@@ -61,6 +61,10 @@ class LocalClusterTest {
       await().until(() -> ProcessHandle.of(member.get("pid").asLong()).isEmpty());
     }
     assertThat(run("status").assertExitCode(2).errors()).contains("no local cluster is running");
+
+    // The previous cluster's data would make the founder wait for a restart.
+    run("cluster", "up", "--members=1").assertExitCode(0);
+    assertThat(readStatus().get("departures")).isEmpty();
   }
 
   @Test

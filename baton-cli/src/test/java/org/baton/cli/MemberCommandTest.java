@@ -12,6 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(120)
 class MemberCommandTest {
   private static final String BIND = "--bind=127.0.0.1:0";
+  private static final String MEMORY_ONLY = "--memory-only";
   private static final String NO_SECURITY = "--disable-security";
 
   @Test
@@ -26,6 +27,7 @@ class MemberCommandTest {
             "--module=swim",
             "--json",
             BIND,
+            MEMORY_ONLY,
             NO_SECURITY);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().put("BATON_GROUP", "orders");
@@ -37,7 +39,8 @@ class MemberCommandTest {
       assertThat(run(0, "status", "--address=" + address, "--group=orders").output())
           .containsPattern("failure detector +swim");
       run(0, "swap", "heartbeat", "--address=" + address, "--group=orders");
-      assertThat(run(1, "member", BIND, "--seed=" + address, "--group=quotes").errors())
+      assertThat(
+              run(1, "member", BIND, MEMORY_ONLY, "--seed=" + address, "--group=quotes").errors())
           .contains("quotes");
 
       founder.destroy();
@@ -49,10 +52,16 @@ class MemberCommandTest {
 
   @Test
   void namesTheCauseOfBadOptions() {
-    assertThat(run(2, "member", BIND, "--group=orders").errors()).contains("--found and --seed");
-    assertThat(run(2, "member", BIND, "--found").errors()).contains("--group or BATON_GROUP");
-    assertThat(run(2, "member", BIND, "--found", "--rate=-1").errors()).contains("--rate -1.0");
-    assertThat(CommandResult.execute(List.of("member", BIND, "--found", "--group=orders")).errors())
+    assertThat(run(2, "member", BIND, "--found").errors()).contains("--data-directory");
+    assertThat(run(2, "member", BIND, MEMORY_ONLY, "--group=orders").errors())
+        .contains("--found and --seed");
+    assertThat(run(2, "member", BIND, MEMORY_ONLY, "--found").errors())
+        .contains("--group or BATON_GROUP");
+    assertThat(run(2, "member", BIND, MEMORY_ONLY, "--found", "--rate=-1").errors())
+        .contains("--rate -1.0");
+    assertThat(
+            CommandResult.execute(List.of("member", BIND, MEMORY_ONLY, "--found", "--group=orders"))
+                .errors())
         .contains("--credentials", NO_SECURITY);
   }
 

@@ -52,6 +52,9 @@ public final class ClusterCommand {
         description = "Synthetic messages per second, in total. Default: ${DEFAULT-VALUE}.")
     private double rate;
 
+    @Option(names = "--memory-only", description = "Run without the archive.")
+    private boolean memoryOnly;
+
     @Mixin private ClusterDirectory directory;
     @Mixin private Console console;
 
@@ -71,6 +74,7 @@ public final class ClusterCommand {
                   + directory
                   + "; stop it with 'baton cluster down'");
         }
+        directory.deleteRecordedData();
         if (!Files.exists(directory.getCredentialsDirectory())) {
           CredentialGenerator.generateAll(
               directory.getCredentialsDirectory(), ClusterDirectory.GROUP, CREDENTIAL_VALIDITY);
@@ -100,15 +104,17 @@ public final class ClusterCommand {
     }
 
     private MemberProcess startMember(String joinOption) throws IOException {
+      String name = "m" + (processes.size() + 1);
       List<String> options =
           List.of(
               joinOption,
+              memoryOnly ? "--memory-only" : "--data-directory=" + directory.getDataDirectory(name),
               "--bind=127.0.0.1:0",
               "--group=" + ClusterDirectory.GROUP,
               "--credentials=" + directory.getCredentialsDirectory(),
               "--identity=" + Role.MEMBER,
               "--rate=" + rate / memberCount);
-      processes.add(MemberProcess.start("m" + (processes.size() + 1), options, directory));
+      processes.add(MemberProcess.start(name, options, directory));
       // Recorded at once, so that 'down' finds it even if this command is interrupted.
       directory.writeMembers(processes);
       return processes.getLast();

@@ -11,11 +11,14 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
 
-/** The files of a local cluster: the record of its processes, its credentials and its logs. */
+/**
+ * The files of a local cluster: the record of its processes, and their credentials, data and logs.
+ */
 final class ClusterDirectory {
   static final String GROUP = "local";
   private static final int FORMAT_VERSION = 1;
@@ -32,6 +35,24 @@ final class ClusterDirectory {
 
   Path getCredentialsDirectory() {
     return resolve("credentials");
+  }
+
+  Path getDataDirectory(String memberName) {
+    return resolve(memberName + ".data");
+  }
+
+  /** Deletes the data of the recorded members only, because the directory may hold other files. */
+  void deleteRecordedData() throws IOException {
+    for (MemberProcess member : readMembers()) {
+      Path dataDirectory = getDataDirectory(member.name());
+      if (Files.exists(dataDirectory)) {
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+          for (Path path : paths.toList().reversed()) {
+            Files.delete(path);
+          }
+        }
+      }
+    }
   }
 
   Path getLogFile(String memberName) {
@@ -53,6 +74,10 @@ final class ClusterDirectory {
 
   /** Returns the recorded processes that are still running. */
   List<MemberProcess> readRunningMembers() throws IOException {
+    return readMembers().stream().filter(member -> member.findHandle().isPresent()).toList();
+  }
+
+  private List<MemberProcess> readMembers() throws IOException {
     if (!Files.exists(getStateFile())) {
       return List.of();
     }
@@ -67,7 +92,7 @@ final class ClusterDirectory {
           "%s has version %d; expected %d"
               .formatted(getStateFile(), state.version(), FORMAT_VERSION));
     }
-    return state.members().stream().filter(member -> member.findHandle().isPresent()).toList();
+    return state.members();
   }
 
   void writeMembers(List<MemberProcess> members) throws IOException {

@@ -36,7 +36,7 @@ final class Console {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
-  @Option(names = "--json", description = "Print the result as one line of JSON.")
+  @Option(names = "--json", description = "Print each result as one line of JSON.")
   private boolean json;
 
   /** Prints {@code result} with --json, and otherwise {@code lines}. */
@@ -48,6 +48,11 @@ final class Console {
       lines.forEach(line -> output.println(PlainText.escape(line)));
     }
     output.flush();
+  }
+
+  /** Tells whether output was lost, for example to a closed pipe or a full disk. */
+  boolean hasOutputFailed() {
+    return command.commandLine().getOut().checkError() || System.out.checkError();
   }
 
   void printProgress(String line) {

@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,8 +56,25 @@ public final class MemberCommand implements Callable<Integer> {
 
   @Option(
       names = "--found",
-      description = "Start a new group. Use it once, on one member, and never for a restart.")
+      description = "Start a new group, unless the data directory has been used.")
   private boolean found;
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DIRECTORY",
+      description = "Where the member keeps its views and archive. It is created if necessary.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--memory-only",
+      description = "Keep nothing on disk. The crash of a majority then loses everything.")
+  private boolean memoryOnly;
+
+  @Option(
+      names = "--archive-members",
+      paramLabel = "N",
+      description = "With --found: how many members archive the messages. Default: 3.")
+  private @Nullable Integer archiveMembers;
 
   @Option(
       names = "--name",
@@ -87,12 +105,7 @@ public final class MemberCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (found != seeds.isEmpty()) {
-      throw new IllegalArgumentException("exactly one of --found and --seed is required");
-    }
-    if (!found && !moduleNames.isEmpty()) {
-      throw new IllegalArgumentException("--module needs --found; a joiner adopts the group's");
-    }
+    checkOptions();
     SyntheticLoad.checkRate(rate);
     var daemon = new MemberDaemon(createConfig(), rate, this::printJoined);
     var exitCode = new CompletableFuture<Integer>();
@@ -116,9 +129,25 @@ public final class MemberCommand implements Callable<Integer> {
     return exitCode.join();
   }
 
+  private void checkOptions() {
+    if (memoryOnly == (dataDirectory != null)) {
+      throw new IllegalArgumentException(
+          "exactly one of --data-directory and --memory-only is required");
+    }
+    // A used data directory replaces the seeds.
+    if (found ? !seeds.isEmpty() : seeds.isEmpty() && memoryOnly) {
+      throw new IllegalArgumentException("exactly one of --found and --seed is required");
+    }
+    if (!found && (!moduleNames.isEmpty() || archiveMembers != null)) {
+      throw new IllegalArgumentException(
+          "--module and --archive-members need --found; a joiner adopts the group's settings");
+    }
+  }
+
   private MemberConfig createConfig() {
-    MemberConfig.Builder config =
-        MemberConfig.builder(security.getGroup(), bindAddress).memoryOnly();
+    MemberConfig.Builder config = MemberConfig.builder(security.getGroup(), bindAddress);
+    Optional.ofNullable(dataDirectory).ifPresentOrElse(config::dataDirectory, config::memoryOnly);
+    Optional.ofNullable(archiveMembers).ifPresent(config::archiveMembers);
     security
         .getCredentials(Role.MEMBER)
         .ifPresentOrElse(config::credentials, config::disableSecurity);

@@ -74,10 +74,10 @@ final class MemberDaemon {
           return Optional.empty();
         }
         Termination termination = incarnation.termination.join();
-        if (termination.cause() != Termination.Cause.EVICTED) {
+        if (!termination.shouldRejoin()) {
           return Optional.of(termination.detail());
         }
-        LOGGER.warn("Rejoining after an eviction: {}", PlainText.escape(termination.detail()));
+        LOGGER.warn("Rejoining as a new member: {}", PlainText.escape(termination.detail()));
         config = createRejoinConfig(config, member.getSelf(), incarnation.members);
       }
     }

@@ -2,6 +2,7 @@ package org.baton.cli.operator;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.baton.api.ArchiveStatus;
 import org.baton.api.Departure;
 import org.baton.api.MemberStatus;
 import org.baton.api.ModuleSpec;
@@ -46,6 +47,7 @@ public final class StatusCommand extends AdminCommand {
     rows.add(List.of("members", status.view().members().size()));
     rows.add(List.of("majority", status.hasMajority() ? "yes" : "no"));
     rows.add(List.of("ordered index", status.orderedIndex()));
+    rows.addAll(describeArchive(status.archive()));
     for (ModuleSpec module : status.modules()) {
       rows.add(List.of(Console.formatEnum(module.kind()), module));
     }
@@ -55,6 +57,24 @@ public final class StatusCommand extends AdminCommand {
       }
     }
     return Console.formatTable(rows);
+  }
+
+  private static List<List<?>> describeArchive(ArchiveStatus archive) {
+    if (archive.pendingRestart().isPresent()) {
+      return ForceRestartCommand.describePendingRestart(archive.pendingRestart().get());
+    }
+    if (archive.members().isEmpty()) {
+      return List.of(List.of("archive", archive.generation() == 0 ? "unknown" : "memory only"));
+    }
+    String origin =
+        archive
+            .restart()
+            .map(restart -> " (" + ForceRestartCommand.describeRestart(restart) + ")")
+            .orElse("");
+    return List.of(
+        List.of("durable index", archive.durableIndex()),
+        List.of("archive members", Console.formatList(archive.members())),
+        List.of("generation", archive.generation() + origin));
   }
 
   private static List<String> formatMembers(MemberStatus status) {

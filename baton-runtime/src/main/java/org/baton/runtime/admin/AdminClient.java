@@ -3,6 +3,7 @@ package org.baton.runtime.admin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.baton.api.Credentials;
 import org.baton.api.ModuleDescription;
+import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.spi.codec.MalformedMessageException;
@@ -67,7 +69,10 @@ public final class AdminClient {
     this.credentials = credentials;
   }
 
-  /** Returns the report of a member that has a majority, or else of the first that answers. */
+  /**
+   * Returns the report of a member that has a majority, or else of the first that waits for a
+   * restart, or else of the first that answers.
+   */
   public MemberReport getStatus() throws UnavailableException {
     Map<String, String> failures = new LinkedHashMap<>();
     List<MemberReport> minorityReports = new ArrayList<>();
@@ -87,7 +92,7 @@ public final class AdminClient {
       }
     }
     return minorityReports.stream()
-        .findFirst()
+        .min(Comparator.comparing(report -> report.status().archive().pendingRestart().isEmpty()))
         .orElseThrow(() -> new UnavailableException(failures));
   }
 
@@ -130,6 +135,22 @@ public final class AdminClient {
       if (failures.containsKey(addresses.getFirst())) {
         Thread.sleep(RETRY_DELAY);
       }
+    }
+  }
+
+  /**
+   * Calls {@link org.baton.api.Member#forceRestart} on the member at {@code address}, provided that
+   * the longest archive ends at {@code recoveredIndex}. It is never retried on another member.
+   *
+   * @throws IOException with the member's reason for a refusal, or the connection's failure
+   */
+  public Restart forceRestart(String address, long recoveredIndex) throws IOException {
+    try (var connection = sendRequest(address, new AdminMessage.ForceRestart(recoveredIndex))) {
+      AdminMessage reply = receiveReply(connection);
+      while (reply instanceof AdminMessage.Heartbeat) {
+        reply = receiveReply(connection);
+      }
+      return castReply(reply, AdminMessage.Restarted.class).restart();
     }
   }
 

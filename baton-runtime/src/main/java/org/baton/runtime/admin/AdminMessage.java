@@ -8,6 +8,7 @@ import java.util.List;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.spi.codec.Codec;
@@ -47,6 +48,13 @@ sealed interface AdminMessage {
     }
   }
 
+  /**
+   * Answered by periodic {@link Heartbeat}, and then {@link Restarted}.
+   *
+   * @param recoveredIndex the index after which the operator accepts the loss of messages
+   */
+  record ForceRestart(long recoveredIndex) implements AdminMessage {}
+
   record Status(MemberReport report) implements AdminMessage {}
 
   record Modules(List<ModuleDescription> modules) implements AdminMessage {}
@@ -54,6 +62,10 @@ sealed interface AdminMessage {
   record Progress(SwapProgress progress) implements AdminMessage {}
 
   record Outcome(SwapRecord swap) implements AdminMessage {}
+
+  record Heartbeat() implements AdminMessage {}
+
+  record Restarted(Restart restart) implements AdminMessage {}
 
   /** Ends the replies to any request. Another member may be able to answer it. */
   record Failure(String reason) implements AdminMessage {}

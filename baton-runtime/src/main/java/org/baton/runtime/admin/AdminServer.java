@@ -9,14 +9,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.baton.api.Member;
 import org.baton.api.MemberStatus;
+import org.baton.api.PendingRestart;
+import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +61,7 @@ public final class AdminServer implements Consumer<AdminConnection> {
             new AdminMessage.Status(new MemberReport(member.getSelf(), member.getStatus()));
         case AdminMessage.ListModules() -> new AdminMessage.Modules(JarModuleLoader.listModules());
         case AdminMessage.Swap swap -> runSwap(swap.toRequest(), connection);
+        case AdminMessage.ForceRestart(long index) -> forceRestart(index, connection);
         case AdminMessage other ->
             new AdminMessage.Failure(other.getClass().getSimpleName() + " is not a request");
       };
@@ -74,14 +79,50 @@ public final class AdminServer implements Consumer<AdminConnection> {
         outcome = member.swap(request);
       }
       new AdminMessage.Progress(SwapProgress.of(request.id(), status)).sendTo(connection);
-      try {
-        return new AdminMessage.Outcome(outcome.get(PROGRESS_INTERVAL_MILLIS, MILLISECONDS));
-      } catch (TimeoutException e) {
-        status = member.getStatus();
-      } catch (ExecutionException e) {
-        return new AdminMessage.Failure(Objects.requireNonNullElse(e.getCause(), e).toString());
+      AdminMessage reply = pollReply(outcome, AdminMessage.Outcome::new);
+      if (reply != null) {
+        return reply;
       }
+      status = member.getStatus();
     }
     return new AdminMessage.Failure("the member cannot reach a majority");
+  }
+
+  /** Acts only on the state that the operator has seen. */
+  private AdminMessage forceRestart(long recoveredIndex, AdminConnection connection)
+      throws IOException, InterruptedException {
+    PendingRestart pending = member.getStatus().archive().pendingRestart().orElse(null);
+    if (pending == null) {
+      return new AdminMessage.Failure("the member is not waiting for a restart");
+    }
+    if (pending.longestIndex() != recoveredIndex) {
+      return new AdminMessage.Failure(
+          "the longest archive ends at index %d, not %d"
+              .formatted(pending.longestIndex(), recoveredIndex));
+    }
+    LOGGER.warn("An operator forces a restart after index {}", recoveredIndex);
+    CompletableFuture<Restart> restart = member.forceRestart();
+    while (true) {
+      AdminMessage reply = pollReply(restart, AdminMessage.Restarted::new);
+      if (reply != null) {
+        return reply;
+      }
+      new AdminMessage.Heartbeat().sendTo(connection);
+    }
+  }
+
+  /** Returns null if {@code result} is not complete after one progress interval. */
+  private static <T> @Nullable AdminMessage pollReply(
+      CompletableFuture<T> result, Function<T, AdminMessage> createReply)
+      throws InterruptedException {
+    try {
+      return createReply.apply(result.get(PROGRESS_INTERVAL_MILLIS, MILLISECONDS));
+    } catch (TimeoutException e) {
+      return null;
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      return new AdminMessage.Failure(
+          Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+    }
   }
 }

@@ -1,0 +1,102 @@
+package org.baton.cli.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import org.baton.api.Message;
+import org.baton.api.Peer;
+import org.baton.core.archive.ArchivedMessages;
+import org.baton.core.archive.storage.CorruptFileException;
+import org.baton.runtime.disk.FileDisk;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code baton archive read}. */
+@Command(
+    name = "read",
+    description = {
+      "Print archived messages, one a line: index, sender, sequence number and payload.",
+      "The member may be running. With --json, the payload is exact, in Base64."
+    },
+    sortOptions = false,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:The whole range was printed.",
+      "1:The output is incomplete: the archive is corrupt or ends before --to, or a write failed.",
+      "2:Bad input, or the archive no longer has --from."
+    })
+final class ArchiveReadCommand implements Callable<Integer> {
+  private record ArchivedMessage(long index, Peer sender, long sequence, byte[] payload) {}
+
+  @Parameters(paramLabel = "DIRECTORY", description = "An archive member's data directory.")
+  private Path directory;
+
+  @Option(
+      names = "--from",
+      paramLabel = "INDEX",
+      description = "The first index. Default: the oldest that is retained.")
+  private @Nullable Long fromIndex;
+
+  @Option(
+      names = "--to",
+      paramLabel = "INDEX",
+      description = "The last index, inclusive. Default: the end of the archive.")
+  private @Nullable Long toIndex;
+
+  @Mixin private Console console;
+
+  private long nextIndex;
+
+  @Override
+  public Integer call() throws IOException {
+    long lastIndex = Objects.requireNonNullElse(toIndex, Long.MAX_VALUE);
+    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+      long oldestIndex = ArchivedMessages.getFirstIndex(disk);
+      nextIndex = Objects.requireNonNullElse(fromIndex, oldestIndex);
+      if (Math.min(nextIndex, lastIndex) < oldestIndex) {
+        throw new IllegalArgumentException(
+            "index %d is before %d, the oldest that %s retains"
+                .formatted(Math.min(nextIndex, lastIndex), oldestIndex, directory));
+      }
+      if (lastIndex < nextIndex) {
+        throw new IllegalArgumentException("--to " + lastIndex + " is below --from " + nextIndex);
+      }
+      ArchivedMessages.read(disk, nextIndex, lastIndex, this::printMessage);
+    } catch (CorruptFileException | CancellationException e) {
+      return reportIncomplete(String.valueOf(e.getMessage()));
+    }
+    return toIndex == null || nextIndex > lastIndex
+        ? ExitCode.OK
+        : reportIncomplete("the archive ends there, and --to is " + lastIndex);
+  }
+
+  private void printMessage(Message message) {
+    byte[] payload = new byte[message.payload().remaining()];
+    message.payload().duplicate().get(payload);
+    String line =
+        "%d %s %d %s"
+            .formatted(
+                message.index(), message.sender(), message.sequence(), new String(payload, UTF_8));
+    console.printResult(
+        new ArchivedMessage(message.index(), message.sender(), message.sequence(), payload),
+        List.of(line));
+    if (console.hasOutputFailed()) {
+      throw new CancellationException("cannot write to standard output");
+    }
+    nextIndex = message.index() + 1;
+  }
+
+  private int reportIncomplete(String cause) {
+    console.printError("the output stops before index " + nextIndex + ": " + cause);
+    return AdminCommand.EXIT_FAILED;
+  }
+}

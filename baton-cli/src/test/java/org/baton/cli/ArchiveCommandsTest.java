@@ -1,0 +1,157 @@
+package org.baton.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.baton.api.Baton;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.Peer;
+import org.baton.api.SendResult;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs {@code baton archive} against three members with data directories in this JVM. */
+@Timeout(180)
+class ArchiveCommandsTest {
+  private static final String GROUP = "orders";
+  private static final List<String> PAYLOADS = List.of("first", "line\nbreak", "third");
+
+  @TempDir Path directory;
+
+  private final Map<String, Member> members = new HashMap<>();
+
+  @BeforeEach
+  void archivePayloads() throws Exception {
+    members.put("a", Baton.found(createConfig("a").build(), _ -> {}));
+    for (String name : List.of("b", "c")) {
+      joinMember(name, members.get("a").getSelf().address()).whenJoined().get();
+    }
+    Member sender = members.get("a");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> sender.getStatus().archive().members().size() == 3);
+    for (String payload : PAYLOADS) {
+      assertThat(sender.multicast(payload.getBytes(UTF_8)).get())
+          .isInstanceOf(SendResult.Accepted.class);
+    }
+    // Acceptance needs only two of the three archives.
+    await().until(() -> readArchive("--to=3").exitCode() == 0);
+  }
+
+  @AfterEach
+  void closeMembers() {
+    members.values().forEach(Member::close);
+  }
+
+  @Test
+  void readsARangeBesideARunningMember() {
+    Peer sender = members.get("a").getSelf();
+    assertThat(readArchive("--from=2").assertExitCode(0).output().lines())
+        .containsExactly("2 " + sender + " 2 line\\u000abreak", "3 " + sender + " 3 third");
+
+    JsonNode message = readArchive("--from=2", "--to=2", "--json").assertExitCode(0).parseJson();
+    assertThat(Base64.getDecoder().decode(message.get("payload").asString()))
+        .asString(UTF_8)
+        .isEqualTo("line\nbreak");
+
+    CommandResult incomplete = readArchive("--to=9").assertExitCode(1);
+    assertThat(incomplete.output()).hasLineCount(3);
+    assertThat(incomplete.errors()).contains("stops before index 4");
+    assertThat(readArchive("--from=0").assertExitCode(2).errors()).contains("0 is before 1");
+    assertThat(readArchive("--from=3", "--to=2").assertExitCode(2).errors()).contains("is below");
+    assertThat(CommandResult.execute(List.of("archive", "read", directory.toString())).errors())
+        .contains("has no archive");
+  }
+
+  @Test
+  void printsThePrefixOfACorruptArchiveAndFails() throws IOException {
+    closeMembers();
+    try (Stream<Path> files = Files.list(directory.resolve("a"))) {
+      for (Path segment : files.filter(file -> file.toString().endsWith(".segment")).toList()) {
+        String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
+        Files.writeString(segment, content.replace("break", "BREAK"), StandardCharsets.ISO_8859_1);
+      }
+    }
+
+    CommandResult result = readArchive().assertExitCode(1);
+    assertThat(result.output()).contains("first").hasLineCount(1);
+    assertThat(result.errors()).contains("stops before index 2", ".segment");
+  }
+
+  @Test
+  void forcesARestartOnlyAfterTheLossIsAccepted() throws Exception {
+    assertThat(runAdmin("archive", "force-restart").assertExitCode(1).errors())
+        .contains("the group is running");
+    closeMembers();
+    Member survivor = joinMember("a");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> runAdmin("archive", "force-restart").exitCode() == 0);
+
+    assertThat(runAdmin("archive", "force-restart").output())
+        .containsPattern("missing members +[bc]#\\w+, [bc]#")
+        .contains("--accept-loss-after 3");
+    assertThat(runAdmin("status").assertExitCode(1).output()).contains("waiting to restart");
+    assertThat(
+            runAdmin("archive", "force-restart", "--accept-loss-after=7")
+                .assertExitCode(1)
+                .errors())
+        .contains("ends at index 3, not 7");
+    assertThat(survivor.whenJoined()).isNotDone();
+
+    assertThat(
+            runAdmin("archive", "force-restart", "--accept-loss-after=3")
+                .assertExitCode(0)
+                .output())
+        .contains("forced restart after index 3");
+    survivor.whenJoined().get();
+    assertThat(survivor.multicast("fourth".getBytes(UTF_8)).get())
+        .isInstanceOf(SendResult.Accepted.class);
+    assertThat(readArchive("--from=4").assertExitCode(0).output()).contains("fourth");
+    assertThat(runAdmin("status").assertExitCode(0).output())
+        .containsPattern("generation +\\d+ \\(forced restart after index 3\\)");
+  }
+
+  private CommandResult readArchive(String... options) {
+    List<String> command = new ArrayList<>(List.of("archive", "read", directory + "/a"));
+    command.addAll(List.of(options));
+    return CommandResult.execute(command);
+  }
+
+  private CommandResult runAdmin(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addAll(List.of("--group=" + GROUP, "--disable-security"));
+    command.add("--address=" + members.get("a").getSelf().address());
+    return CommandResult.execute(command);
+  }
+
+  private Member joinMember(String name, String... seeds) {
+    members.put(name, Baton.join(createConfig(name).seeds(List.of(seeds)).build(), _ -> {}));
+    return members.get(name);
+  }
+
+  private MemberConfig.Builder createConfig(String name) {
+    return MemberConfig.builder(GROUP, "127.0.0.1:0")
+        .name(name)
+        .host(name)
+        .dataDirectory(directory.resolve(name))
+        .disableSecurity();
+  }
+}
