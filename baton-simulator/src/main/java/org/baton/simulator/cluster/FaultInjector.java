@@ -16,6 +16,7 @@ import org.baton.checker.TimeSpan;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.NodeDisk;
+import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SerialExecutor;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.baton.simulator.platform.SimulatedProcess;
@@ -174,6 +175,20 @@ public final class FaultInjector {
         () -> network.unblock(links));
   }
 
+  /** Drops all frames on a random {@code share} of the directed links. */
+  public void breakLinks(double share, long seed, Duration duration) {
+    SimulatedNetwork.LinkSet links =
+        (source, destination) ->
+            new SeededRandom(seed + 4099L * source + destination).nextBoolean(share);
+    apply(
+        "broken_links",
+        Effect.BREAK_LINKS,
+        List.of(),
+        duration,
+        () -> network.block(links),
+        () -> network.unblock(links));
+  }
+
   /** Loses, duplicates and reorders the given shares of all frames. */
   public void degradeNetwork(double loss, double duplicate, double reorder, Duration duration) {
     NetworkConditions original = network.getConditions();
@@ -240,7 +255,8 @@ public final class FaultInjector {
     PAUSE(Fault.Kind.PAUSE, Fault.Kind.RESUME),
     SLOW_CONSUMER(Fault.Kind.SLOW_CONSUMER, Fault.Kind.SLOW_CONSUMER_END),
     DEGRADE(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END),
-    DEGRADE_ALL(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END);
+    DEGRADE_ALL(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END),
+    BREAK_LINKS(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END);
 
     final Fault.Kind start;
     final Fault.Kind end;
@@ -276,7 +292,7 @@ public final class FaultInjector {
     if (busyTargets.add(key)) {
       start.run();
       count(name, targets + " for " + duration);
-      List<Integer> affectedNodes = effect == Effect.DEGRADE_ALL ? listAllNodes() : nodes;
+      List<Integer> affectedNodes = nodes.isEmpty() ? listAllNodes() : nodes;
       record(effect.start, updateDepths(effect, affectedNodes, 1));
       scheduleLift(
           key,

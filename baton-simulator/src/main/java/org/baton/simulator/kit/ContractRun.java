@@ -37,15 +37,24 @@ final class ContractRun {
 
   /** The counters that stay constant in a healthy group, and what an increase means. */
   private enum Symptom {
-    MODULE_FAULTS("an instance threw, flooded, hung or misused a service"),
-    RECOVERIES_OPENED("the order stalled, and the stack forced a recovery"),
-    BLOCKS_REPAIRED("a block did not arrive on its route, and was pulled"),
-    RUNS_RESENT("a run was not ordered in time, and its sender repeated it"),
-    LOG_REPAIR_REQUESTS("a slot or a decision did not arrive in time, and was pulled");
+    MODULE_FAULTS("an instance threw, flooded, hung or misused a service", ModuleKind.values()),
+    RECOVERIES_OPENED("the order stalled, and the stack forced a recovery", ModuleKind.values()),
+    BLOCKS_REPAIRED(
+        "a block did not arrive on its route, and was pulled", ModuleKind.RELIABLE_MULTICAST),
+    RUNS_RESENT(
+        "a run was not ordered in time, and its sender repeated it",
+        ModuleKind.RELIABLE_MULTICAST,
+        ModuleKind.TOTAL_ORDER),
+    LOG_REPAIR_REQUESTS(
+        "a slot or a decision did not arrive in time, and was pulled", ModuleKind.TOTAL_ORDER);
 
     final String meaning;
 
-    Symptom(String meaning) {
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    final List<ModuleKind> possibleCauses;
+
+    Symptom(String meaning, ModuleKind... possibleCauses) {
+      this.possibleCauses = List.of(possibleCauses);
       this.meaning = meaning;
     }
 
@@ -128,7 +137,9 @@ final class ContractRun {
   private void checkHealthyPeriod(String period, Duration duration) {
     Map<Symptom, Long> counts = new EnumMap<>(Symptom.class);
     for (Symptom symptom : Symptom.values()) {
-      counts.put(symptom, cluster.sumCounter(symptom.getCounterName()));
+      if (symptom.possibleCauses.contains(module.kind())) {
+        counts.put(symptom, cluster.sumCounter(symptom.getCounterName()));
+      }
     }
     long frameCount = cluster.getWorld().getNetwork().getFrameCount();
     takeMaxLatency();

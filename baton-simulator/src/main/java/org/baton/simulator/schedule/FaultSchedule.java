@@ -149,6 +149,9 @@ final class FaultSchedule {
           faults.partition(drawGroup(target, running), kind != FaultKind.PARTITION, duration);
       case BROKEN_LINK ->
           faults.breakLink(target, choosePeer(target, running), random.nextBoolean(0.5), duration);
+      case BROKEN_LINKS ->
+          faults.breakLinks(
+              random.nextLogUniform(0.15, 0.6), random.getGenerator().nextLong(), duration);
       case MUTE ->
           faults.partition(
               cluster.getMembers().stream().filter(member -> !member.equals(target)).toList(),

@@ -55,6 +55,9 @@ public record RunSettings(
           FaultKind.PARTITION,
           FaultKind.ONE_WAY_PARTITION,
           FaultKind.BROKEN_LINK,
+          FaultKind.BROKEN_LINK,
+          FaultKind.BROKEN_LINKS,
+          FaultKind.BROKEN_LINKS,
           FaultKind.MUTE);
 
   /** {@code requestedMemberCount} is 0 to draw a size from 3 to 30. */
@@ -69,14 +72,14 @@ public record RunSettings(
     return new RunSettings(
         profile,
         drawCluster(random, memberCount, isMild),
-        drawNetwork(random, isMild),
-        drawWorkload(random, memberCount),
+        drawNetwork(random, profile),
+        drawWorkload(random, memberCount, isChurn),
         random.nextNanos(0.01, isMild ? 0.5 : 3),
         Duration.ofMillis(random.nextInt(4000, 10_000)),
         drawFaultKinds(random, profile),
-        Duration.ofNanos(isChurn ? random.nextNanos(50, 400) : random.nextNanos(200, 2000)),
-        isMild ? 1000 : random.nextLogUniform(isChurn ? 300 : 1000, isChurn ? 1500 : 8000),
-        random.choose(List.of(0.0, 0.5, 0.9)),
+        Duration.ofNanos(isChurn ? random.nextNanos(40, 200) : random.nextNanos(200, 2000)),
+        isMild ? 1000 : random.nextLogUniform(isChurn ? 600 : 1000, isChurn ? 2000 : 8000),
+        random.choose(List.of(0.1, 0.5, isChurn ? 0.5 : 0.9)),
         isMild || random.nextBoolean(0.95),
         Duration.ofNanos(random.nextNanos(300, 5000)));
   }
@@ -96,11 +99,14 @@ public record RunSettings(
         (int) random.nextLogUniform(1, random.nextBoolean(0.1) ? 2 << 20 : 20 << 10));
   }
 
-  private static NetworkConditions drawNetwork(SeededRandom random, boolean isMild) {
+  /** Long delays widen the window in which two rounds overlap. */
+  private static NetworkConditions drawNetwork(SeededRandom random, Profile profile) {
+    boolean isMild = profile == Profile.MILD;
+    boolean isChurn = profile == Profile.LEADER_CHURN;
     double errorProbability = isMild ? 0 : 0.35;
     return new NetworkConditions(
-        random.nextNanos(0.05, isMild ? 2 : 10),
-        random.nextNanos(0.01, isMild ? 1 : 10),
+        random.nextNanos(isChurn ? 2 : 0.05, isMild ? 2 : 15),
+        random.nextNanos(isChurn ? 2 : 0.01, isMild ? 1 : 20),
         (long) random.nextLogUniform(isMild ? 100e6 : 20e6, 1e9),
         random.nextBoolean(errorProbability) ? random.nextLogUniform(0.001, 0.1) : 0,
         random.nextBoolean(errorProbability) ? random.nextLogUniform(0.001, 0.1) : 0,
@@ -109,10 +115,11 @@ public record RunSettings(
   }
 
   /** The rate falls with the group's size, because each burst costs a few frames per member. */
-  private static Workload.Settings drawWorkload(SeededRandom random, int memberCount) {
+  private static Workload.Settings drawWorkload(
+      SeededRandom random, int memberCount, boolean isChurn) {
     return new Workload.Settings(
-        random.nextLogUniform(100, 1000) / Math.min(memberCount, 20),
-        random.choose(List.of(1, 4, 20)),
+        random.nextLogUniform(isChurn ? 300 : 100, 1000) / Math.clamp(memberCount, 5, 20),
+        isChurn ? 1 : random.choose(List.of(1, 4, 20)),
         random.choose(List.of(1.0, 2.0, 6.0)),
         random.choose(List.of(32, 400, 2000)),
         random.choose(List.of(0.0, 0.05, 0.3)),

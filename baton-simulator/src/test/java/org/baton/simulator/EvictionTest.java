@@ -1,0 +1,107 @@
+package org.baton.simulator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SeededRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Eviction must not depend on which detector is bound, or on its settings. */
+final class EvictionTest {
+  private static final int MEMBER_COUNT = 10;
+
+  static List<ModuleSpec> listDetectors() {
+    return ModuleCatalog.listBuiltIn(ModuleKind.FAILURE_DETECTOR, MEMBER_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDetectors")
+  void tighterTimeoutsDuringPausesOfAnyShareEvictNobody(ModuleSpec detector) {
+    Scripts.assertPasses(
+        MEMBER_COUNT,
+        cluster -> {
+          cluster.forbidEvictions();
+          SeededRandom random = cluster.getWorld().splitRandom();
+          for (int pausedCount = 1; pausedCount <= MEMBER_COUNT; pausedCount++) {
+            ModuleSpec tighter = withTimeout(detector, 220 - 20 * pausedCount);
+            var result =
+                cluster
+                    .getMembers()
+                    .getFirst()
+                    .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(tighter)));
+            cluster.runFor(Duration.ofMillis(random.nextInt(0, 400)));
+            for (SimulatedMember member : random.sample(cluster.getMembers(), pausedCount)) {
+              cluster.getFaults().pause(member, Duration.ofSeconds(1));
+            }
+            cluster.runFor(Duration.ofMillis(1300));
+            assertThat(cluster.await(result).state()).isEqualTo(SwapRecord.State.COMPLETED);
+          }
+          assertThat(cluster.getIncarnations()).hasSize(MEMBER_COUNT).allMatch(it -> it.isActive());
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDetectors")
+  void removesSilentCrashesWithin5SecondsUnderA30SecondTimeout(ModuleSpec detector) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(MEMBER_COUNT).withModules(List.of(withTimeout(detector, 30_000))),
+        cluster -> {
+          assertRemovedInTime(cluster, List.of(Scripts.listOrdinary(cluster).getFirst()));
+          assertRemovedInTime(cluster, List.of(Scripts.getLeader(cluster)));
+          assertRemovedInTime(cluster, cluster.listCoordinators());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesASilentCrashWithin5SecondsUnderContinuousSwaps(boolean crashesLeader) {
+    List<ModuleSpec> modules =
+        Stream.of(ModuleKind.values())
+            .flatMap(kind -> ModuleCatalog.listBuiltIn(kind, MEMBER_COUNT).stream())
+            .map(it -> it.kind() == ModuleKind.FAILURE_DETECTOR ? withTimeout(it, 30_000) : it)
+            .toList();
+    Outcome outcome =
+        Scripts.assertPasses(
+            MEMBER_COUNT,
+            cluster -> {
+              List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
+              SimulatedMember target =
+                  crashesLeader ? Scripts.getLeader(cluster) : ordinary.getLast();
+              cluster.schedule(SECONDS.toNanos(1), () -> cluster.getFaults().crash(target, true));
+              cluster.schedule(
+                  SECONDS.toNanos(6),
+                  () -> assertThat(Scripts.isRemoved(cluster, target)).isTrue());
+              Scripts.swapContinuously(
+                  cluster, ordinary.getFirst(), modules, Duration.ofSeconds(7));
+            });
+    assertThat(outcome.totals().get("swaps", "completed")).isGreaterThan(modules.size());
+  }
+
+  private static void assertRemovedInTime(Cluster cluster, List<SimulatedMember> targets) {
+    targets.forEach(target -> cluster.getFaults().crash(target, true));
+    Scripts.awaitCondition(
+        cluster,
+        () -> targets.stream().allMatch(target -> Scripts.isRemoved(cluster, target)),
+        Duration.ofSeconds(5));
+  }
+
+  private static ModuleSpec withTimeout(ModuleSpec detector, int millis) {
+    return detector.withParameters(Map.of("timeout_ms", Integer.toString(millis)));
+  }
+}

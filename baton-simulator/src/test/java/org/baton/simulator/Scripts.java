@@ -1,0 +1,81 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Workload;
+
+/** Runs scripted simulations under a light load, and asserts that every check passes. */
+public final class Scripts {
+  private static final long SEED = 1;
+
+  private Scripts() {}
+
+  public static Outcome assertPasses(int memberCount, Consumer<Cluster> script) {
+    return assertPasses(SEED, ClusterSettings.of(memberCount), script);
+  }
+
+  public static Outcome assertPasses(
+      long seed, ClusterSettings settings, Consumer<Cluster> script) {
+    Outcome outcome = new Simulation(seed, settings, null).run(addLoad(script));
+    assertThat(outcome.violations()).as("violations with seed %d", seed).isEmpty();
+    assertThat(outcome.totals().get("runs", "converged")).as("converged runs").isEqualTo(1);
+    return outcome;
+  }
+
+  public static Consumer<Cluster> addLoad(Consumer<Cluster> script) {
+    return cluster -> {
+      cluster.getWorkload().start(Workload.Settings.steady(50));
+      cluster.runFor(Duration.ofMillis(100));
+      script.accept(cluster);
+    };
+  }
+
+  public static SimulatedMember getLeader(Cluster cluster) {
+    return cluster.listCoordinators().getFirst();
+  }
+
+  /** Returns the active members that are not coordinators. */
+  public static List<SimulatedMember> listOrdinary(Cluster cluster) {
+    List<SimulatedMember> coordinators = cluster.listCoordinators();
+    return cluster.listActive().stream().filter(member -> !coordinators.contains(member)).toList();
+  }
+
+  public static SwapRecord swap(Cluster cluster, ModuleSpec module, Artifact... jars) {
+    SwapRequest request = cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jars);
+    return cluster.await(cluster.listActive().getLast().swap(request));
+  }
+
+  /** Swaps to each of {@code modules} in turn, without a break, for {@code duration}. */
+  public static void swapContinuously(
+      Cluster cluster, SimulatedMember initiator, List<ModuleSpec> modules, Duration duration) {
+    long endNanos = cluster.getWorld().getNanos() + duration.toNanos();
+    for (int index = 0; cluster.getWorld().getNanos() < endNanos; index++) {
+      ModuleSpec module = modules.get(index % modules.size());
+      cluster.await(initiator.swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module))));
+    }
+  }
+
+  public static void awaitCondition(Cluster cluster, BooleanSupplier condition, Duration timeout) {
+    assertThat(cluster.runUntil(condition, timeout)).as("condition within %s", timeout).isTrue();
+  }
+
+  /** Tells whether no active member has {@code member} in its view. */
+  public static boolean isRemoved(Cluster cluster, SimulatedMember member) {
+    return cluster.listActive().stream()
+        .filter(other -> !other.equals(member))
+        .noneMatch(other -> other.getApplication().getView().members().contains(member.getSelf()));
+  }
+}

@@ -1,0 +1,119 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Violation;
+import org.baton.simulator.schedule.RandomRun;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SeedTest {
+  /** Prints the trace hash of each seed in {@code arguments}, for a comparison between JVMs. */
+  public static void main(String[] arguments) {
+    for (String seed : arguments) {
+      System.out.println(RandomRun.run(Long.parseLong(seed), 0, null).traceHash());
+    }
+  }
+
+  static LongStream listSampleSeeds() {
+    return LongStream.rangeClosed(1, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSampleSeeds")
+  void sampleSeedPasses(long seed) {
+    assertThat(RandomRun.run(seed, 0, null).violations()).isEmpty();
+  }
+
+  /** A change to the stack changes a seed's timing, but not its settings or its kinds of fault. */
+  @ParameterizedTest
+  @CsvFileSource(resources = "regression-seeds.csv")
+  void regressionSeedPasses(long seed, String bug) {
+    assertThat(RandomRun.run(seed, 0, null).violations()).as(bug).isEmpty();
+  }
+
+  @Test
+  void seedReplaysExactlyInAnotherJvm() throws Exception {
+    List<String> seeds = List.of("2", "3", "4", "7");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    // Different identity hash codes expose any dependence on the order of a hash table.
+    command.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:hashCode=0"));
+    command.addAll(
+        List.of("-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")));
+    command.add(SeedTest.class.getName());
+    command.addAll(seeds);
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+
+    List<String> expected =
+        seeds.stream()
+            .map(seed -> Long.toString(RandomRun.run(Long.parseLong(seed), 0, null).traceHash()))
+            .toList();
+    assertThat(process.inputReader(StandardCharsets.UTF_8).lines().toList())
+        .isEqualTo(expected)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void traceShowsFaultsAndMemberLogsWithoutChangingTheRun() {
+    List<String> lines = new ArrayList<>();
+    assertThat(RandomRun.run(3, 4, lines::add).traceHash())
+        .isEqualTo(RandomRun.run(3, 4, null).traceHash());
+    assertThat(lines)
+        .anyMatch(line -> line.contains("simulator    FAULT"))
+        .anyMatch(line -> line.matches(" +\\d+\\.\\d{6} m\\d#\\w+ +DEBUG \\w+: .*"));
+  }
+
+  @Test
+  void crashedMajorityAcceptsNothing() {
+    Outcome outcome =
+        new Simulation(1, ClusterSettings.of(4), null)
+            .run(
+                Scripts.addLoad(
+                    cluster ->
+                        cluster
+                            .listActive()
+                            .subList(2, 4)
+                            .forEach(it -> cluster.getFaults().crash(it, true))));
+    assertThat(outcome.violations()).isEmpty();
+    assertThat(outcome.totals().get("runs", "majority_crashed")).isEqualTo(1);
+  }
+
+  @Test
+  void stalledGroupWithARunningMajorityIsAViolation() {
+    Outcome outcome =
+        new Simulation(1, ClusterSettings.of(3), null)
+            .run(Scripts.addLoad(cluster -> cluster.getWorld().getNetwork().block((_, _) -> true)));
+    assertThat(outcome.violations()).extracting(Violation::check).contains("no_deadlock");
+  }
+
+  @Test
+  void leakedBufferIsAViolation() {
+    Outcome outcome =
+        new Simulation(1, ClusterSettings.of(3), null)
+            .run(cluster -> cluster.getMembers().getFirst().getProcess().getAllocator().buffer(8));
+    assertThat(outcome.violations()).extracting(Violation::check).containsExactly("resource_leak");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "5..", "a..b", "9..3", "-1..4", "1..2..3", "99999999999999999999"})
+  void malformedSeedRangeIsRefused(String text) {
+    assertThatThrownBy(() -> SeedRange.parse(text))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(text)
+        .hasMessageContaining("FIRST");
+  }
+}

@@ -1,0 +1,103 @@
+package org.baton.simulator.kit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.simulator.Scripts;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A faulty module costs an abort or a rollback, and never a promise. */
+final class FaultyModuleTest {
+  private static final Duration LATE_ONSET = Duration.ofSeconds(12);
+  private static final Duration ROLLBACK_TIMEOUT = Duration.ofSeconds(10);
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SUSPECTS_NO_ONE")
+  void immediateFaultIsAbortedOrRolledBack(FaultyModule faulty) {
+    assertNoPromiseBreaks(
+        cluster -> {
+          List<ModuleSpec> original = getModules(cluster);
+          SwapRecord result = swapTo(cluster, faulty, Duration.ZERO);
+          if (result.state() == SwapRecord.State.COMPLETED) {
+            assertRolledBack(cluster, faulty, original);
+          } else {
+            assertThat(result.state()).isEqualTo(SwapRecord.State.ABORTED);
+            assertThat(result.reason()).contains(faulty.name());
+            assertThat(getModules(cluster)).isEqualTo(original);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SUSPECTS_NO_ONE")
+  void lateFaultOnAllMembersIsRolledBack(FaultyModule faulty) {
+    assertNoPromiseBreaks(
+        cluster -> {
+          List<ModuleSpec> original = getModules(cluster);
+          swapTo(cluster, faulty, LATE_ONSET);
+          cluster.runFor(LATE_ONSET.minusSeconds(2));
+          assertThat(getModules(cluster)).extracting(ModuleSpec::name).contains(faulty.name());
+          assertRolledBack(cluster, faulty, original);
+        });
+  }
+
+  /** In a healthy group, such a detector looks like a good one, so its swap completes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void crashIsRemovedAlthoughTheDetectorSuspectsNoOne(int onsetSeconds) {
+    assertNoPromiseBreaks(
+        cluster -> {
+          SwapRecord result =
+              swapTo(cluster, FaultyModule.SUSPECTS_NO_ONE, Duration.ofSeconds(onsetSeconds));
+          assertThat(result.state()).isEqualTo(SwapRecord.State.COMPLETED);
+          cluster.runFor(Duration.ofSeconds(onsetSeconds));
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          cluster.getFaults().crash(leader, true);
+          Scripts.awaitCondition(
+              cluster, () -> Scripts.isRemoved(cluster, leader), Duration.ofSeconds(5));
+        });
+  }
+
+  private static void assertRolledBack(
+      Cluster cluster, FaultyModule faulty, List<ModuleSpec> original) {
+    Scripts.awaitCondition(cluster, () -> getModules(cluster).equals(original), ROLLBACK_TIMEOUT);
+    SwapRecord rollback = Scripts.getLeader(cluster).getStatus().swaps().getLast();
+    assertThat(rollback.state()).isEqualTo(SwapRecord.State.ROLLED_BACK);
+    assertThat(rollback.reason()).contains(faulty.name());
+  }
+
+  private static void assertNoPromiseBreaks(Consumer<Cluster> script) {
+    Outcome outcome =
+        HandlerWatchdog.run(
+            new Simulation(1, ClusterSettings.of(4), null),
+            Scripts.addLoad(script.andThen(cluster -> cluster.runFor(Duration.ofSeconds(1)))));
+    assertThat(outcome.violations()).isEmpty();
+    assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
+    assertThat(outcome.totals().get("terminations", "evicted")).isZero();
+  }
+
+  private static SwapRecord swapTo(Cluster cluster, FaultyModule faulty, Duration onset) {
+    Artifact jar = cluster.getCatalog().createJar(List.of(faulty));
+    ModuleSpec module =
+        jar.selectModule(faulty.describe().kind(), faulty.name())
+            .withParameters(Map.of(FaultyModule.ONSET_PARAMETER, Long.toString(onset.toMillis())));
+    return Scripts.swap(cluster, module, jar);
+  }
+
+  private static List<ModuleSpec> getModules(Cluster cluster) {
+    return Scripts.getLeader(cluster).getStatus().modules();
+  }
+}

@@ -1,0 +1,114 @@
+package org.baton.simulator.kit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.baton.api.ModuleDescription;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.Violation;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class ModuleVerifierTest {
+  /** A seed with a small group, which is cheap to simulate. */
+  private static final long SEED = 4;
+
+  static List<String> listBuiltInNames() {
+    return ModuleCatalog.getBuiltInFactories().stream().map(it -> it.describe().name()).toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBuiltInNames")
+  void passesEveryBuiltInModule(String name) {
+    Outcome outcome =
+        new ModuleVerifier(FaultyModule.findBuiltIn(name), Map.of()).verify(SEED, null);
+    assertThat(outcome.violations()).isEmpty();
+    assertThat(outcome.totals().get("checks", "healthy_periods")).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void failsAModuleThatMisbehavesAtOnce(FaultyModule faulty) {
+    assertThat(findBrokenContract(faulty, Map.of()))
+        .isIn(listExpectedChecks(faulty, "swap_completes", "no_rollback"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void failsAModuleThatMisbehavesAfterItsTrial(FaultyModule faulty) {
+    assertThat(findBrokenContract(faulty, Map.of(FaultyModule.ONSET_PARAMETER, "2000")))
+        .isIn(listExpectedChecks(faulty, "no_rollback", "no_runs_resent"));
+  }
+
+  @Test
+  void failsAnOrderModuleThatIsSlow() {
+    assertThat(
+            findBrokenContract(
+                FaultyModule.findBuiltIn("sequencer"), Map.of("interval_us", "100000")))
+        .isIn("bounded_latency", "no_log_repair_requests", "no_runs_resent");
+  }
+
+  @Test
+  void failsAModuleWithStaticState() {
+    AtomicInteger instanceCount = new AtomicInteger();
+    ModuleFactory factory =
+        createFactory(
+            () -> Map.of("interval_us", Integer.toString(100 + instanceCount.incrementAndGet())));
+    assertThat(findBrokenContract(factory, Map.of())).isEqualTo("determinism");
+  }
+
+  @Test
+  void survivesAHandlerThatIgnoresInterrupts() {
+    CompletableFuture<Void> endOfTest = new CompletableFuture<>();
+    ModuleFactory factory =
+        createFactory(
+            () -> {
+              endOfTest.join();
+              return Map.of();
+            });
+    assertThat(findBrokenContract(factory, Map.of())).isEqualTo(HandlerWatchdog.CHECK);
+    endOfTest.complete(null);
+  }
+
+  /** The stack cannot notice a silent detector, so only the kit's own check can. */
+  private static List<String> listExpectedChecks(FaultyModule faulty, String... stackChecks) {
+    return faulty == FaultyModule.SUSPECTS_NO_ONE
+        ? List.of("detector_completeness")
+        : List.of(stackChecks);
+  }
+
+  private static String findBrokenContract(ModuleFactory factory, Map<String, String> parameters) {
+    List<Violation> violations =
+        new ModuleVerifier(factory, parameters).verify(SEED, null).violations();
+    assertThat(violations).hasSize(1);
+    return violations.getFirst().check();
+  }
+
+  /** Returns a sequencer whose constructor gets its parameters from {@code parameterSource}. */
+  private static ModuleFactory createFactory(Supplier<Map<String, String>> parameterSource) {
+    ModuleFactory sequencer = FaultyModule.findBuiltIn("sequencer");
+    return new ModuleFactory() {
+      @Override
+      public ModuleDescription describe() {
+        return sequencer.describe();
+      }
+
+      @Override
+      public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+        return sequencer.create(context, roster, new Parameters(parameterSource.get()));
+      }
+    };
+  }
+}

@@ -1,0 +1,82 @@
+package org.baton.simulator.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import javax.tools.ToolProvider;
+import org.baton.simulator.cluster.Violation;
+import org.baton.simulator.schedule.RandomRun;
+
+/** A private copy of all of Baton's classes, in which one class has a planted bug. */
+final class MutatedStack implements AutoCloseable {
+  private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+  private final URLClassLoader loader;
+
+  /** Runs inside the copy, so its signature has only JDK types. */
+  public static final class SeedRunner implements BiFunction<Long, Integer, List<String>> {
+    public SeedRunner() {}
+
+    /** Returns nothing if a member failed an internal check, which would be a free detection. */
+    @Override
+    public List<String> apply(Long seed, Integer memberCount) {
+      List<Violation> violations = RandomRun.run(seed, memberCount, null).violations();
+      return violations.stream().allMatch(Violation::isInvariant)
+          ? violations.stream().map(Violation::toString).toList()
+          : List.of();
+    }
+  }
+
+  MutatedStack(PlantedBug bug, Path directory) throws IOException {
+    String source = bug.writePatchedSource(directory).toString();
+    int exitCode =
+        ToolProvider.getSystemJavaCompiler()
+            .run(
+                null,
+                null,
+                null,
+                "-proc:none",
+                "-cp",
+                CLASS_PATH,
+                "-d",
+                directory.toString(),
+                source);
+    assertThat(exitCode).as("exit code of the compiler for %s", bug).isZero();
+
+    List<URL> urls = new ArrayList<>(List.of(directory.toUri().toURL()));
+    for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
+      urls.add(Path.of(entry).toUri().toURL());
+    }
+    ClassLoader libraries =
+        new ClassLoader(MutatedStack.class.getClassLoader()) {
+          @Override
+          protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            if (name.startsWith("org.baton.")) {
+              throw new ClassNotFoundException(name);
+            }
+            return super.loadClass(name, resolve);
+          }
+        };
+    loader = new URLClassLoader(urls.toArray(URL[]::new), libraries);
+  }
+
+  /** Returns the invariants that a seed shows to be broken. */
+  @SuppressWarnings("unchecked")
+  List<String> findBrokenInvariants(long seed, int memberCount)
+      throws ReflectiveOperationException {
+    Object runner = loader.loadClass(SeedRunner.class.getName()).getConstructor().newInstance();
+    return ((BiFunction<Long, Integer, List<String>>) runner).apply(seed, memberCount);
+  }
+
+  @Override
+  public void close() throws IOException {
+    loader.close();
+  }
+}
