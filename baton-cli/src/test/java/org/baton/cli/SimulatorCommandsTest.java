@@ -1,0 +1,72 @@
+package org.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class SimulatorCommandsTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+
+  @Test
+  void simulatePrintsTotals() {
+    assertThat(executeCommand("simulate --seeds 1..2 --members 3")).isZero();
+    assertThat(output.toString()).contains("total_order", "faults: ", "2 of 2 seeds passed");
+  }
+
+  @Test
+  void verifyPassesABuiltInModule() {
+    assertThat(executeCommand("module verify direct --seeds 4")).isZero();
+    assertThat(output.toString()).contains("direct PASSED");
+  }
+
+  @Test
+  void verifyPrintsTheFirstFailingSeedAndItsContract() {
+    assertThat(executeCommand("module verify heartbeat --parameter timeout_ms=30000 --seeds 4..6"))
+        .isEqualTo(1);
+    assertThat(output.toString())
+        .contains(
+            "seed 4 FAILED detector_completeness",
+            "replay: bin/baton module verify heartbeat --parameter timeout_ms=30000 --seeds 4 --trace",
+            "0 of 1 seeds passed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "simulate --seeds 9..3, FIRST <= LAST",
+    "simulate --members 0, --members 0",
+    "simulate --threads 0, --threads 0",
+    "module verify absent, sequencer",
+    "module verify absent.jar, absent.jar does not exist"
+  })
+  void badInputIsNamed(String command, String expectedText) {
+    assertThat(executeCommand(command)).isEqualTo(2);
+    assertThat(errors.toString()).hasLineCount(1).contains(expectedText);
+  }
+
+  @Test
+  void verifyRefusesAFileThatIsNotAJar(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("module.jar"), "text");
+    assertThat(executeArguments("module", "verify", file.toString())).isEqualTo(2);
+    assertThat(errors.toString()).hasLineCount(1).contains(file.toString());
+  }
+
+  private int executeCommand(String command) {
+    return executeArguments(command.split(" ", -1));
+  }
+
+  private int executeArguments(String... arguments) {
+    return BatonCommand.createCommandLine()
+        .setOut(new PrintWriter(output))
+        .setErr(new PrintWriter(errors))
+        .execute(arguments);
+  }
+}
