@@ -92,3 +92,7 @@ assumed it would; progress is now tested against scripted members.
 `cluster down` must never signal a reused process id. A recorded start time is the usual guard, but on Linux
 Java derives it from the boot time, which moves when the clock is set. Each member has a random token on its
 command line instead.
+
+A forced restart is confirmed with the reported index, not with a `--yes` flag. Another archive can answer
+between the report and the confirmation, and a flag in a script would accept any loss. Unlike a swap, the request
+is never resubmitted to another member, because it has no id that would make a repetition harmless.
