@@ -36,6 +36,10 @@
 #define SWAP 0 /* 1 lets a slot replace the order module. */
 #endif
 
+#ifndef PAGING
+#define PAGING 0 /* 1 lets a Chain end before the sender's log does. */
+#endif
+
 #if SWAP && NEW_VOTERS > 0
 #error "SWAP and NEW_VOTERS cannot be combined"
 #endif
@@ -243,7 +247,8 @@ inline appendSlot(successor, newCommand) {
 
 /*
  * Replica.merge and SlotLog.merge, for the slot `last` alone (a Push) or with its predecessors (a
- * Chain). The sender knows of every chosen slot, which lets it replace the most.
+ * Chain), of which the last omittedCount are left for the next page. The sender knows of every
+ * chosen slot, which lets it replace the most.
  */
 inline mergeChain(last) {
   cursor = last;
@@ -252,7 +257,7 @@ inline mergeChain(last) {
   :: cursor > 0 -> chain[getIndex(cursor)] = cursor; cursor = slots[cursor].previous
   :: else -> break
   od;
-  for (i : (isPush -> getIndex(last) : 1) .. getIndex(last)) {
+  for (i : (isPush -> getIndex(last) : 1) .. getIndex(last) - omittedCount) {
     if
     :: i <= self.decidedIndex || isInLog(chain[i])
     :: else ->
@@ -342,7 +347,7 @@ inline selectCommand() {
 
 active [MEMBER_COUNT] proctype runMember() {
   /* The parameters of one step. They are 0 between steps, so that they add no states. */
-  byte choice, command, isPush;
+  byte choice, command, isPush, omittedCount;
 
   d_step { finishStep() }; /* Offers the leader its first turn. */
   do
@@ -417,9 +422,17 @@ active [MEMBER_COUNT] proctype runMember() {
       :: isPush = 0
       :: SWAP -> isPush = 1 /* A Push has the effect of a Chain or none, so one bound suffices. */
       fi;
+#if PAGING
+      if
+      :: omittedCount = 0
+      :: omittedCount = 1
+      :: MAX_INDEX > 2 -> omittedCount = 2
+      fi;
+#endif
       d_step {
         mergeChain(choice);
         isPush = 0;
+        omittedCount = 0;
         finishStep()
       };
       break
