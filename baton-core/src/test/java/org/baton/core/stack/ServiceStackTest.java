@@ -198,6 +198,26 @@ class ServiceStackTest {
     assertThat(client.notifications).containsExactly(-41);
   }
 
+  /** Otherwise a swap could overtake a turn, and the new order module would receive it twice. */
+  @Test
+  void interceptedRequestIsNotOvertakenByLaterCalls() {
+    List<Sink> sinks = new ArrayList<>();
+    install(
+        context -> {
+          context.interceptRequests(Echo.SERVICE, next -> (v, l) -> next.echo(v - 1, l));
+          sinks.add(context.require(Sink.SERVICE));
+          return new ProtocolModule() {};
+        });
+    Client client = install(Client::new);
+    launchEcho(sunkValues::add);
+
+    client.send(2);
+    sinks.getFirst().accept(List.of(2));
+    stack.runPending();
+
+    assertThat(sunkValues).containsExactly(1, 2);
+  }
+
   @Test
   void replyWaitsForAFutureModuleAndIsDroppedForARetiredOne() {
     Client client = install(Client::new);
