@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.baton.api.Artifact;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.Member;
@@ -88,6 +90,9 @@ final class Client implements Callable<Integer> {
   @Option(names = "--join", description = "Join even with index 0, which otherwise calls found.")
   boolean join;
 
+  @Option(names = "--jar", description = "The jar of examples/chain-order, to swap it in too.")
+  Path moduleJar;
+
   @Option(names = "--driven", hidden = true)
   boolean driven;
 
@@ -95,6 +100,7 @@ final class Client implements Callable<Integer> {
   private final Set<MessageId> unresolvedIds = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean reportAccepted = new AtomicBoolean();
   private Random random;
+  private SwapRequests swapRequests;
   private long endMillis;
 
   @Override
@@ -108,6 +114,9 @@ final class Client implements Callable<Integer> {
               + " positive");
     }
     random = new Random(seed * addresses.size() + index);
+    swapRequests =
+        new SwapRequests(
+            random, moduleJar == null ? null : new Artifact(Files.readAllBytes(moduleJar)));
     endMillis = Entry.readClock() + seconds * 1000L;
     if (driven) {
       Thread.ofPlatform().daemon().start(this::readInstructions);
@@ -167,7 +176,7 @@ final class Client implements Callable<Integer> {
       }
       resolveIds(member, log);
       switch (instructions.poll()) {
-        case SWAP -> requests.requestSwap(SwapRequests.drawValidRequest(random));
+        case SWAP -> requests.requestSwap(swapRequests.drawValidRequest());
         case LEAVE -> {
           var _ = member.leave();
         }
@@ -185,7 +194,7 @@ final class Client implements Callable<Integer> {
           return new Finished(member.getStatus().modules());
         }
       } else if (now >= swapMillis) {
-        requests.requestSwap(SwapRequests.drawRequest(random));
+        requests.requestSwap(swapRequests.drawRequest());
         swapMillis = drawSwapTime();
       }
     }

@@ -70,9 +70,13 @@ final class Cluster implements AutoCloseable {
     victims.forEach(index -> clients[index].awaitExit());
   }
 
-  /** Gives the client an empty data directory from its next start. */
+  /** Gives the client a new data directory from its next start. */
   void replaceDisk(int index) {
     diskNumbers[index]++;
+  }
+
+  Path getDataDirectory(int index) {
+    return directory.resolve("data" + index + "-" + diskNumbers[index]);
   }
 
   void startClient(int index) {
@@ -105,8 +109,11 @@ final class Cluster implements AutoCloseable {
             + Math.ceilDiv(
                 2 * settings.rate() * (index + 1), clients.length * (clients.length + 1)),
         "--seed=" + (settings.seed() * 1000 + startCount++));
+    if (settings.moduleJar() != null) {
+      command.add("--jar=" + settings.moduleJar());
+    }
     if (settings.archive()) {
-      command.add("--data=" + directory.resolve("data" + index + "-" + diskNumbers[index]));
+      command.add("--data=" + getDataDirectory(index));
     }
     // Only a used data directory makes a second call of found safe.
     if (clients[index] != null && (!settings.archive() || diskNumbers[index] > 0)) {

@@ -20,14 +20,16 @@ final class Driver {
    * @param seed selects the victims, the timing and the swaps
    * @param rate messages per second from all clients together
    * @param archive whether the clients have data directories
+   * @param moduleJar the example module's jar, or null to swap only built-in modules
    */
-  record Settings(long seed, int clientCount, int rate, boolean archive, List<Fault> faults) {}
+  record Settings(
+      long seed, int clientCount, int rate, boolean archive, List<Fault> faults, Path moduleJar) {}
 
   private Driver() {}
 
   /** Selects 5 to 9 clients, and permutations of all faults unless {@code onlyFault} is given. */
   static Settings drawSettings(
-      long seed, int rate, boolean archive, int faultCount, Fault onlyFault) {
+      long seed, int rate, boolean archive, int faultCount, Fault onlyFault, Path moduleJar) {
     Random random = new Random(seed);
     List<Fault> faults =
         new ArrayList<>(Collections.nCopies(onlyFault == null ? 0 : faultCount, onlyFault));
@@ -37,7 +39,7 @@ final class Driver {
       permutation.stream().filter(fault -> archive || !fault.needsArchive()).forEach(faults::add);
     }
     return new Settings(
-        seed, 5 + Math.floorMod(seed, 5), rate, archive, faults.subList(0, faultCount));
+        seed, 5 + Math.floorMod(seed, 5), rate, archive, faults.subList(0, faultCount), moduleJar);
   }
 
   /** Runs the schedule in an empty {@code directory}, which keeps the logs and records. */

@@ -1,6 +1,9 @@
 package org.baton.blackbox;
 
-/** The faults of a schedule. {@link FaultInjector} implements them. */
+/**
+ * The faults of a schedule. {@link FaultInjector} implements them. They are ordered by what they
+ * need: nothing, packet loss, the archive.
+ */
 enum Fault {
   /** Kills a minority, and restarts it after its removal. */
   KILL_MINORITY,
@@ -16,6 +19,8 @@ enum Fault {
   PAUSE_BRIEFLY,
   /** Pauses a minority until after its eviction. */
   PAUSE_MINORITY,
+  /** Pauses a minority for 1 to 5 s, so that it may resume into its own eviction. */
+  PAUSE_NEAR_EVICTION,
   /** Pauses at least half of the clients. */
   PAUSE_MAJORITY,
   /** Makes one client leave and join again. */
@@ -25,17 +30,31 @@ enum Fault {
   PARTITION_EVENLY,
   /** Drops the packets from one client to one other. */
   CUT_LINK,
+  /** Drops the packets to one client, but not those from it. */
+  CUT_INBOUND,
+  /** Changes between random partitions, some of them one-way, without waiting for recovery. */
+  CHANGE_PARTITIONS,
   /** Restarts one client with an empty data directory. */
   REPLACE_DISK,
+  /** Restarts one client with an earlier copy of its data directory. */
+  REVERT_DISK,
   /** Kills a majority right after an acceptance, and restarts it from disk. */
   KILL_MAJORITY,
   /** Kills all clients right after an acceptance, and restarts them from disk. */
   KILL_ALL,
+  /** As {@link #KILL_ALL}, and one client returns with an empty data directory. */
+  KILL_ALL_REPLACE_DISK,
+  /** As {@link #KILL_ALL}, and a minority returns only after the others may have restarted. */
+  KILL_ALL_DELAY_MINORITY,
+  /** As {@link #KILL_ALL}, while a minority is paused and may already be evicted. */
+  KILL_ALL_DURING_PAUSE,
+  /** As {@link #KILL_ALL}, while a swap is in progress. */
+  KILL_ALL_DURING_SWAP,
   /** As {@link #KILL_ALL}, and again as soon as one client has the restarted group's view. */
   KILL_ALL_TWICE;
 
   boolean needsPacketLoss() {
-    return this == PARTITION_MINORITY || this == PARTITION_EVENLY || this == CUT_LINK;
+    return compareTo(PARTITION_MINORITY) >= 0 && !needsArchive();
   }
 
   boolean needsArchive() {

@@ -53,9 +53,7 @@ final class FaultInjector {
       case KILL_DURING_SWAP -> killDuringSwap();
       case KILL_DURING_JOIN -> killDuringJoin();
       case PAUSE_BRIEFLY -> {
-        signalClients(minority, "STOP");
-        Waits.sleepMillis(1000);
-        signalClients(minority, "CONT");
+        pauseClients(minority, 1000);
         Waits.sleepMillis(1000);
         yield List.of();
       }
@@ -64,6 +62,11 @@ final class FaultInjector {
         recordCrash(minority);
         Waits.sleepMillis(OUTAGE_MILLIS);
         signalClients(minority, "CONT");
+        yield minority;
+      }
+      case PAUSE_NEAR_EVICTION -> {
+        pauseClients(minority, random.nextInt(1000, 5000));
+        Waits.sleepMillis(2000);
         yield minority;
       }
       case PAUSE_MAJORITY -> {
@@ -101,12 +104,43 @@ final class FaultInjector {
         cluster.network.healPartitions();
         yield candidates.subList(0, 2);
       }
+      case CUT_INBOUND -> {
+        cluster.network.dropPackets(cluster.listOthers(one), one);
+        Waits.sleepMillis(OUTAGE_MILLIS);
+        cluster.network.healPartitions();
+        yield one;
+      }
+      case CHANGE_PARTITIONS -> changePartitions();
+      case REVERT_DISK -> revertDisk(one);
       case REPLACE_DISK -> {
         cluster.replaceDisk(one.getFirst());
         yield killAndRestart(one);
       }
       case KILL_MAJORITY -> restartFromDisk(candidates.subList(0, candidates.size() / 2 + 1));
       case KILL_ALL -> restartFromDisk(candidates);
+      case KILL_ALL_REPLACE_DISK -> {
+        cluster.replaceDisk(one.getFirst());
+        yield restartFromDisk(candidates);
+      }
+      case KILL_ALL_DELAY_MINORITY -> {
+        awaitAcceptance(one.getFirst());
+        cluster.killClients(candidates);
+        cluster.listOthers(minority).forEach(cluster::startClient);
+        Waits.sleepMillis(2 * OUTAGE_MILLIS);
+        minority.forEach(cluster::startClient);
+        yield candidates;
+      }
+      case KILL_ALL_DURING_PAUSE -> {
+        signalClients(minority, "STOP");
+        Waits.sleepMillis(random.nextLong(OUTAGE_MILLIS));
+        killAndRestart(candidates);
+        yield candidates;
+      }
+      case KILL_ALL_DURING_SWAP -> {
+        startSwap(one.getFirst());
+        killAndRestart(candidates);
+        yield candidates;
+      }
       case KILL_ALL_TWICE -> {
         restartFromDisk(candidates);
         Waits.waitUntil(
@@ -136,11 +170,7 @@ final class FaultInjector {
   private List<Integer> killDuringSwap() {
     int requester = candidates.getLast();
     int leader = cluster.listCoordinators(requester).getFirst();
-    cluster.awaitEvent(
-        requester,
-        Client.Instruction.SWAP,
-        event -> event instanceof SwapChanged || event instanceof SwapReturned);
-    Waits.sleepMillis(random.nextInt(1 << random.nextInt(10)));
+    startSwap(requester);
     return crashAndRestart(
         switch (random.nextInt(3)) {
           case 0 -> List.of(requester);
@@ -190,6 +220,49 @@ final class FaultInjector {
     cluster.killClients(victims);
     victims.forEach(cluster::startClient);
     return List.of();
+  }
+
+  private List<Integer> changePartitions() {
+    for (int round = 0; round < 6; round++) {
+      Collections.shuffle(candidates, random);
+      List<Integer> side = candidates.subList(0, random.nextInt(1, candidates.size()));
+      if (random.nextBoolean()) {
+        isolateClients(side);
+      } else {
+        cluster.network.dropPackets(side, cluster.listOthers(side));
+      }
+      Waits.sleepMillis(random.nextInt(100, 4500));
+      cluster.network.healPartitions();
+    }
+    Waits.sleepMillis(2000);
+    return candidates;
+  }
+
+  private List<Integer> revertDisk(List<Integer> one) {
+    String directory = cluster.getDataDirectory(one.getFirst()).toString();
+    cluster.replaceDisk(one.getFirst());
+    String copy = cluster.getDataDirectory(one.getFirst()).toString();
+    signalClients(one, "STOP");
+    Network.runProgram(List.of("cp", "-R", directory, copy));
+    signalClients(one, "CONT");
+    Waits.sleepMillis(3000);
+    killAndRestart(one);
+    return one;
+  }
+
+  private void pauseClients(List<Integer> victims, long millis) {
+    signalClients(victims, "STOP");
+    Waits.sleepMillis(millis);
+    signalClients(victims, "CONT");
+  }
+
+  /** Returns at a random time after the swap is ordered. */
+  private void startSwap(int requester) {
+    cluster.awaitEvent(
+        requester,
+        Client.Instruction.SWAP,
+        event -> event instanceof SwapChanged || event instanceof SwapReturned);
+    Waits.sleepMillis(random.nextInt(1 << random.nextInt(10)));
   }
 
   private void awaitAcceptance(int sender) {

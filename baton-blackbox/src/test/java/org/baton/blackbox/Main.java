@@ -32,13 +32,15 @@ public final class Main {
       @Option(names = "--seed", defaultValue = "1") long seed,
       @Option(names = "--rate", defaultValue = "1000", description = "Messages per second.")
           int rate,
-      @Option(names = "--faults", defaultValue = "16", description = "How many.") int faultCount,
+      @Option(names = "--faults", defaultValue = "24", description = "How many.") int faultCount,
       @Option(names = "--only", description = "Repeats this fault: ${COMPLETION-CANDIDATES}.")
           Fault onlyFault,
+      @Option(names = "--jar", description = "As for client.") Path moduleJar,
       @Option(names = "--memory-only") boolean memoryOnly,
       @Parameters(paramLabel = "DIRECTORY", description = "A new directory.") Path directory)
       throws IOException {
-    Driver.Settings settings = Driver.drawSettings(seed, rate, !memoryOnly, faultCount, onlyFault);
+    Driver.Settings settings =
+        Driver.drawSettings(seed, rate, !memoryOnly, faultCount, onlyFault, moduleJar);
     System.out.println(settings);
     return printVerdict(
         Driver.runSchedule(settings, Files.createDirectory(directory.toAbsolutePath())));

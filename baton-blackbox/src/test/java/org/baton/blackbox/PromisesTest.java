@@ -20,13 +20,14 @@ class PromisesTest {
           Fault.PAUSE_MINORITY,
           Fault.KILL_DURING_SWAP,
           Fault.PARTITION_MINORITY,
-          Fault.LEAVE);
+          Fault.LEAVE,
+          Fault.KILL_ALL);
 
   private static List<History> histories;
 
   @BeforeAll
   static void runSchedule() throws IOException {
-    histories = runInNewDirectory(new Driver.Settings(1, 5, 300, false, FAULTS));
+    histories = runInNewDirectory(new Driver.Settings(1, 5, 300, true, FAULTS, null));
   }
 
   /** Runs under {@code target}, where the records and logs outlast a failure. */

@@ -24,6 +24,7 @@ class RandomSchedulesTest {
             Integer.getInteger("blackbox.rate", 1000),
             !Boolean.getBoolean("blackbox.memoryOnly"),
             Integer.getInteger("blackbox.faults", Fault.values().length),
+            null,
             null);
     PromisesTest.assertNoViolation(PromisesTest.runInNewDirectory(settings));
   }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.baton.api.Artifact;
 import org.baton.api.Baton;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
@@ -15,29 +16,38 @@ import org.baton.api.SwapRequest;
 final class SwapRequests {
   private static final String UNKNOWN_PARAMETER = "no_such_parameter";
 
-  private SwapRequests() {}
+  private final Random random;
+  private final Artifact jar;
 
-  static SwapRequest drawRequest(Random random) {
+  /** {@code jar} has the example module, or is null. */
+  SwapRequests(Random random, Artifact jar) {
+    this.random = random;
+    this.jar = jar;
+  }
+
+  SwapRequest drawRequest() {
     return switch (random.nextInt(10)) {
       case 0 -> SwapRequest.rollback();
-      case 1 -> drawValidRequest(random).asDryRun();
+      case 1 -> drawValidRequest().asDryRun();
       case 2 ->
           SwapRequest.of(
-              drawModule(random, ModuleKind.RELIABLE_MULTICAST),
-              drawModule(random, ModuleKind.TOTAL_ORDER)
-                  .withParameters(Map.of(UNKNOWN_PARAMETER, "1")));
-      default -> drawValidRequest(random);
+              drawModule(ModuleKind.RELIABLE_MULTICAST),
+              drawModule(ModuleKind.TOTAL_ORDER).withParameters(Map.of(UNKNOWN_PARAMETER, "1")));
+      default -> drawValidRequest();
     };
   }
 
   /** Replaces the modules of one, two or three kinds. */
-  static SwapRequest drawValidRequest(Random random) {
+  SwapRequest drawValidRequest() {
+    if (jar != null && random.nextInt(4) == 0) {
+      return SwapRequest.of(jar.selectModule(ModuleKind.TOTAL_ORDER, "chain")).withArtifacts(jar);
+    }
     List<ModuleKind> kinds = Arrays.asList(ModuleKind.values());
     Collections.shuffle(kinds, random);
     return SwapRequest.of(
         kinds.stream()
             .limit(random.nextInt(kinds.size()) + 1L)
-            .map(kind -> drawModule(random, kind))
+            .map(kind -> drawModule(kind))
             .toArray(ModuleSpec[]::new));
   }
 
@@ -47,7 +57,7 @@ final class SwapRequests {
             .noneMatch(module -> module.parameters().containsKey(UNKNOWN_PARAMETER));
   }
 
-  private static ModuleSpec drawModule(Random random, ModuleKind kind) {
+  private ModuleSpec drawModule(ModuleKind kind) {
     List<ModuleDescription> modules =
         Baton.listModules().stream().filter(module -> module.kind() == kind).toList();
     ModuleSpec module = ModuleSpec.of(kind, modules.get(random.nextInt(modules.size())).name());
