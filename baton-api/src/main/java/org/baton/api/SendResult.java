@@ -2,7 +2,7 @@ package org.baton.api;
 
 /** The result of a multicast. */
 public sealed interface SendResult {
-  /** Every surviving member delivers the message. */
+  /** Every surviving member delivers the message. With an archive, it survives power loss. */
   record Accepted(MessageId id) implements SendResult {}
 
   /** No member delivers the message. Sending it again cannot duplicate it. */

@@ -63,11 +63,12 @@ class ApiGuideTest {
     Baton.createCredentials(directory, "orders");
     MemberConfig.Builder settings =
         MemberConfig.builder("orders", "127.0.0.1:0")
-            .memoryOnly()
             .credentials(Credentials.inDirectory(directory, "member"));
 
+    settings.dataDirectory(directory.resolve("first"));
     Member founder = Baton.found(settings.build(), founderTotal);
     List<String> seeds = List.of(founder.getSelf().address());
+    settings.dataDirectory(directory.resolve("second"));
     Member member = Baton.join(settings.seeds(seeds).build(), joinerTotal);
     member.whenJoined().get();
 

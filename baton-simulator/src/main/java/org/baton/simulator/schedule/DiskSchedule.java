@@ -44,7 +44,7 @@ final class DiskSchedule {
     this.random = cluster.getWorld().splitRandom();
     this.endNanos = endNanos;
     kinds.add(Kind.POWER_LOSS);
-    kinds.addAll(random.sample(List.of(Kind.values()), random.nextInt(0, Kind.values().length)));
+    kinds.addAll(random.sample(List.of(Kind.values()), random.nextInt(1, Kind.values().length)));
     mayDamageDisk = random.nextBoolean(0.3);
   }
 
@@ -119,6 +119,10 @@ final class DiskSchedule {
       case FULL_DISK ->
           chooseTargets().forEach(it -> faults.fillDisk(it, random.nextInt(0, 3000), duration));
     }
+    // The archives now differ, which is when a restart can choose the wrong one.
+    if (kind != Kind.POWER_LOSS && random.nextBoolean(0.5)) {
+      scheduleBeforeEnd(random.nextNanos(50, 5000), this::losePower);
+    }
   }
 
   /** Mostly chooses among the archive members. */
@@ -140,7 +144,8 @@ final class DiskSchedule {
             ? running.size()
             : random.nextInt(running.size() / 2, running.size());
     boolean silent = random.nextBoolean(0.8);
-    double maxDowntimeMillis = random.nextLogUniform(20, 10_000);
+    double maxDowntimeMillis = random.nextLogUniform(20, 3000);
+    double lateShare = random.choose(List.of(0.0, 0.3, 0.5));
     for (SimulatedMember member : random.sample(running, count)) {
       boolean isRedundant =
           member.getStatus().archive().members().size() >= 3 && isArchiveMember(member);
@@ -148,7 +153,12 @@ final class DiskSchedule {
       if (mayDamageDisk && isRedundant) {
         damageDisk(member);
       }
-      scheduleBeforeEnd(random.nextNanos(10, maxDowntimeMillis), () -> restart(member));
+      // A late member misses the grace period, so a bare quorum restarts the group.
+      long downtimeNanos =
+          random.nextBoolean(lateShare)
+              ? random.nextNanos(4000, 10_000)
+              : random.nextNanos(10, maxDowntimeMillis);
+      scheduleBeforeEnd(downtimeNanos, () -> restart(member));
     }
   }
 

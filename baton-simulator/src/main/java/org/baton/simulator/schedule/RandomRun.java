@@ -71,12 +71,12 @@ public final class RandomRun {
   private static void runDiskSchedule(Cluster cluster, RunSettings settings) {
     DiskSchedule disks =
         new DiskSchedule(
-            cluster, cluster.getWorld().getNanos() + 2 * settings.duration().toNanos());
+            cluster, cluster.getWorld().getNanos() + 3 * settings.duration().toNanos());
     if (settings.profile() != Profile.MILD) {
       cluster.schedule(0, disks::start);
     }
     runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
-    cluster.runFor(settings.duration());
+    cluster.runFor(settings.duration().multipliedBy(2));
     disks.finish();
   }
 

@@ -1,0 +1,313 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.ProgressCheck;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.simulator.platform.NodeDisk;
+import org.baton.simulator.schedule.RandomRun;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The archive under faults. The checker verifies in each run that no accepted message is lost. */
+final class RestartTest {
+  private static final Duration FOREVER = Duration.ofHours(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void sampleSeedPasses(long seed) {
+    assertThat(RandomRun.runWithArchive(seed, 4, null).violations()).isEmpty();
+  }
+
+  @Test
+  void deliveryContinuesButAcceptanceWaitsWhileTwoDisksHang() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = listArchiving(cluster);
+          members.subList(1, 3).forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          SimulatedMember sender = members.getFirst();
+          long deliveredIndex = sender.getApplication().getLastIndex();
+          long sequence = sender.send(new byte[16]);
+
+          cluster.runFor(Duration.ofSeconds(15));
+
+          assertThat(sender.getApplication().getLastIndex()).isGreaterThan(deliveredIndex + 500);
+          assertThat(sender.getAcceptedSequence()).isLessThan(sequence);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hungOrFullDiskIsReplacedAndDelaysNeitherAcceptanceNorAnEviction(boolean full) {
+    runScript(
+        6,
+        cluster -> {
+          SimulatedMember failed = listArchiving(cluster).getFirst();
+          SimulatedMember crashed = listOthers(cluster, listArchiving(cluster)).getLast();
+          if (full) {
+            cluster.getFaults().fillDisk(failed, 0, FOREVER);
+          } else {
+            cluster.getFaults().hangDisk(failed, FOREVER);
+          }
+          cluster.getFaults().crash(crashed, true);
+
+          for (int step = 0; step < 10; step++) {
+            long sequence = failed.send(new byte[16]);
+            cluster.runFor(Duration.ofMillis(500));
+            assertThat(failed.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+          }
+
+          assertThat(Scripts.isRemoved(cluster, crashed)).isTrue();
+          awaitCondition(cluster, () -> !listArchiving(cluster).contains(failed), TIMEOUT);
+          assertThat(listArchiving(cluster)).hasSize(3);
+        });
+  }
+
+  @Test
+  void slowDisksSlowDownTheSendersInsteadOfFailing() {
+    ClusterSettings settings = createSettings(3).withBuffers(32 << 20, 128 << 20);
+    Scripts.assertPasses(
+        1,
+        settings,
+        cluster -> {
+          awaitFullArchive(cluster);
+          cluster
+              .getMembers()
+              .forEach(it -> cluster.getFaults().slowDisk(it, Duration.ofSeconds(4), FOREVER));
+          cluster.getWorkload().start(new Workload.Settings(100, 1, 1, 100_000, 0, 0));
+
+          cluster.runFor(Duration.ofSeconds(6));
+
+          assertThat(cluster.sumCounter("archive_failures")).isZero();
+        });
+  }
+
+  @Test
+  void replacedArchiveMembersCannotFoundASecondGroup() {
+    runScript(
+        7,
+        cluster -> {
+          List<SimulatedMember> stale = listArchiving(cluster);
+          losePower(cluster, stale);
+          cluster.runFor(Duration.ofSeconds(8));
+          List<SimulatedMember> current = cluster.listRunning();
+          losePower(cluster, current);
+
+          assertNoGroupForms(cluster, restart(cluster, stale));
+
+          restart(cluster, current);
+        });
+  }
+
+  @Test
+  void restartWaitsForTheArchiveThatHoldsWhatACorruptOneHasLost() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = listArchiving(cluster);
+          cluster.getFaults().hangDisk(members.get(0), Duration.ofSeconds(2));
+          cluster.runFor(Duration.ofSeconds(1));
+          losePower(cluster, members);
+          SimulatedDisk files = getDisk(cluster, members.get(1)).getFiles();
+          String segment =
+              files.listFiles().stream().filter(it -> it.endsWith(".segment")).toList().getLast();
+          byte[] bytes = files.getContent(segment);
+          bytes[bytes.length / 2] ^= 1;
+          files.setContent(segment, bytes);
+
+          List<SimulatedMember> waiting = restart(cluster, members.subList(0, 2));
+
+          assertNoGroupForms(cluster, waiting);
+          assertThat(
+                  waiting
+                      .getFirst()
+                      .getStatus()
+                      .archive()
+                      .pendingRestart()
+                      .orElseThrow()
+                      .missingArchives())
+              .containsExactlyInAnyOrder(members.get(1).getSelf(), members.get(2).getSelf());
+          restart(cluster, members.subList(2, 3));
+        });
+  }
+
+  @Test
+  void longerArchiveOfAnEarlierGenerationLosesToAShorterOne() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = listArchiving(cluster);
+          List<SimulatedMember> lagging = members.subList(1, 3);
+          lagging.forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(2005)));
+          cluster.runFor(Duration.ofSeconds(2));
+          losePower(cluster, members);
+          List<SimulatedMember> second = restart(cluster, lagging);
+          awaitCondition(cluster, () -> second.getFirst().getAcceptedSequence() > 0, TIMEOUT);
+          losePower(cluster, second);
+
+          restart(cluster, members);
+        });
+  }
+
+  @Test
+  void viewDoesNotChangeWhileAMajorityCannotRecordIt() {
+    runScript(
+        5,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          members.subList(0, 2).forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          cluster.getFaults().crash(members.getLast(), true);
+
+          cluster.runFor(Duration.ofSeconds(8));
+
+          assertThat(Scripts.isRemoved(cluster, members.getLast())).isFalse();
+        });
+  }
+
+  @Test
+  void emptyDirectoryDoesNotCountTowardsTheMajority() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = listArchiving(cluster);
+          losePower(cluster, members);
+          getDisk(cluster, members.get(1)).replaceFiles(new SimulatedDisk());
+
+          assertNoGroupForms(cluster, restart(cluster, members.subList(0, 2)));
+
+          restart(cluster, members.subList(2, 3));
+        });
+  }
+
+  @Test
+  void quorumOfOldCopiesWaitsForADirectoryThatStartsASecondLater() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = listArchiving(cluster);
+          List<SimulatedMember> restored = members.subList(0, 2);
+          List<SimulatedDisk> copies =
+              restored.stream().map(it -> getDisk(cluster, it).getFiles().copy()).toList();
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          losePower(cluster, members);
+          restored.forEach(
+              it -> getDisk(cluster, it).replaceFiles(copies.get(restored.indexOf(it))));
+
+          restart(cluster, restored);
+          cluster.runFor(Duration.ofSeconds(1));
+          restart(cluster, members.subList(2, 3));
+        });
+  }
+
+  /** The steps cover a swap, a join and the restart that follows an earlier power loss. */
+  @Test
+  void powerLossAtAnyStepLosesNothing() {
+    for (int delayMillis = 0; delayMillis < 900; delayMillis += 75) {
+      Duration delay = Duration.ofMillis(delayMillis);
+      Outcome outcome =
+          runScript(
+              4,
+              cluster -> {
+                ModuleSpec module = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos");
+                var unused =
+                    cluster
+                        .listActive()
+                        .getLast()
+                        .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module)));
+                cluster.getFaults().join();
+                for (int count = 0; count < 2; count++) {
+                  cluster.runFor(delay);
+                  List<SimulatedMember> members = cluster.listRunning();
+                  losePower(cluster, members);
+                  restart(cluster, members);
+                }
+              });
+      assertThat(outcome.totals().get("protocol", "restarts")).isPositive();
+    }
+  }
+
+  @Test
+  void groupThatHasLeftHandsItsArchiveToTheLastMemberAndRestarts() {
+    runScript(
+        5,
+        cluster -> {
+          cluster.listActive().forEach(cluster.getFaults()::leave);
+          awaitCondition(cluster, () -> cluster.listRunning().isEmpty(), TIMEOUT);
+          SimulatedMember last =
+              cluster.getMembers().stream()
+                  .max(Comparator.comparingLong(it -> it.getStatus().view().id()))
+                  .orElseThrow();
+          assertThat(last.getStatus().archive().members()).containsExactly(last.getSelf());
+          cluster.getMembers().stream().toList().forEach(cluster.getFaults()::restart);
+        });
+  }
+
+  /** Runs {@code script} once three members archive, and then demands a working group. */
+  private static Outcome runScript(int memberCount, Consumer<Cluster> script) {
+    return Scripts.assertPasses(
+        1,
+        createSettings(memberCount),
+        cluster -> {
+          awaitFullArchive(cluster);
+          script.accept(cluster);
+          cluster.getWorkload().stop();
+          cluster.getFaults().liftAll();
+          new ProgressCheck(cluster).awaitConvergence();
+        });
+  }
+
+  private static ClusterSettings createSettings(int memberCount) {
+    return ClusterSettings.of(memberCount).withArchive(new ClusterSettings.Archive(3, 1 << 20));
+  }
+
+  private static void awaitFullArchive(Cluster cluster) {
+    awaitCondition(cluster, () -> listArchiving(cluster).size() == 3, TIMEOUT);
+    cluster.runFor(Duration.ofMillis(300));
+  }
+
+  private static void assertNoGroupForms(Cluster cluster, List<SimulatedMember> members) {
+    cluster.runFor(TIMEOUT);
+    assertThat(members).allMatch(SimulatedMember::isRunning).noneMatch(SimulatedMember::isActive);
+  }
+
+  private static List<SimulatedMember> listArchiving(Cluster cluster) {
+    List<Peer> peers = cluster.listActive().getFirst().getStatus().archive().members();
+    return cluster.listActive().stream().filter(it -> peers.contains(it.getSelf())).toList();
+  }
+
+  private static List<SimulatedMember> listOthers(Cluster cluster, List<SimulatedMember> excluded) {
+    return cluster.listActive().stream().filter(it -> !excluded.contains(it)).toList();
+  }
+
+  private static void losePower(Cluster cluster, List<SimulatedMember> members) {
+    members.forEach(member -> cluster.getFaults().crash(member, true));
+    cluster.runFor(Duration.ofMillis(10));
+  }
+
+  private static List<SimulatedMember> restart(Cluster cluster, List<SimulatedMember> members) {
+    return members.stream().map(cluster.getFaults()::restart).toList();
+  }
+
+  private static NodeDisk getDisk(Cluster cluster, SimulatedMember member) {
+    return cluster.findDisk(member.getIndex()).orElseThrow();
+  }
+}
