@@ -65,7 +65,7 @@ final class ScenarioRunCommand implements Callable<Integer> {
   @Option(
       names = "--archive-members",
       paramLabel = "N",
-      description = "Replaces the file's archive_members. This version supports only 0.")
+      description = "Replaces the file's archive_members. 0 keeps messages in memory only.")
   private @Nullable Integer archiveMembers;
 
   @ArgGroup(exclusive = false, heading = "%nOn several machines, run this on each:%n")

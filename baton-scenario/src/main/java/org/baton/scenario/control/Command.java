@@ -14,6 +14,7 @@ public sealed interface Command {
    * @param seeds empty for the member that founds the group
    * @param credentialsDirectory empty without TLS
    * @param payloadFile empty for generated payloads
+   * @param archiveMembers 0 for a memory-only group, which ignores {@code dataDirectory}
    * @param clockOffsetNanos converts a local time to the clock of histories and payloads
    */
   record Configure(
@@ -27,6 +28,8 @@ public sealed interface Command {
       long seed,
       double rateFactor,
       String payloadFile,
+      int archiveMembers,
+      String dataDirectory,
       long retentionBytes,
       long clockOffsetNanos)
       implements Command {}

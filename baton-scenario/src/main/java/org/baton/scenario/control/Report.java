@@ -1,6 +1,8 @@
 package org.baton.scenario.control;
 
+import java.util.Comparator;
 import java.util.List;
+import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.scenario.report.RunRecord;
@@ -11,10 +13,25 @@ import org.baton.scenario.report.RunRecord;
  */
 public sealed interface Report {
   /** {@code indexBits} is the {@link BitSet} of the members' indexes. */
-  record ViewInstalled(long viewId, long[] indexBits, boolean containsSelf) implements Report {}
+  record ViewInstalled(long generation, long viewId, long[] indexBits, boolean containsSelf)
+      implements Report {
+    public boolean isNewerThan(ViewInstalled other) {
+      return generation != other.generation ? generation > other.generation : viewId > other.viewId;
+    }
+  }
 
-  /** {@code deliveredIndex} orders this report among those of other members. */
-  record RolesChanged(long deliveredIndex, List<Integer> coordinators) implements Report {}
+  /** {@code ordinal} counts the earlier changes at the same {@code deliveredIndex}. */
+  record RolesChanged(long generation, long deliveredIndex, int ordinal, List<Integer> coordinators)
+      implements Report {
+    /** The group's order, in which a lagging member's report precedes a newer one. */
+    public static final Comparator<RolesChanged> ORDER =
+        Comparator.comparingLong(RolesChanged::generation)
+            .thenComparingLong(RolesChanged::deliveredIndex)
+            .thenComparingInt(RolesChanged::ordinal);
+  }
+
+  /** The group has restarted from disk. */
+  record Restarted(Restart restart) implements Report {}
 
   record SwapSubmitted(String id, long timeNanos) implements Report {}
 

@@ -85,7 +85,7 @@ public final class ScenarioReader {
         root.find("members_per_host").map(v -> v.asInt(1, MAX_MEMBERS)).orElse(1),
         root.find("modules").map(ScenarioReader::readModules).orElse(Map.of()),
         root.find("tls").map(JsonValue::asBoolean).orElse(true),
-        root.find("archive_members").map(v -> v.asInt(0, MAX_MEMBERS)).orElse(0),
+        root.find("archive_members").map(v -> v.asInt(0, MAX_MEMBERS)).orElse(3),
         readRate(root, payload),
         root.find("arrivals").map(ScenarioReader::readArrivals).orElse(new Arrivals.Poisson()),
         payload,

@@ -57,7 +57,7 @@ public final class MemberMain {
     var directory = new RunDirectory(Path.of(settings.runDirectory()));
     Scenario scenario =
         ScenarioReader.read(directory.getScenarioFile())
-            .withOverrides(settings.seed(), settings.rateFactor(), 0);
+            .withOverrides(settings.seed(), settings.rateFactor(), settings.archiveMembers());
     var workload = new Workload(scenario, findPath(settings.payloadFile()));
     var sink = new FileHistorySink(directory.getHistoryFile(index, settings.incarnation()));
     long offsetNanos = settings.clockOffsetNanos();
@@ -114,12 +114,18 @@ public final class MemberMain {
   private static MemberConfig buildConfig(Command.Configure settings, Scenario scenario) {
     MemberConfig.Builder builder =
         MemberConfig.builder(settings.group(), settings.address())
-            .memoryOnly()
             .name(MemberNames.formatName(settings.memberIndex()))
             .host(settings.group() + "-host-" + settings.memberIndex() / scenario.membersPerHost())
             .seeds(settings.seeds())
             .retentionBytes(settings.retentionBytes());
     scenario.modules().forEach((kind, name) -> builder.module(ModuleSpec.of(kind, name)));
+    if (scenario.archiveMembers() == 0) {
+      builder.memoryOnly();
+    } else {
+      builder
+          .dataDirectory(Path.of(settings.dataDirectory()))
+          .archiveMembers(scenario.archiveMembers());
+    }
     findPath(settings.credentialsDirectory())
         .ifPresentOrElse(
             directory -> builder.credentials(Credentials.inDirectory(directory, "member")),

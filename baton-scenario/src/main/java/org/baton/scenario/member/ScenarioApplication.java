@@ -12,6 +12,7 @@ import org.HdrHistogram.SingleWriterRecorder;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
+import org.baton.api.Restart;
 import org.baton.api.Roles;
 import org.baton.api.Snapshot;
 import org.baton.api.SwapRecord;
@@ -36,6 +37,9 @@ final class ScenarioApplication implements Application {
   private final SeededState state;
   private final long sampleMask;
   private final long clockOffsetNanos;
+  private long generation = 1;
+  private long rolesIndex = -1;
+  private int rolesOrdinal;
 
   ScenarioApplication(
       Scenario scenario,
@@ -84,7 +88,8 @@ final class ScenarioApplication implements Application {
     view.members().forEach(member -> indexes.set(MemberNames.parseIndex(member)));
     load.setView(indexes);
     boolean containsSelf = view.members().contains(self.join());
-    reports.accept(new Report.ViewInstalled(view.id(), indexes.toLongArray(), containsSelf));
+    reports.accept(
+        new Report.ViewInstalled(generation, view.id(), indexes.toLongArray(), containsSelf));
   }
 
   @Override
@@ -95,7 +100,15 @@ final class ScenarioApplication implements Application {
   @Override
   public void onRoles(Roles roles) {
     List<Integer> indexes = roles.coordinators().stream().map(MemberNames::parseIndex).toList();
-    reports.accept(new Report.RolesChanged(getDeliveredIndex(), indexes));
+    rolesOrdinal = rolesIndex == getDeliveredIndex() ? rolesOrdinal + 1 : 0;
+    rolesIndex = getDeliveredIndex();
+    reports.accept(new Report.RolesChanged(generation, rolesIndex, rolesOrdinal, indexes));
+  }
+
+  @Override
+  public void onRestart(Restart restart) {
+    generation = restart.generation();
+    reports.accept(new Report.Restarted(restart));
   }
 
   @Override

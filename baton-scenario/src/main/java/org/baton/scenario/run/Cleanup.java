@@ -24,15 +24,18 @@ final class Cleanup implements Closeable {
 
   Path createTemporaryDirectory() throws IOException {
     Path directory = Files.createTempDirectory("baton-scenario-");
-    register(
-        () -> {
-          try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.toList().reversed()) {
-              Files.delete(path);
-            }
-          }
-        });
+    register(() -> deleteRecursively(directory));
     return directory;
+  }
+
+  static void deleteRecursively(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
   }
 
   private synchronized void releaseResources() {

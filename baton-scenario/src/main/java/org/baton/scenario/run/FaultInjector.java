@@ -188,11 +188,19 @@ final class FaultInjector {
     if (process.isLive()) {
       killMember(occurrence, process, Action.KillMode.PROCESS);
     }
-    // The process of a terminated member still holds its address.
+    replaceProcess(process, () -> occurrence.logFault(Fault.Kind.RESTART, process.getIndex(), ""));
+  }
+
+  /** Starts the next incarnation, unless a concurrent call has already replaced {@code process}. */
+  void replaceProcess(MemberProcess process, Runnable logRestart) throws IOException {
+    if (!process.claimReplacement()) {
+      return;
+    }
+    // The process of a terminated member still holds its address and its data directory.
     process.kill();
     process.awaitExit();
     links.ifPresent(network -> network.setDisconnected(process.getIndex(), false));
-    occurrence.logFault(Fault.Kind.RESTART, process.getIndex(), "");
+    logRestart.run();
     group.startMember(process.getIndex());
   }
 

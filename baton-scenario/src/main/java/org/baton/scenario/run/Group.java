@@ -3,6 +3,7 @@ package org.baton.scenario.run;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.scenario.control.Command;
@@ -55,13 +57,14 @@ final class Group implements Closeable {
   private final Map<Integer, MemberProcess> currentProcesses = new TreeMap<>();
   private final Map<String, SwapProgress> swaps = new LinkedHashMap<>();
   private final Set<String> reportedOutcomes = new HashSet<>();
-  private long viewId = Long.MIN_VALUE;
+  private Report.ViewInstalled newestView = new Report.ViewInstalled(0, 0, new long[0], false);
   private BitSet view = new BitSet();
-  private Report.RolesChanged roles = new Report.RolesChanged(-1, List.of());
+  private Report.RolesChanged roles = new Report.RolesChanged(0, 0, 0, List.of());
   private int leaderChangeCount;
   private List<Integer> lastDonor = List.of();
   private long lastSnapshotNanos = Long.MIN_VALUE;
-  private OptionalLong loadStartNanos = OptionalLong.empty();
+  // What every process must be told, however late it starts.
+  private final List<Command> loadCommands = new ArrayList<>();
   private volatile boolean closed;
 
   Group(
@@ -87,7 +90,7 @@ final class Group implements Closeable {
     }
     synchronized (this) {
       currentProcesses.put(index, process);
-      loadStartNanos.ifPresent(nanos -> process.sendCommand(new Command.StartLoad(nanos)));
+      loadCommands.forEach(process::sendCommand);
     }
     process.startReading(report -> onReport(process, report), () -> onExit(process));
     return process;
@@ -107,8 +110,13 @@ final class Group implements Closeable {
   }
 
   synchronized void startLoad(long startNanos) {
-    loadStartNanos = OptionalLong.of(startNanos);
-    broadcastCommand(new Command.StartLoad(startNanos));
+    loadCommands.add(new Command.StartLoad(startNanos));
+    broadcastCommand(loadCommands.getLast());
+  }
+
+  synchronized void stopLoad() {
+    loadCommands.add(new Command.StopLoad(System.nanoTime()));
+    broadcastCommand(loadCommands.getLast());
   }
 
   void broadcastCommand(Command command) {
@@ -200,13 +208,28 @@ final class Group implements Closeable {
         && live.stream()
             .map(process -> process.findLastReport(Report.ViewInstalled.class))
             .allMatch(
-                last -> last.filter(v -> v.viewId() == viewId && v.containsSelf()).isPresent());
+                last ->
+                    last.filter(v -> !newestView.isNewerThan(v) && v.containsSelf()).isPresent());
   }
 
   /** Returns whether {@code process} has ended, or the latest view has dropped it. */
   synchronized boolean isRemoved(MemberProcess process) {
     return !process.isLive()
-        || (process.getFirstViewId() <= viewId && !view.get(process.getIndex()));
+        || (process.findFirstView().filter(first -> !first.isNewerThan(newestView)).isPresent()
+            && !view.get(process.getIndex()));
+  }
+
+  /** Returns the members that a restart from disk has terminated, and that have not rejoined. */
+  synchronized List<MemberProcess> listRestartedProcesses() {
+    return currentProcesses.values().stream()
+        .filter(process -> !process.wasKilled())
+        .filter(
+            process ->
+                process
+                    .findLastReport(Report.Terminated.class)
+                    .filter(report -> report.termination().cause() == Termination.Cause.RESTARTED)
+                    .isPresent())
+        .toList();
   }
 
   synchronized int getLeaderChangeCount() {
@@ -248,20 +271,27 @@ final class Group implements Closeable {
 
   private synchronized void onReport(MemberProcess process, Report report) {
     switch (report) {
-      case Report.ViewInstalled installed when installed.viewId() > viewId -> {
+      case Report.ViewInstalled installed when installed.isNewerThan(newestView) -> {
         BitSet newView = BitSet.valueOf(installed.indexBits());
         display.printViewChange(view, newView);
-        viewId = installed.viewId();
+        newestView = installed;
         view = newView;
         departingIndexes.and(view);
         membershipByTime.put(System.nanoTime(), new Membership(view, roles.coordinators()));
       }
-      case Report.RolesChanged changed when changed.deliveredIndex() >= roles.deliveredIndex() ->
+      case Report.RolesChanged changed when Report.RolesChanged.ORDER.compare(changed, roles) > 0 ->
           onRoles(changed);
       case Report.SwapSubmitted(String id, long timeNanos) ->
           Objects.requireNonNull(swaps.get(id)).submittedNanos = OptionalLong.of(timeNanos);
       case Report.SwapReported reported -> onSwap(process, reported);
-      case Report.SnapshotTaken() -> {
+      case Report.Restarted(Restart restart)
+          when reportedOutcomes.add("generation " + restart.generation()) ->
+          display.printEvent(
+              "generation %d started from disk at index %d",
+              restart.generation(), restart.recoveredIndex());
+      // Archive members also take snapshots when nobody is joining.
+      case Report.SnapshotTaken()
+          when isDistributed() || listLiveProcesses().stream().anyMatch(p -> !p.hasJoined()) -> {
         lastDonor = List.of(process.getIndex());
         lastSnapshotNanos = System.nanoTime();
       }

@@ -159,15 +159,22 @@ final class GroupRun {
     display.start(startNanos);
     Tasks.sleepUntil(startNanos);
     long startCpuNanos = sumCpuNanos(group);
+    var rejoins = new Tasks();
+    rejoins.startTask(timeline::rejoinRestartedMembers);
+    boolean drained;
     try {
-      tasks.startTask(() -> monitor.displayProgress(startNanos));
-      timeline.runEvents(events);
+      try {
+        tasks.startTask(() -> monitor.displayProgress(startNanos));
+        timeline.runEvents(events);
+      } finally {
+        // This also lifts the faults that are still in force.
+        tasks.cancelAll();
+      }
+      group.stopLoad();
+      drained = monitor.awaitDrain();
     } finally {
-      // This also lifts the faults that are still in force.
-      tasks.cancelAll();
+      rejoins.cancelAll();
     }
-    group.broadcastCommand(new Command.StopLoad(System.nanoTime()));
-    boolean drained = monitor.awaitDrain();
     display.printEvent("%s", drained ? "the group has drained" : "the group did not drain in 30 s");
     long endNanos = System.nanoTime();
     double cpuSeconds = (double) (sumCpuNanos(group) - startCpuNanos) / 1e9;

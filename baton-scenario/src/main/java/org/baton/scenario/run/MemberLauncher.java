@@ -68,6 +68,11 @@ final class MemberLauncher {
     return scratchDirectory.resolve("classes-" + index);
   }
 
+  /** Returns the parent of the data directories. An index keeps its own through restarts. */
+  static Path getDataDirectory(RunDirectory directory) {
+    return directory.path().resolve("data");
+  }
+
   /** Signs {@code request} as the group's operator, if the group has credentials. */
   SwapRequest authorizeRequest(SwapRequest request) {
     return identity
@@ -107,6 +112,8 @@ final class MemberLauncher {
             workload.scenario().seed(),
             rateFactor,
             workload.payloadFile().map(Path::toString).orElse(""),
+            workload.scenario().archiveMembers(),
+            getDataDirectory(directory).resolve(MemberNames.formatName(index)).toString(),
             memoryBudgetBytes / 2,
             deployment.getClockOffsetNanos()));
     return process;

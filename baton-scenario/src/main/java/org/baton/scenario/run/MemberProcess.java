@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ import org.baton.scenario.control.LineCodec;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.linux.Signal;
+import org.jspecify.annotations.Nullable;
 
 /** The orchestrator's handle on one incarnation of a member. Thread-safe. */
 final class MemberProcess {
@@ -34,7 +36,8 @@ final class MemberProcess {
   private final Map<Class<?>, Report> lastReports = new ConcurrentHashMap<>();
   private final LongAccumulator cpuNanos = new LongAccumulator(Math::max, 0);
   private final AtomicInteger pauseCount = new AtomicInteger();
-  private volatile long firstViewId = Long.MAX_VALUE;
+  private volatile Report.@Nullable ViewInstalled firstView;
+  private final AtomicBoolean replaced = new AtomicBoolean();
   private volatile boolean killed;
   private volatile boolean exited;
 
@@ -65,7 +68,7 @@ final class MemberProcess {
 
   private Report retainReport(Report report) {
     if (report instanceof Report.ViewInstalled view && view.containsSelf() && !hasJoined()) {
-      firstViewId = view.viewId();
+      firstView = view;
     }
     lastReports.put(report.getClass(), report);
     return report;
@@ -113,6 +116,11 @@ final class MemberProcess {
         });
   }
 
+  /** Returns true to the first caller only. */
+  boolean claimReplacement() {
+    return replaced.compareAndSet(false, true);
+  }
+
   boolean hasExited() {
     return exited;
   }
@@ -153,13 +161,13 @@ final class MemberProcess {
     return logFile;
   }
 
-  /** Returns the id of the first view that contained it, or {@link Long#MAX_VALUE}. */
-  long getFirstViewId() {
-    return firstViewId;
+  /** Returns the first view that contained it. */
+  Optional<Report.ViewInstalled> findFirstView() {
+    return Optional.ofNullable(firstView);
   }
 
   boolean hasJoined() {
-    return firstViewId != Long.MAX_VALUE;
+    return firstView != null;
   }
 
   boolean isPaused() {

@@ -47,7 +47,7 @@ final class ProgressMonitor {
             entry.getKey().hasJoined() ? previous.put(entry.getKey(), now) : null;
         if (before != null) {
           double seconds = (double) (now.timeNanos() - before.timeNanos()) / 1e9;
-          rates.add((double) (now.deliveredIndex() - before.deliveredIndex()) / seconds);
+          rates.add((double) Math.max(0, now.deliveredIndex() - before.deliveredIndex()) / seconds);
           medians.add((double) now.p50Micros() / 1e3);
           worstMicros = Math.max(worstMicros, now.p99Micros());
         }
@@ -69,6 +69,7 @@ final class ProgressMonitor {
       boolean idle =
           replies.size() == group.listLiveProcesses().size()
               && replies.stream().allMatch(Report.Progress::isIdle)
+              && group.listRestartedProcesses().isEmpty()
               && (replies.isEmpty() || group.isViewStable());
       Set<Long> indexes =
           replies.stream().map(Report.Progress::deliveredIndex).collect(Collectors.toSet());

@@ -17,6 +17,10 @@ public record RunOptions(
     Optional<ClusterOptions> cluster) {
 
   public RunOptions {
+    if (archiveMembers.orElse(0) < 0) {
+      throw new IllegalArgumentException(
+          "archive members " + archiveMembers.getAsInt() + " is negative");
+    }
     if (!(rateFactor > 0 && Double.isFinite(rateFactor))) {
       throw new IllegalArgumentException("rate factor " + rateFactor + " is not a positive number");
     }

@@ -20,6 +20,8 @@ import org.baton.scenario.workload.Workload;
 
 /** Runs a scenario file, or this machine's part of it, on member processes. */
 public final class ScenarioRunner {
+  private static final int INVARIANT_FAILED = 1;
+
   private ScenarioRunner() {}
 
   /**
@@ -39,11 +41,6 @@ public final class ScenarioRunner {
             options.seed().orElse(file.seed()),
             options.rateFactor(),
             options.archiveMembers().orElse(file.archiveMembers()));
-    if (scenario.archiveMembers() != 0) {
-      throw new IllegalArgumentException(
-          "archive_members is %d, but this version has no archive; pass --archive-members 0"
-              .formatted(scenario.archiveMembers()));
-    }
     var workload = new Workload(scenario, options.payloadFile().map(Path::toAbsolutePath));
     workload.validate();
     var directory = new RunDirectory(options.outputDirectory().toAbsolutePath());
@@ -75,7 +72,13 @@ public final class ScenarioRunner {
           "Copy every machine's output into one directory, and run 'scenario check' on it.");
       return 0;
     }
-    return ScenarioChecker.check(directory.path(), output);
+    int exitCode = ScenarioChecker.check(directory.path(), output);
+    if (exitCode != INVARIANT_FAILED) {
+      // Archives take gigabytes, and matter only as evidence of a violation.
+      Cleanup.deleteRecursively(MemberLauncher.getDataDirectory(directory));
+      Cleanup.deleteRecursively(MemberLauncher.getDataDirectory(directory.getControlDirectory()));
+    }
+    return exitCode;
   }
 
   private static void requireEmptyDirectory(Path directory) throws IOException {

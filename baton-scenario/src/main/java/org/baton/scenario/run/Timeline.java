@@ -61,6 +61,19 @@ final class Timeline {
     }
   }
 
+  /** Does what an application must when its group restarts from disk: join again. Never returns. */
+  void rejoinRestartedMembers() throws IOException, InterruptedException {
+    while (group.waitUntil(() -> !group.listRestartedProcesses().isEmpty(), NO_TIMEOUT)) {
+      for (MemberProcess process : group.listRestartedProcesses()) {
+        injector.replaceProcess(
+            process,
+            () ->
+                log.add(
+                    Fault.of(historyClock.getAsLong(), Fault.Kind.RESTART, process.getIndex())));
+      }
+    }
+  }
+
   List<Fault> getFaults() {
     return List.copyOf(log);
   }

@@ -80,6 +80,21 @@ class ScenarioRunnerTest {
   }
 
   @Test
+  void groupRestartsFromDiskAfterAllMembersAreKilled() throws Exception {
+    String fields =
+        """
+        'tls': false, 'application': {'state_bytes': 100000},
+        'events': [{'at_s': 2, 'action': 'kill', 'target': 'all'},
+                   {'at_s': 3, 'action': 'restart', 'target': 'all_removed'}],
+        'expect': {'invariants': ['total_order', 'accepted_delivered']}""";
+    assertThat(runScenario(3, 4, fields)).as(output::toString).isZero();
+    assertThat(output.toString())
+        .containsPattern("started from disk at index [1-9]")
+        .contains("the group has drained");
+    assertThat(directory.resolve("results/data")).doesNotExist();
+  }
+
+  @Test
   void faultyModulesAreRefusedForTheirOwnReasons() throws Exception {
     String swap =
         """
@@ -91,7 +106,7 @@ class ScenarioRunnerTest {
             swap.formatted(1, "failure_detector", "initialization_failure"),
             swap.formatted(2, "reliable_multicast", "missing_artifact"),
             swap.formatted(3, "total_order", "no_progress"));
-    assertThat(runScenario(3, 4, "'tls': false, 'events': [" + events + "]"))
+    assertThat(runScenario(3, 4, "'tls': false, 'archive_members': 0, 'events': [" + events + "]"))
         .as(output::toString)
         .isZero();
     assertThat(output.toString())
@@ -164,7 +179,6 @@ class ScenarioRunnerTest {
       quoteCharacter = '"',
       textBlock =
           """
-          'archive_members': 3                   | this version has no archive
           'modules': {'total_order': 'unknown'}  | no total_order module is named 'unknown'
           'events': [{'at_s': 1, 'action': 'swap', 'module': 'total_order',\
                       'implementation': 'swim'}] | no total_order module is named 'swim'
