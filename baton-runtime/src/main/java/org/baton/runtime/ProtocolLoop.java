@@ -71,7 +71,7 @@ final class ProtocolLoop implements Executor {
     try {
       long deadlineNanos = System.nanoTime() + delayNanos;
       long moderationNanos =
-          delayNanos > 0 && !network.hasHandshakes() ? moderator.getDelayNanos() : 0;
+          delayNanos > 0 && !network.hasHandshakeBacklog() ? moderator.getDelayNanos() : 0;
       if (moderationNanos > 0) {
         network.flush();
         moderator.sleep(moderationNanos);

@@ -40,8 +40,8 @@ final class ChannelSetup implements AutoCloseable {
     return tls == null ? 16 : 4;
   }
 
-  boolean hasHandshakes() {
-    return handshakeCount > 0;
+  int getHandshakeCount() {
+    return handshakeCount;
   }
 
   ChannelInitializer<Channel> createInitializer(Supplier<HandshakeHandler> handshake) {

@@ -159,9 +159,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
     events.dispatchTo(getSession().receiver());
   }
 
-  /** Tells whether a connection is being opened, which takes several polls. */
-  public boolean hasHandshakes() {
-    return setup.hasHandshakes();
+  /** Tells whether as many connections are being opened as one poll starts. More may wait. */
+  public boolean hasHandshakeBacklog() {
+    return setup.getHandshakeCount() >= setup.getMaxNewChannelsPerPoll();
   }
 
   /** Writes the frames that were sent since the last flush, control frames first. */

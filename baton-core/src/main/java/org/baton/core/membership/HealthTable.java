@@ -46,6 +46,7 @@ final class HealthTable {
   private static final long MAX_INHERITED_NANOS = MILLISECONDS.toNanos(1800);
 
   private static final long CONGESTED_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  private static final int CONGESTED_PINGS_PER_REFRESH = 4;
   private static final long NONE = Long.MIN_VALUE / 2;
 
   /** The observations of one member. */
@@ -88,6 +89,7 @@ final class HealthTable {
   private long overdueNanos;
   private long lastSampleNanos;
   private int sampledRank;
+  private int remainingPingCount = Integer.MAX_VALUE;
   private long startNanos;
   private long observingSinceNanos;
   private boolean hasMajorityContact;
@@ -250,6 +252,10 @@ final class HealthTable {
   /** Updates every entry from the transport's last-heard times. Coordinators call this often. */
   void refresh(Roster roster) {
     long nowNanos = clock.getNanos();
+    remainingPingCount =
+        pingTimeout.getNanos() < CONGESTED_TIMEOUT_NANOS
+            ? Integer.MAX_VALUE
+            : CONGESTED_PINGS_PER_REFRESH;
     int contactCount = 0;
     for (Entry entry : entries.values()) {
       refresh(entry, nowNanos);
@@ -275,7 +281,8 @@ final class HealthTable {
       entry.accusers.clear();
     }
     entry.lastHeardNanos = lastHeardNanos;
-    if (entry.firstUnansweredPingNanos != NONE || entry.getSilenceNanos(nowNanos) > overdueNanos) {
+    if (entry.firstUnansweredPingNanos != NONE
+        || entry.getSilenceNanos(nowNanos) > overdueNanos + pingTimeout.getNanos()) {
       ping(entry);
     }
   }
@@ -316,9 +323,12 @@ final class HealthTable {
     }
   }
 
+  /** A starved coordinator sees everyone as late. Pinging them all would starve it further. */
   private void ping(Entry entry) {
     long nowNanos = clock.getNanos();
-    if (nowNanos - entry.lastPingNanos >= PING_INTERVAL_NANOS) {
+    long intervalNanos = Math.max(PING_INTERVAL_NANOS, pingTimeout.getNanos());
+    if (nowNanos - entry.lastPingNanos >= intervalNanos && remainingPingCount > 0) {
+      remainingPingCount--;
       entry.lastPingNanos = nowNanos;
       if (entry.firstUnansweredPingNanos == NONE) {
         entry.firstUnansweredPingNanos = nowNanos;

@@ -258,7 +258,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       lanes.demand(
           new Cut(List.of(new BlockId(source.id(), status.writtenPosition()))), source.id());
     }
-    if (status.stalled()) {
+    if (status.stalled() && countResponsiveCoordinatorsAhead(members) == 0) {
       channel.send(source, new HealthMessage.Beacon());
     }
   }

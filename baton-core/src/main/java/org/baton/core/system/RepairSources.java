@@ -36,7 +36,8 @@ public final class RepairSources {
     List<Peer> voters = roster.getVoters();
     int selfRank = roster.getRank(roster.getSelf().id());
     for (int i = 0; i < NEIGHBOR_COUNT; i++) {
-      int distance = 1 + i + i * voters.size() / NEIGHBOR_COUNT;
+      // The distances change only when the size passes a power of two.
+      int distance = 1 + i + i * Integer.highestOneBit(voters.size()) / NEIGHBOR_COUNT;
       Peer neighbor = voters.get((selfRank + distance) % voters.size());
       if (isUsable(neighbor) && !neighbors.contains(neighbor)) {
         neighbors.add(neighbor);

@@ -1,7 +1,5 @@
 package org.baton.protocols.order;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,11 +56,6 @@ final class RelayGroups {
       }
     }
     directMembers.remove(roster.getSelf());
-  }
-
-  /** Reads how long a relay may stay silent before it is bypassed. */
-  static long getRelayTimeoutNanos(Parameters parameters) {
-    return MILLISECONDS.toNanos(parameters.getInt("relay_timeout_ms", 15, 1, 1000));
   }
 
   List<Group> getGroups() {

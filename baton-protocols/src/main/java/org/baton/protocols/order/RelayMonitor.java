@@ -1,7 +1,5 @@
 package org.baton.protocols.order;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,11 +17,9 @@ import org.baton.spi.service.VoteLog;
 
 /**
  * Tells a proposer which groups to bypass: those whose relay has neither voted for a slot nor
- * acknowledged it in time. The timeout follows the usual time to a decision, so general slowness
- * does not bypass every group.
+ * acknowledged it in time.
  */
 final class RelayMonitor {
-  private static final long MAX_LATENCY_SAMPLE_NANOS = MILLISECONDS.toNanos(100);
 
   /** Receives the members that must now be served directly, from {@code firstSlotIndex} on. */
   interface BypassHandler {
@@ -33,7 +29,7 @@ final class RelayMonitor {
   private record Proposal(long slotIndex, long sentNanos) {}
 
   private final RelayGroups groups;
-  private final long minTimeoutNanos;
+  private final RelayTimeout timeout;
   private final BypassHandler handler;
   private final VoteLog log;
   private final Clock clock;
@@ -42,12 +38,11 @@ final class RelayMonitor {
   private final Set<Peer> lateRelays = new HashSet<>();
   private final Map<Peer, Long> acknowledgedIndexes = new HashMap<>();
   private List<Peer> bypassedMembers = List.of();
-  private long latencyNanos;
 
   RelayMonitor(
-      ModuleContext context, RelayGroups groups, long minTimeoutNanos, BypassHandler handler) {
+      ModuleContext context, RelayGroups groups, RelayTimeout timeout, BypassHandler handler) {
     this.groups = groups;
-    this.minTimeoutNanos = minTimeoutNanos;
+    this.timeout = timeout;
     this.handler = handler;
     this.log = context.require(VoteLog.SERVICE);
     this.clock = context.require(Clock.SERVICE);
@@ -61,8 +56,9 @@ final class RelayMonitor {
 
   void recordProposal(long slotIndex) {
     if (!groups.getGroups().isEmpty()) {
+      timeout.recordSlot(slotIndex);
       uncheckedProposals.add(new Proposal(slotIndex, clock.getNanos()));
-      timer.scheduleIfIdle(getTimeoutNanos());
+      timer.scheduleIfIdle(timeout.getNanos());
     }
   }
 
@@ -71,23 +67,13 @@ final class RelayMonitor {
   }
 
   void recordDecision(long slotIndex) {
-    for (Proposal proposal : uncheckedProposals) {
-      if (proposal.slotIndex() == slotIndex) {
-        long sampleNanos =
-            Math.min(clock.getNanos() - proposal.sentNanos(), MAX_LATENCY_SAMPLE_NANOS);
-        latencyNanos += (sampleNanos - latencyNanos) / 8;
-      }
-    }
+    timeout.recordDecision(slotIndex);
   }
 
   /** Forgets the proposals of an earlier round. */
   void reset() {
     uncheckedProposals.clear();
     timer.cancel();
-  }
-
-  private long getTimeoutNanos() {
-    return minTimeoutNanos + 2 * latencyNanos;
   }
 
   private void checkOldestProposal() {
@@ -112,7 +98,7 @@ final class RelayMonitor {
     }
     if (!uncheckedProposals.isEmpty()) {
       timer.schedule(
-          uncheckedProposals.element().sentNanos() + getTimeoutNanos() - clock.getNanos());
+          uncheckedProposals.element().sentNanos() + timeout.getNanos() - clock.getNanos());
     }
   }
 }

@@ -38,7 +38,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   private final RelayGroups groups;
   private final RelayGroups.@Nullable Group group;
   private final List<Peer> groupNeighbors;
-  private final long timeoutNanos;
+  private final RelayTimeout timeout;
   private final VoteLog log;
   private final ProposalPacer pacer;
   private final VoteReporter ownVoteReporter;
@@ -63,7 +63,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
     this.group = groups.getOwnGroup();
     List<Peer> groupMembers = group == null ? List.of(self) : group.members();
     this.groupNeighbors = Rosters.exclude(groupMembers, self.id());
-    this.timeoutNanos = RelayGroups.getRelayTimeoutNanos(parameters);
+    this.timeout = new RelayTimeout(context, roster, parameters);
 
     this.log = context.require(VoteLog.SERVICE);
     this.pacer =
@@ -103,6 +103,9 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
 
   private void onSlot(long slotIndex, Peer proposer, Peer source) {
     lastSlotIndex = Math.max(lastSlotIndex, slotIndex);
+    if (slotIndex > log.getDecidedIndex()) {
+      timeout.recordSlot(slotIndex);
+    }
     Peer collector = log.getNextProposer();
     if (!source.equals(self)) {
       decisionSender.skipDecisionsBefore(slotIndex);
@@ -126,7 +129,7 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
       List<Peer> destinations = new ArrayList<>(getFirstHops(getRelayIndex(self)));
       destinations.addAll(groupNeighbors);
       decisionSender.coverSlot(slotIndex, destinations);
-      directSlotTimer.scheduleIfIdle(3 * timeoutNanos);
+      directSlotTimer.scheduleIfIdle(3 * timeout.getNanos());
     }
   }
 
@@ -135,14 +138,14 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
       sendSlot(slotIndex, groupNeighbors);
     } else if (voteRelay.equals(self)) {
       backupSlotIndexes.add(slotIndex);
-      backupSlotTimer.scheduleIfIdle(timeoutNanos);
+      backupSlotTimer.scheduleIfIdle(timeout.getNanos());
     }
     if (voteRelay.equals(self)) {
       groupVoteReporter.expectVotes(slotIndex, collector);
       decisionSender.coverSlot(slotIndex, groupNeighbors);
     } else {
       ownVoteReporter.expectVotes(slotIndex, voteRelay);
-      directVoteTimer.scheduleIfIdle(2 * timeoutNanos);
+      directVoteTimer.scheduleIfIdle(2 * timeout.getNanos());
     }
   }
 
@@ -185,10 +188,11 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
 
   @Override
   public void onDecided(long slotIndex) {
+    timeout.recordDecision(slotIndex);
     pacer.proposeIfDue();
     decisionSender.onDecided();
-    restartFallback(directVoteTimer, 2 * timeoutNanos);
-    restartFallback(directSlotTimer, 3 * timeoutNanos);
+    restartFallback(directVoteTimer, 2 * timeout.getNanos());
+    restartFallback(directSlotTimer, 3 * timeout.getNanos());
   }
 
   /** A fallback counts from the latest decision, and is needed only while a slot is undecided. */

@@ -67,7 +67,7 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
     this.decisionSender = new DecisionSender(context);
     this.relayMonitor =
         new RelayMonitor(
-            context, groups, RelayGroups.getRelayTimeoutNanos(parameters), this::bypassRelays);
+            context, groups, new RelayTimeout(context, roster, parameters), this::bypassRelays);
     this.channel = new Channel<>(context, Message.class, this::onMessage);
     context.subscribe(VoteLog.SERVICE, this);
   }
