@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.Refusal;
+import org.baton.api.Termination;
 import org.baton.checker.Incarnation;
 import org.baton.checker.TimeSpan;
 import org.baton.checker.Timeline;
@@ -134,9 +135,13 @@ final class FileLimits {
         "no fault-free swap after the first 10 s");
   }
 
+  private static boolean wasInterrupted(Incarnation joiner) {
+    return joiner.getKillNanos() != NEVER || joiner.terminatedWith(Termination.Cause.RESTARTED);
+  }
+
   private Stream<Measurement> measureJoins() {
     return run.getJoinTimes().entrySet().stream()
-        .filter(e -> e.getValue() != NEVER || e.getKey().getKillNanos() == NEVER)
+        .filter(e -> e.getValue() != NEVER || !wasInterrupted(e.getKey()))
         .map(
             e ->
                 Measurement.ofSeconds(
@@ -155,6 +160,14 @@ final class FileLimits {
     long nextNanos =
         faultIndex + 1 < faults.size() ? faults.get(faultIndex + 1).startNanos() : NEVER;
     long trafficEndNanos = run.getStartNanos() + run.getScenario().duration().toNanos();
+    if (endNanos >= NEVER) {
+      return Optional.of(
+          Measurement.ofSeconds(
+              0,
+              NEVER,
+              "the end of the fault that began at "
+                  + timeline.formatTime(faults.get(faultIndex).startNanos())));
+    }
     if (!run.getMeasuredSpan().contains(endNanos) || endNanos + INTERVAL_NANOS >= trafficEndNanos) {
       return Optional.empty();
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The course of one swap request across all members. */
 final class SwapTrace {
   private final String id;
+  private final long lastGeneration;
   private final Map<Incarnation, Long> outcomeTimes = new HashMap<>();
   private long requestNanos = NEVER;
   private long preparingNanos = NEVER;
@@ -29,14 +30,18 @@ final class SwapTrace {
   private @Nullable SwapRecord outcome;
   private @Nullable Incarnation requester;
 
-  private SwapTrace(String id) {
+  private SwapTrace(String id, long lastGeneration) {
     this.id = id;
+    this.lastGeneration = lastGeneration;
   }
 
   /** Returns the requested swaps by id, in the order of their requests. */
   static Map<String, SwapTrace> collect(Timeline timeline) {
     Map<String, SwapTrace> traces = new HashMap<>();
-    Function<String, SwapTrace> traceOf = id -> traces.computeIfAbsent(id, SwapTrace::new);
+    long lastGeneration =
+        timeline.getMembers().stream().mapToLong(Incarnation::getGeneration).max().orElse(1);
+    Function<String, SwapTrace> traceOf =
+        id -> traces.computeIfAbsent(id, _ -> new SwapTrace(id, lastGeneration));
     for (Incarnation member : timeline.getMembers()) {
       SwapTrace lastCompleted = null;
       for (HistoryEvent event : member.getEvents()) {
@@ -107,12 +112,12 @@ final class SwapTrace {
         : getOutcome().map(SwapRecord::state);
   }
 
-  /** Returns whether the requester stopped before the group ordered the request. */
+  /** Returns whether the request died with its requester, or in a restart from disk. */
   boolean isLost() {
     return outcome == null
-        && preparingNanos == NEVER
         && requester != null
-        && requester.getStopNanos() != NEVER;
+        && requester.getStopNanos() != NEVER
+        && (preparingNanos == NEVER || requester.getGeneration() < lastGeneration);
   }
 
   String describeState() {

@@ -202,6 +202,18 @@ class ScenarioCheckerTest {
     assertThat(report.at("/faults/0/swap_phase").asString()).isEqualTo("swap: preparing");
   }
 
+  @Test
+  void restartThatNeverCatchesUpHasNotRecovered() throws IOException {
+    group.kill(3);
+    group.installView(group.active);
+    group.runTraffic(2000, 2);
+    group.logFault(Fault.Kind.RESTART, 3);
+    group.startMember(3);
+    group.runTraffic(8000, 2);
+    check("", "'max_recovery_s': 5, 'max_join_duration_s': 10");
+    assertThat(listMissedLimits()).containsExactly("max_join_duration_s", "max_recovery_s");
+  }
+
   private void evictMinority() {
     group.partition(3);
     group.runTraffic(3000, 2);
