@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.baton.core.stack.AbandonedThreadError;
@@ -17,6 +18,7 @@ final class Watchdog implements Runnable {
   static final Duration TICK = Duration.ofMillis(100);
   static final int TIMEOUT_TICKS = 10;
 
+  private static final int MAX_STARVED_TIMEOUTS = 5;
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
   /** A handler cannot be abandoned during a call into the stack, but those calls are short. */
@@ -64,10 +66,20 @@ final class Watchdog implements Runnable {
   private boolean watchThread(Thread thread) {
     HandlerGuard.Execution observed = null;
     int tickCount = 0;
+    int starvedCount = 0;
+    long cpuNanos = 0;
     while (!joinThread(thread, tickCount < TIMEOUT_TICKS ? TICK : RETRY_INTERVAL)) {
       HandlerGuard.Execution current = guard.getCurrentExecution();
       tickCount = current != null && current == observed ? tickCount + 1 : 0;
       observed = current;
+      if (tickCount == TIMEOUT_TICKS / 2) {
+        cpuNanos = getCpuNanos(thread);
+      } else if (tickCount == TIMEOUT_TICKS && isStarved(thread, cpuNanos)) {
+        starvedCount++;
+        tickCount = starvedCount < MAX_STARVED_TIMEOUTS ? 0 : tickCount;
+      } else if (current == null) {
+        starvedCount = 0;
+      }
       if (current != null && tickCount >= TIMEOUT_TICKS && current.tryAbandon()) {
         Throwable location = new Throwable("the stack of " + thread.getName());
         location.setStackTrace(thread.getStackTrace());
@@ -76,6 +88,18 @@ final class Watchdog implements Runnable {
       }
     }
     return false;
+  }
+
+  /**
+   * A thread that is runnable but barely runs is waiting for a core, or is blocked in native code.
+   */
+  private static boolean isStarved(Thread thread, long previousCpuNanos) {
+    return thread.getState() == Thread.State.RUNNABLE
+        && getCpuNanos(thread) - previousCpuNanos < TICK.toNanos() / 2;
+  }
+
+  private static long getCpuNanos(Thread thread) {
+    return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
   }
 
   private static boolean joinThread(Thread thread, Duration timeout) {

@@ -1,5 +1,6 @@
 package org.baton.core.membership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.EnumMap;
@@ -27,14 +28,16 @@ import org.baton.spi.service.Cut;
  */
 final class ModuleAudit {
   private static final long FAULT_DURATION_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_CHECKPOINT_GAP_NANOS = MILLISECONDS.toNanos(150);
 
   private final GroupLog log;
   private final Lanes lanes;
   private final HealthTable health;
   private final RepeatedCommand report;
-  private final Map<ModuleKind, Long> healthyNanos = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Long> failingNanos = new EnumMap<>(ModuleKind.class);
   private final Map<ModuleKind, Long> auditedModuleIds = new EnumMap<>(ModuleKind.class);
   private Cut awaitedCut = Cut.EMPTY;
+  private long lastRunNanos;
 
   ModuleAudit(ModuleContext context, HealthTable health) {
     this.log = context.require(GroupLog.SERVICE);
@@ -45,6 +48,9 @@ final class ModuleAudit {
 
   /** Runs after each checkpoint, so only while the log is live. */
   void run(Deployment deployment, Roster roster, long nowNanos) {
+    // A long gap between checkpoints was an outage, which says nothing about a module.
+    long liveNanos = Math.min(nowNanos - lastRunNanos, MAX_CHECKPOINT_GAP_NANOS);
+    lastRunNanos = nowNanos;
     List<Status> statuses =
         health.getEntries().stream()
             .filter(entry -> roster.isVoter(entry.peer.id()))
@@ -55,12 +61,12 @@ final class ModuleAudit {
         deployment.getInstallation(ModuleKind.FAILURE_DETECTOR),
         accusesMostMembers(statuses, voterCount),
         "it suspects most members, although they respond",
-        nowNanos);
+        liveNanos);
     audit(
         deployment.getInstallation(ModuleKind.RELIABLE_MULTICAST),
         2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount,
         "most members send or receive only by repair",
-        nowNanos);
+        liveNanos);
     boolean cutIsOrdered = isOrdered(awaitedCut);
     if (cutIsOrdered) {
       awaitedCut = lanes.getHeldCut();
@@ -69,7 +75,7 @@ final class ModuleAudit {
         deployment.getInstallation(ModuleKind.TOTAL_ORDER),
         !cutIsOrdered,
         "its slots do not cut the available blocks",
-        nowNanos);
+        liveNanos);
   }
 
   /** A block is no longer awaited once its lane has advanced past it, or has been closed. */
@@ -93,12 +99,12 @@ final class ModuleAudit {
     return 4 * Math.min(accusedIds.size(), accuserCount) >= 3 * voterCount;
   }
 
-  private void audit(Installation module, boolean failing, String reason, long nowNanos) {
+  private void audit(Installation module, boolean failing, String reason, long liveNanos) {
     ModuleKind kind = module.spec().kind();
     Long auditedId = auditedModuleIds.put(kind, module.moduleId());
     if (!failing || auditedId == null || auditedId != module.moduleId()) {
-      healthyNanos.put(kind, nowNanos);
-    } else if (nowNanos - healthyNanos.getOrDefault(kind, nowNanos) > FAULT_DURATION_NANOS
+      failingNanos.remove(kind);
+    } else if (failingNanos.merge(kind, liveNanos, Long::sum) > FAULT_DURATION_NANOS
         && module.hasFallback()) {
       report.submit(new Command.ReportFault(kind, module.moduleId(), reason));
     }
