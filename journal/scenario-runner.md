@@ -49,7 +49,14 @@ place, and reports it as used. With `-XX:MarkSweepDeadRatio=0` the same run grew
 histograms showed a constant number of classes.
 
 Native memory is the resident anonymous memory minus a heap that was touched in full. The JVM's own tracking would
-be steadier, but misses what the TLS and compression libraries allocate. The figure includes compiled code.
+be steadier, but misses what the TLS and compression libraries allocate. The figure includes compiled code and
+metaspace.
+
+That leaves two open misses. With 6 members at 20,000 messages/s on an overloaded machine, swaps 50 to 520 grew the
+worst live heap by 13% (1.7 MB) and native memory by 34% (42 MB); both limits are 10%. In a run with 4 members and
+swaps 50 to 300, the JVM's tracking attributed the growth to compiled code (6 MB), direct buffers (4 MB) and committed
+metaspace (4 MB). On the heap it was 0.3 MB of byte arrays and the swap history, which stops at 128 records; there
+were 52 more classes after 250 more jars. This looks like warm-up, but no run has been long enough to show a plateau.
 
 ## `missing_artifact`
 
