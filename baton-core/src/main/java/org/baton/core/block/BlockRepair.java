@@ -1,6 +1,7 @@
 package org.baton.core.block;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Randomness;
 import org.baton.spi.service.Timer;
+import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ final class BlockRepair {
   private static final int MAX_SCAN_LENGTH = 1024;
   private static final int LATE_RETRY_FACTOR = 4;
 
+  private static final long NEIGHBOR_SILENCE_NANOS = MILLISECONDS.toNanos(800);
+
+  /** A request without sequences is the answer of a member that has none of the blocks. */
   record Request(long writerId, List<Long> sequences) {}
 
   /** The repair of one lane that has a gap. */
@@ -49,16 +54,19 @@ final class BlockRepair {
 
   private final Clock clock;
   private final Randomness randomness;
+  private final Transport transport;
   private final Channel<Request> channel;
   private final Timer timer;
   private final AdaptiveTimeout timeout;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
   private @Nullable Roster roster;
   private @Nullable RepairSources sources;
+  private long unansweredSinceNanos = Long.MIN_VALUE;
 
   BlockRepair(ModuleContext context, BiConsumer<Peer, Request> requestHandler) {
     this.clock = context.require(Clock.SERVICE);
     this.randomness = context.require(Randomness.SERVICE);
+    this.transport = context.require(Transport.SERVICE);
     this.channel = new Channel<>(context, Request.class, requestHandler);
     this.timer = new Timer(context, this::retryOverdueGaps);
     this.timeout = new AdaptiveTimeout(clock, 10, 75, 400);
@@ -66,6 +74,7 @@ final class BlockRepair {
 
   void updateRoster(Roster roster) {
     this.roster = roster;
+    unansweredSinceNanos = Long.MIN_VALUE;
     sources = new RepairSources(roster, randomness, false);
     timeout.setMemberCount(roster.getMembers().size());
   }
@@ -92,6 +101,11 @@ final class BlockRepair {
       gap.attempt = 0;
       postpone(gap);
     }
+  }
+
+  /** Tells a requester that this member is running, although it has none of the blocks. */
+  void sendEmptyAnswer(Peer requester, long writerId) {
+    channel.send(requester, new Request(writerId, List.of()));
   }
 
   /** A route delivered a block that had already been pulled. */
@@ -128,12 +142,7 @@ final class BlockRepair {
         if (sourceAnsweredAll) {
           gap.attempt = 0;
         }
-        gap.source =
-            requireNonNull(sources)
-                .select(
-                    gap.attempt++,
-                    requireNonNull(roster).findMember(gap.holderId),
-                    gap.lane.getWriterId());
+        gap.source = selectSource(gap, nowNanos);
         gap.requestedSequences.clear();
         requestMissingBlocks(gap);
         postpone(gap);
@@ -143,6 +152,18 @@ final class BlockRepair {
     if (!gaps.isEmpty()) {
       timer.schedule(nextDelayNanos);
     }
+  }
+
+  private Peer selectSource(Gap gap, long nowNanos) {
+    RepairSources candidates = requireNonNull(sources);
+    int attempt = gap.attempt++;
+    if (unansweredSinceNanos <= candidates.getNeighborsHeardNanos(transport)) {
+      unansweredSinceNanos = nowNanos;
+    } else if (attempt > 0 && nowNanos - unansweredSinceNanos > NEIGHBOR_SILENCE_NANOS) {
+      return candidates.selectAnyVoter();
+    }
+    Peer holder = requireNonNull(roster).findMember(gap.holderId);
+    return candidates.select(attempt, holder, gap.lane.getWriterId());
   }
 
   private void requestMissingBlocks(Gap gap) {

@@ -247,11 +247,16 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   private void onRepairRequest(Peer source, BlockRepair.Request request) {
+    boolean answered = request.sequences().isEmpty();
     for (long sequence : request.sequences()) {
       Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
       if (entry != null) {
         channel.send(List.of(source), new BlockFrame.Repair(), entry.block.getBytes());
+        answered = true;
       }
+    }
+    if (!answered) {
+      repair.sendEmptyAnswer(source, request.writerId());
     }
   }
 

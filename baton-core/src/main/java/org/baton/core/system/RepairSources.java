@@ -5,6 +5,7 @@ import java.util.List;
 import org.baton.api.Peer;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Randomness;
+import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,16 @@ public final class RepairSources {
       return pickRandom(neighbors.isEmpty() ? roster.getVoters() : neighbors);
     }
     return source;
+  }
+
+  /** Returns when a neighbor was last heard, or a large negative time if there is none. */
+  public long getNeighborsHeardNanos(Transport transport) {
+    return neighbors.stream().mapToLong(transport::getLastHeardNanos).max().orElse(Long.MIN_VALUE);
+  }
+
+  /** Returns any voter, for a member whose neighbors have all failed. */
+  public Peer selectAnyVoter() {
+    return pickRandom(roster.getVoters());
   }
 
   private boolean isUsable(Peer neighbor) {
