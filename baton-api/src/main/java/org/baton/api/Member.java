@@ -52,8 +52,8 @@ public interface Member extends AutoCloseable {
   Resolution resolve(MessageId id);
 
   /**
-   * Replaces modules on every member. The future completes with the final record of the swap, and
-   * fails only if this member terminates before it learns the outcome.
+   * Replaces modules on every member. The future completes with the final record of the swap, once
+   * a restart would keep it. It fails only if this member terminates before that.
    */
   CompletableFuture<SwapRecord> swap(SwapRequest request);
 

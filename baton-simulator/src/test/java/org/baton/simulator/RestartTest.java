@@ -182,6 +182,46 @@ final class RestartTest {
   }
 
   @Test
+  void fullDiskUnderTheLongestArchiveDoesNotBlockTheRestart() {
+    runScript(
+        5,
+        cluster -> {
+          List<SimulatedMember> archiving = listArchiving(cluster);
+          archiving
+              .subList(1, 3)
+              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(505)));
+          cluster.runFor(Duration.ofMillis(500));
+          cluster.getFaults().fillDisk(archiving.getFirst(), 0, FOREVER);
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          getDisk(cluster, archiving.getFirst()).getFiles().setCapacityBytes(0);
+
+          restart(cluster, members);
+
+          awaitCondition(cluster, () -> cluster.listActive().size() >= 4, TIMEOUT);
+        });
+  }
+
+  @Test
+  void completedSwapSurvivesAnImmediatePowerLoss() {
+    runScript(
+        3,
+        cluster -> {
+          cluster.getWorkload().stop();
+          List<SimulatedMember> members = cluster.listRunning();
+          members.forEach(it -> cluster.getFaults().slowDisk(it, Duration.ofMillis(300), FOREVER));
+          ModuleSpec module = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos");
+          Scripts.swap(cluster, module);
+          losePower(cluster, members);
+
+          SimulatedMember restarted = restart(cluster, members).getFirst();
+
+          awaitCondition(cluster, restarted::isActive, TIMEOUT);
+          assertThat(restarted.getStatus().modules()).contains(module);
+        });
+  }
+
+  @Test
   void emptyDirectoryDoesNotCountTowardsTheMajority() {
     runScript(
         3,

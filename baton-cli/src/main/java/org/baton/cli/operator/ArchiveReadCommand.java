@@ -70,6 +70,10 @@ final class ArchiveReadCommand implements Callable<Integer> {
       if (lastIndex < nextIndex) {
         throw new IllegalArgumentException("--to " + lastIndex + " is below --from " + nextIndex);
       }
+      if (ArchivedMessages.isSuperseded(disk)) {
+        console.printError(
+            "the group has restarted since this archive ended, and may have replaced its last messages; read a current archive member's directory");
+      }
       ArchivedMessages.read(disk, nextIndex, lastIndex, this::printMessage);
     } catch (CorruptFileException | CancellationException e) {
       return reportIncomplete(String.valueOf(e.getMessage()));

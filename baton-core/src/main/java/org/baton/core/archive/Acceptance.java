@@ -1,18 +1,18 @@
 package org.baton.core.archive;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.baton.api.Departure;
-import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.SyncPoint;
 import org.baton.spi.Roster;
 
 /**
@@ -26,18 +26,18 @@ final class Acceptance {
 
   private final LongConsumer acceptSequence;
   private final Consumer<List<Departure>> confirmDepartures;
-  private final Map<Long, Long> syncedIndexes = new HashMap<>();
+  private final Map<Long, SyncPoint> syncedPoints = new HashMap<>();
   private final ArrayDeque<PendingSequence> sequences = new ArrayDeque<>();
   private final ArrayDeque<PendingDepartures> departures = new ArrayDeque<>();
-  private long durableIndex = DiskStatus.NO_ARCHIVE;
+  private SyncPoint durablePoint = SyncPoint.NONE;
 
   Acceptance(LongConsumer acceptSequence, Consumer<List<Departure>> confirmDepartures) {
     this.acceptSequence = acceptSequence;
     this.confirmDepartures = confirmDepartures;
   }
 
-  long getDurableIndex() {
-    return Math.max(durableIndex, 0);
+  SyncPoint getDurablePoint() {
+    return durablePoint;
   }
 
   /** This member's messages up to {@code sequence} have indexes up to {@code index}. */
@@ -53,7 +53,7 @@ final class Acceptance {
   }
 
   void recordReport(Command.ReportSync report) {
-    syncedIndexes.merge(report.memberId(), report.index(), Math::max);
+    syncedPoints.merge(report.memberId(), report.point(), SyncPoint::max);
   }
 
   /** While a view is prepared, a message needs a majority of its archive members as well. */
@@ -61,36 +61,38 @@ final class Acceptance {
     if (!durability.established()) {
       return;
     }
-    long index = Long.MAX_VALUE;
-    for (DurableView view : durability.record().views()) {
-      index = Math.min(index, getMajorityIndex(view.archiveMembers()));
-    }
+    SyncPoint synced =
+        durability.record().views().stream()
+            .map(this::getMajorityPoint)
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
     // The first view of a generation is committed only after its archive is synced.
     long recoveredIndex = durability.restart().map(Restart::recoveredIndex).orElse(0L);
-    durableIndex = Math.max(durableIndex, Math.max(index, recoveredIndex));
+    durablePoint = durablePoint.max(synced).max(new SyncPoint(recoveredIndex, 0));
     releaseDurable();
   }
 
   /** Forgets the reports of members that can never be archive members again. */
   void retainReports(Durability durability, Roster roster) {
     List<Long> archiveIds = DurableView.listIds(durability.record().listArchiveMembers());
-    syncedIndexes.keySet().removeIf(id -> !roster.isVoter(id) && !archiveIds.contains(id));
+    syncedPoints.keySet().removeIf(id -> !roster.isVoter(id) && !archiveIds.contains(id));
   }
 
-  private long getMajorityIndex(List<Peer> members) {
-    long[] indexes = new long[members.size()];
-    Arrays.setAll(
-        indexes, i -> syncedIndexes.getOrDefault(members.get(i).id(), DiskStatus.NO_ARCHIVE));
-    Arrays.sort(indexes);
-    return indexes[(indexes.length - 1) / 2];
+  private SyncPoint getMajorityPoint(DurableView view) {
+    List<SyncPoint> points =
+        view.archiveMembers().stream()
+            .map(it -> syncedPoints.getOrDefault(it.id(), SyncPoint.NONE))
+            .sorted()
+            .toList();
+    return points.get((points.size() - 1) / 2);
   }
 
   private void releaseDurable() {
-    while (!departures.isEmpty() && departures.element().index() <= durableIndex) {
+    while (!departures.isEmpty() && departures.element().index() <= durablePoint.index()) {
       confirmDepartures.accept(departures.remove().departures());
     }
     long sequence = 0;
-    while (!sequences.isEmpty() && sequences.element().index() <= durableIndex) {
+    while (!sequences.isEmpty() && sequences.element().index() <= durablePoint.index()) {
       sequence = sequences.remove().sequence();
     }
     if (sequence > 0) {

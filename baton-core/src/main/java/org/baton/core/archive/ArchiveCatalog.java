@@ -34,7 +34,7 @@ public record ArchiveCatalog(Disk disk) {
       state.warnings().forEach(warnings);
       state.damage().ifPresent(warnings);
       if (state.snapshot().isPresent()) {
-        return Optional.of(new Restorable(archive, parseName(archive, 1), state));
+        return Optional.of(new Restorable(archive, getGeneration(archive), state));
       }
     }
     return Optional.empty();
@@ -48,6 +48,10 @@ public record ArchiveCatalog(Disk disk) {
       }
     }
     return Optional.empty();
+  }
+
+  static long getGeneration(Archive archive) {
+    return parseName(archive, 1);
   }
 
   /** Names a new archive, and deletes the abandoned ones that never got a snapshot. */

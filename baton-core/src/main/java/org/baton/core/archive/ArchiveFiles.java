@@ -47,7 +47,7 @@ final class ArchiveFiles {
     writer = archive.createWriter(start, Math.min(snapshotIntervalBytes, MAX_SEGMENT_BYTES));
   }
 
-  /** Returns the position up to which the entries are synced. */
+  /** Returns the position up to which the entries are now synced. */
   ArchivePosition commit(Batch batch) throws IOException {
     for (Callable<Artifact> source : batch.jars()) {
       Optional<Artifact> jar = readJar(source);
@@ -66,11 +66,12 @@ final class ArchiveFiles {
   }
 
   /** Returns the size of the snapshot, and deletes the files that it makes obsolete. */
-  long writeSnapshot(ArchivePosition position, SnapshotHeader header, Snapshot snapshot)
+  long writeSnapshot(
+      ArchivePosition position, SnapshotHeader header, Snapshot snapshot, Runnable onProgress)
       throws IOException {
     CountingOutputStream counted;
     try (AtomicOutputStream output = archive.createSnapshot(position)) {
-      counted = new CountingOutputStream(output);
+      counted = new CountingOutputStream(output, onProgress);
       header.writeTo(counted);
       snapshot.writeTo(counted);
       output.commit();
@@ -97,22 +98,33 @@ final class ArchiveFiles {
 
   /** Also ignores {@code close}, which would discard the snapshot before its commit. */
   private static final class CountingOutputStream extends OutputStream {
+    private static final int PROGRESS_BYTES = 4096;
+
     private final OutputStream output;
+    private final Runnable onProgress;
     private long byteCount;
 
-    CountingOutputStream(OutputStream output) {
+    CountingOutputStream(OutputStream output, Runnable onProgress) {
+      this.onProgress = onProgress;
       this.output = output;
     }
 
     @Override
     public void write(int value) throws IOException {
       output.write(value);
-      byteCount++;
+      count(1);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       output.write(bytes, offset, length);
+      count(length);
+    }
+
+    private void count(int length) {
+      if (byteCount % PROGRESS_BYTES + length >= PROGRESS_BYTES) {
+        onProgress.run();
+      }
       byteCount += length;
     }
   }

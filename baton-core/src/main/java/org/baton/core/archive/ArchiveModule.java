@@ -13,6 +13,7 @@ import org.baton.core.delivery.Group;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.SyncPoint;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.transfer.JarLibrary;
@@ -64,12 +65,20 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
   }
 
   public long getDurableIndex() {
-    return acceptance.getDurableIndex();
+    return Math.max(acceptance.getDurablePoint().index(), 0);
   }
 
-  /** Returns the last message that this member has archived, or {@link DiskStatus#NO_ARCHIVE}. */
-  public long getArchivedIndex() {
-    return archiver.getReportedIndex();
+  /** Tells whether a restart would run the current modules, or there can be no restart. */
+  public boolean areModulesDurable() {
+    return state == null
+        || durability == null
+        || acceptance.getDurablePoint().installationId()
+            >= state.deployment().getLastInstallationId();
+  }
+
+  /** Returns what this member has archived since it was admitted. */
+  public SyncPoint getReportedPoint() {
+    return archiver.getReportedPoint();
   }
 
   @Override
@@ -80,7 +89,7 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
     return new DiskStatus(
         records.getSyncedRevision(),
         durability.established() ? List.of() : records.listFormerIds(durability.getGeneration()),
-        archiver.getArchivedIndex(),
+        archiver.getArchivedPoint(),
         records.hasFailed() || archiver.hasFailed(),
         archiver.isBacklogged());
   }
@@ -126,7 +135,7 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
         acceptance.recordReport(report);
         acceptance.update(durability);
         if (report.memberId() == local.self().id()) {
-          archiver.onReportOrdered(report.index());
+          archiver.onReportOrdered(report.point());
         }
       }
     }
@@ -162,7 +171,8 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
     long generation = groupDurability.get().getGeneration();
     if (own.version().generation() > generation) {
       String detail =
-          "it was admitted to generation %s, but its data directory knows generation %s";
+          "it was admitted to generation %s, but its data directory knows generation %s"
+              .formatted(generation, own.version().generation());
       return Optional.of(new Termination(Termination.Cause.RESTARTED, detail));
     }
     return Optional.empty();

@@ -1,7 +1,6 @@
 package org.baton.core.archive;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import org.baton.api.Artifact;
 import org.baton.api.Snapshot;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.platform.Disk;
+import org.baton.core.state.SyncPoint;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.SnapshotPort;
@@ -24,6 +24,9 @@ import org.slf4j.Logger;
  */
 final class ArchiveSession {
   private static final Logger LOG = PlainTextLogger.getLogger(ArchiveSession.class);
+
+  /** An application may need a while before its first bytes. */
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
   private record PendingSnapshot(
       ArchivePosition position, SnapshotHeader header, Snapshot snapshot) {}
@@ -40,7 +43,8 @@ final class ArchiveSession {
   private @Nullable ArchiveFiles files;
   private @Nullable PendingSnapshot pendingSnapshot;
   private @Nullable String failure;
-  private long syncedIndex;
+  private SyncPoint appendedPoint = SyncPoint.NONE;
+  private SyncPoint syncedPoint = SyncPoint.NONE;
   private long backlogBytes;
   private long bytesUntilSnapshot;
   private boolean takingSnapshot;
@@ -58,9 +62,10 @@ final class ArchiveSession {
     this.snapshotQueue = new DiskQueue(local.platform(), protocolExecutor);
   }
 
-  void open(long generation, ArchivePosition start) {
+  void open(long generation, ArchivePosition start, SyncPoint point) {
     Disk disk = local.platform().getDisk().orElseThrow();
-    syncedIndex = start.lastIndex();
+    appendedPoint = point;
+    syncedPoint = point;
     entryQueue.run(
         () -> new ArchiveFiles(disk, generation, start, local.config().snapshotIntervalBytes()),
         created -> {
@@ -70,7 +75,8 @@ final class ArchiveSession {
         this::fail);
   }
 
-  void append(ArchivePosition position, ArchivedSlot slot) {
+  void append(ArchivePosition position, SyncPoint point, ArchivedSlot slot) {
+    appendedPoint = point;
     entries.add(new ArchiveFiles.Entry(position, slot));
     backlogBytes += slot.countMessageBytes();
     bytesUntilSnapshot -= slot.countMessageBytes();
@@ -111,9 +117,9 @@ final class ArchiveSession {
         });
   }
 
-  /** Returns the last message that this archive can restore, or {@link DiskStatus#NO_ARCHIVE}. */
-  long getArchivedIndex() {
-    return hasSnapshot ? syncedIndex : DiskStatus.NO_ARCHIVE;
+  /** Returns what this archive can restore. */
+  SyncPoint getArchivedPoint() {
+    return hasSnapshot ? syncedPoint : SyncPoint.NONE;
   }
 
   long getBacklogBytes() {
@@ -122,11 +128,13 @@ final class ArchiveSession {
 
   /** Returns why this session cannot continue, or null. */
   @Nullable String getFailure() {
-    return entryQueue.isHung()
-        ? "a write has not returned for "
-            + NANOSECONDS.toSeconds(DiskQueue.HANG_TIMEOUT_NANOS)
-            + " s"
-        : failure;
+    if (entryQueue.isHung(DiskQueue.WRITE_TIMEOUT)) {
+      return "a write has not returned for " + DiskQueue.WRITE_TIMEOUT.toSeconds() + " s";
+    }
+    if (snapshotQueue.isHung(SNAPSHOT_TIMEOUT)) {
+      return "a snapshot has written nothing for " + SNAPSHOT_TIMEOUT.toSeconds() + " s";
+    }
+    return failure;
   }
 
   /** Drops what is not written yet. The files stay, because a restart may need them. */
@@ -170,13 +178,14 @@ final class ArchiveSession {
     ArchiveFiles.Batch batch =
         new ArchiveFiles.Batch(List.copyOf(jars), List.copyOf(entries), retained);
     long batchBytes = backlogBytes;
+    SyncPoint point = appendedPoint;
     jars.clear();
     entries.clear();
-    entryQueue.run(() -> open.commit(batch), end -> onCommitted(end, batchBytes), this::fail);
+    entryQueue.run(() -> open.commit(batch), _ -> onCommitted(point, batchBytes), this::fail);
   }
 
-  private void onCommitted(ArchivePosition end, long batchBytes) {
-    syncedIndex = end.lastIndex();
+  private void onCommitted(SyncPoint point, long batchBytes) {
+    syncedPoint = point;
     backlogBytes -= batchBytes;
     local.counters().register("archive_syncs").increment();
     local.counters().register("archive_bytes").add(batchBytes);
@@ -194,7 +203,12 @@ final class ArchiveSession {
     if (pending != null) {
       pendingSnapshot = null;
       snapshotQueue.run(
-          () -> open.writeSnapshot(pending.position(), pending.header(), pending.snapshot()),
+          () ->
+              open.writeSnapshot(
+                  pending.position(),
+                  pending.header(),
+                  pending.snapshot(),
+                  snapshotQueue::recordProgress),
           this::onSnapshotWritten,
           this::onSnapshotFailed);
     }

@@ -42,6 +42,16 @@ public final class ArchivedMessages {
     return requireArchive(disk).getStart().lastIndex() + 1;
   }
 
+  /**
+   * Tells whether the group has restarted since, and may have replaced the archive's last messages.
+   */
+  public static boolean isSuperseded(Disk disk) throws IOException {
+    long generation = ArchiveCatalog.getGeneration(requireArchive(disk));
+    return MemberRecord.read(disk)
+        .filter(it -> it.view().version().generation() > generation)
+        .isPresent();
+  }
+
   private static Archive requireArchive(Disk disk) throws IOException {
     return new ArchiveCatalog(disk)
         .findLatest()

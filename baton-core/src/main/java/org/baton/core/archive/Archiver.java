@@ -21,6 +21,7 @@ import org.baton.core.log.GroupLog;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.SyncPoint;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -58,9 +59,9 @@ final class Archiver {
   private @Nullable ArchiveSession closedSession;
   private @Nullable GroupState archivedState;
   private long retryNanos = Long.MIN_VALUE;
-  private long reportedIndex = DiskStatus.NO_ARCHIVE;
+  private SyncPoint reportedPoint = SyncPoint.NONE;
   private long reportNanos;
-  private long confirmedIndex = DiskStatus.NO_ARCHIVE;
+  private SyncPoint confirmedPoint = SyncPoint.NONE;
 
   /** {@code onChange} runs when an archive becomes complete, and when it fails. */
   Archiver(
@@ -104,22 +105,22 @@ final class Archiver {
     reconcile();
   }
 
-  void onReportOrdered(long index) {
-    confirmedIndex = Math.max(confirmedIndex, index);
+  void onReportOrdered(SyncPoint point) {
+    confirmedPoint = confirmedPoint.max(point);
   }
 
   /** A joiner knows only the reports that follow its admission. */
   void repeatReport() {
-    confirmedIndex = DiskStatus.NO_ARCHIVE;
+    confirmedPoint = SyncPoint.NONE;
   }
 
-  long getArchivedIndex() {
-    return session == null ? DiskStatus.NO_ARCHIVE : session.getArchivedIndex();
+  SyncPoint getArchivedPoint() {
+    return session == null ? SyncPoint.NONE : session.getArchivedPoint();
   }
 
-  /** Returns the end of the last archive of this member that was complete, if there was one. */
-  long getReportedIndex() {
-    return reportedIndex;
+  /** Outlives a session, as its files do. */
+  SyncPoint getReportedPoint() {
+    return reportedPoint;
   }
 
   boolean hasFailed() {
@@ -142,8 +143,8 @@ final class Archiver {
   private void openSession(ArchivePosition start, GroupState state, long generation) {
     LOG.info("{} starts to archive after {}", local.self(), start);
     session = new ArchiveSession(local, protocolExecutor, application, this::reconcile);
-    session.open(generation, start);
-    reportedIndex = DiskStatus.NO_ARCHIVE;
+    session.open(generation, start, SyncPoint.of(start.lastIndex(), state));
+    reportedPoint = SyncPoint.NONE;
     retainedHashes = Set.of();
     adoptState(session, state);
     addMissingJars(session);
@@ -158,7 +159,7 @@ final class Archiver {
     ArchivedSlot entry = ArchivedSlot.copy(slot, changed ? Optional.of(state) : Optional.empty());
     addMissingJars(open);
     if (!entry.isEmpty()) {
-      open.append(position, entry);
+      open.append(position, SyncPoint.of(position.lastIndex(), state), entry);
     }
   }
 
@@ -204,7 +205,7 @@ final class Archiver {
             ? "the disk lags by " + session.getBacklogBytes() + " bytes"
             : session.getFailure();
     if (failure == null) {
-      reportSync(session.getArchivedIndex());
+      reportSync(session.getArchivedPoint());
       return;
     }
     LOG.error("{} stops archiving: {}", local.self(), failure);
@@ -214,16 +215,16 @@ final class Archiver {
     onChange.run();
   }
 
-  private void reportSync(long index) {
+  private void reportSync(SyncPoint point) {
     boolean isOverdue =
-        index > confirmedIndex && clock.getNanos() - reportNanos > REPORT_TIMEOUT_NANOS;
-    if (index > reportedIndex || isOverdue) {
-      if (reportedIndex == DiskStatus.NO_ARCHIVE) {
+        !confirmedPoint.includes(point) && clock.getNanos() - reportNanos > REPORT_TIMEOUT_NANOS;
+    if (!reportedPoint.includes(point) || isOverdue) {
+      if (reportedPoint.equals(SyncPoint.NONE)) {
         onChange.run();
       }
-      reportedIndex = index;
+      reportedPoint = point;
       reportNanos = clock.getNanos();
-      log.submit(new Command.ReportSync(local.self().id(), index));
+      log.submit(new Command.ReportSync(local.self().id(), point));
     }
   }
 }

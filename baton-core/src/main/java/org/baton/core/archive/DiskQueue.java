@@ -1,7 +1,6 @@
 package org.baton.core.archive;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -9,12 +8,12 @@ import org.baton.core.platform.Platform;
 
 /** Runs one blocking task at a time off the protocol thread, and notices when it hangs. */
 public final class DiskQueue {
-  static final long HANG_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Platform platform;
   private final Executor protocolExecutor;
   private boolean busy;
-  private long startNanos;
+  private volatile long progressNanos;
 
   public DiskQueue(Platform platform, Executor protocolExecutor) {
     this.platform = platform;
@@ -27,7 +26,7 @@ public final class DiskQueue {
       throw new IllegalStateException("a disk task is already running");
     }
     busy = true;
-    startNanos = platform.nanoTime();
+    recordProgress();
     platform
         .getDiskExecutor()
         .execute(
@@ -44,8 +43,13 @@ public final class DiskQueue {
     return busy;
   }
 
-  boolean isHung() {
-    return busy && platform.nanoTime() - startNanos > HANG_TIMEOUT_NANOS;
+  /** Restarts the timeout of a long task. Thread-safe. */
+  void recordProgress() {
+    progressNanos = platform.nanoTime();
+  }
+
+  boolean isHung(Duration timeout) {
+    return busy && platform.nanoTime() - progressNanos > timeout.toNanos();
   }
 
   private <T> void finish(Consumer<T> callback, T result) {

@@ -84,8 +84,8 @@ public final class RecordKeeper {
         : latest.memberIds().stream().filter(id -> id != local.self().id()).toList();
   }
 
-  boolean hasFailed() {
-    return failed || queue.isHung();
+  public boolean hasFailed() {
+    return failed || queue.isHung(DiskQueue.WRITE_TIMEOUT);
   }
 
   private void writeIfChanged() {
@@ -106,7 +106,9 @@ public final class RecordKeeper {
   private void onWriteFailed(Throwable cause) {
     if (!failed) {
       LOG.error(
-          "{} cannot record the view in its data directory: {}", local.self(), cause.toString());
+          "{} cannot write the view record in its data directory: {}",
+          local.self(),
+          cause.toString());
     }
     failed = true;
     onChange.run();

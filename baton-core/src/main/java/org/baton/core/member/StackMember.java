@@ -67,6 +67,7 @@ public final class StackMember implements Member {
   private final StatusPublisher statusPublisher;
   private final StateTransfer stateTransfer;
   private final JarLibrary library;
+  private final ArchiveModule archive;
   private final RestartModule restart;
   private final SwapRequests swapRequests;
   private final Network.Receiver receiver = new GuardedReceiver();
@@ -108,7 +109,7 @@ public final class StackMember implements Member {
     library =
         stack.install("jar-library", context -> new JarLibrary(context, local, protocolExecutor));
     MembershipModule membership = stack.getMembership();
-    ArchiveModule archive =
+    archive =
         stack.install(
             "archive",
             context ->
@@ -211,8 +212,10 @@ public final class StackMember implements Member {
       deliveryQueue.addSlots(executedSlots);
       executedSlots.clear();
     }
-    finishedSwaps.forEach(swapRequests::finish);
-    finishedSwaps.clear();
+    if (!finishedSwaps.isEmpty() && archive.areModulesDurable()) {
+      finishedSwaps.forEach(swapRequests::finish);
+      finishedSwaps.clear();
+    }
   }
 
   /**

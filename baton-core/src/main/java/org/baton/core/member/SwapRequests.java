@@ -67,13 +67,10 @@ final class SwapRequests {
       sameId.add(future);
       return;
     }
-    for (SwapRecord swap : stack.getStatus().swaps()) {
-      if (swap.id().equals(request.id()) && swap.state() != SwapRecord.State.PREPARING) {
-        complete(future, swap);
-        return;
-      }
-    }
-    String reason = describeMissingJar(request);
+    // The stack answers a known id with its record, for which no jar is needed.
+    boolean isKnown =
+        stack.getStatus().swaps().stream().anyMatch(it -> it.id().equals(request.id()));
+    String reason = isKnown ? null : describeMissingJar(request);
     if (reason != null) {
       reject(request, requester, reason, future);
       return;

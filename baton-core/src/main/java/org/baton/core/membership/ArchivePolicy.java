@@ -10,6 +10,7 @@ import org.baton.api.Peer;
 import org.baton.core.archive.DiskStatus;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.SyncPoint;
 import org.baton.spi.Roster;
 
 /** Decides which voters archive, and when the archive must slow down senders or delay a leave. */
@@ -52,9 +53,9 @@ final class ArchivePolicy {
     return ranking.stream().limit(size).map(Peer::id).sorted().toList();
   }
 
-  /** Returns the responsive members whose archives have synced {@code index}. */
-  Set<Long> listArchivesAt(long index, long nowNanos) {
-    return listIds(nowNanos, disk -> disk.archivedIndex() >= index);
+  /** Returns the responsive members whose archives have synced {@code point}. */
+  Set<Long> listArchivesAt(SyncPoint point, long nowNanos) {
+    return listIds(nowNanos, disk -> disk.archivedPoint().includes(point));
   }
 
   /** Returns the identities for which responsive members have synced {@code revision}. */

@@ -10,6 +10,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.SyncPoint;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 
@@ -69,7 +70,7 @@ final class ViewChanger {
       return planVoterChange(change, durability, roster, nowNanos);
     }
     // Any new epoch cancels a prepared view, so only a removal may interrupt one.
-    if (durability.preparedIndex().isEmpty() ? !change.isEmpty() : !change.removals().isEmpty()) {
+    if (durability.preparedPoint().isEmpty() ? !change.isEmpty() : !change.removals().isEmpty()) {
       return Optional.of(change);
     }
     return planArchiveChange(change.epoch(), durability, roster, nowNanos);
@@ -113,7 +114,7 @@ final class ViewChanger {
     }
     // Later messages are accepted only if both sets of archive members have synced them.
     Set<Long> archiveIds =
-        policy.listArchivesAt(durability.preparedIndex().orElseThrow(), nowNanos);
+        policy.listArchivesAt(durability.preparedPoint().orElseThrow(), nowNanos);
     return DurableView.hasMajority(prepared.archiveMembers(), archiveIds)
         ? planCommit(
             new Command.ChangeView(epoch, List.of(), List.of(), List.of()), durability, nowNanos)
@@ -126,7 +127,7 @@ final class ViewChanger {
     if (nomineeIds.isEmpty() || nomineeIds.equals(currentIds)) {
       return false;
     }
-    Set<Long> completeIds = policy.listArchivesAt(0, nowNanos);
+    Set<Long> completeIds = policy.listArchivesAt(new SyncPoint(0, 0), nowNanos);
     return nomineeIds.stream().allMatch(id -> currentIds.contains(id) || completeIds.contains(id))
         && (durability.established() || canEstablish(durability, roster, nowNanos));
   }

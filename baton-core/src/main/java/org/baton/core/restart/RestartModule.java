@@ -14,13 +14,13 @@ import org.baton.api.Restart;
 import org.baton.api.Termination;
 import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.ArchiveModule;
-import org.baton.core.archive.DiskStatus;
 import org.baton.core.archive.MemberRecord;
 import org.baton.core.archive.RecordKeeper;
 import org.baton.core.delivery.Group;
 import org.baton.core.membership.MembershipModule;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.SyncPoint;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -161,19 +161,21 @@ public final class RestartModule implements ProtocolModule, Group.Events {
 
   private Standing createStanding(Census current) {
     MemberRecord record = records.getSynced().orElseThrow();
+    SyncPoint reported = archive.getReportedPoint();
     Optional<Standing.ArchiveEnd> end =
-        durability != null && archive.getArchivedIndex() != DiskStatus.NO_ARCHIVE
+        durability != null && !reported.equals(SyncPoint.NONE)
             ? Optional.of(
-                new Standing.ArchiveEnd(
-                    durability.getGeneration(), archive.getArchivedIndex(), 0, true))
+                new Standing.ArchiveEnd(durability.getGeneration(), reported.index(), 0, true))
             : contents.getArchiveEnd();
+    // A directory that cannot sync a promise counts as missing, so that nobody defers to it.
+    boolean usable = !records.hasFailed();
     return new Standing(
         record.view().groupId(),
         getPhase(),
-        record.memberIds(),
+        usable ? record.memberIds() : List.of(),
         record.promise(),
         current.getRecord().version(),
-        end,
+        end.filter(_ -> usable),
         entered ? Optional.empty() : current.findLongestArchive().map(Census.Entry::member));
   }
 

@@ -64,6 +64,6 @@ public sealed interface Command {
   /** Replaces {@link Durability#nomineeIds}. */
   record Nominate(List<Long> replacedIds, List<Long> nomineeIds) implements Command {}
 
-  /** A member's archive can restore the messages up to {@code index}. */
-  record ReportSync(long memberId, long index) implements Command {}
+  /** A member's archive can restore the log up to {@code point}. */
+  record ReportSync(long memberId, SyncPoint point) implements Command {}
 }

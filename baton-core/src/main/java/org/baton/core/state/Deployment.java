@@ -55,6 +55,11 @@ public record Deployment(
     return installations.stream().filter(it -> it.spec().kind() == kind).findAny().orElseThrow();
   }
 
+  /** Returns a number that increases with each completed swap and each rollback. */
+  public long getLastInstallationId() {
+    return installations.stream().mapToLong(Installation::firstModuleId).max().orElseThrow();
+  }
+
   public List<ModuleSpec> getModules() {
     return installations.stream().map(Installation::spec).toList();
   }

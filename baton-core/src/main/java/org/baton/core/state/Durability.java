@@ -12,8 +12,8 @@ import org.baton.api.Restart;
  * announces no view, and nobody can send. It is established when its first own view is committed.
  *
  * @param archiveSize the number of archive members in a group that is large enough
- * @param preparedIndex present while the last view of {@code record} is prepared but not committed:
- *     the index of the last message before it was prepared
+ * @param preparedPoint present while the last view of {@code record} is prepared but not committed:
+ *     the point of the log at which it was prepared
  * @param nomineeIds the members that should be the archive members, and therefore archive already
  */
 public record Durability(
@@ -21,7 +21,7 @@ public record Durability(
     Optional<Restart> restart,
     boolean established,
     ViewRecord record,
-    Optional<Long> preparedIndex,
+    Optional<SyncPoint> preparedPoint,
     List<Long> nomineeIds) {
 
   public static Durability createProvisional(
@@ -39,11 +39,11 @@ public record Durability(
 
   /** Returns the view in force, or the inherited views of a provisional generation. */
   public List<DurableView> getBaseViews() {
-    return record.views().subList(0, record.views().size() - (preparedIndex.isPresent() ? 1 : 0));
+    return record.views().subList(0, record.views().size() - (preparedPoint.isPresent() ? 1 : 0));
   }
 
   public Optional<DurableView> getPreparedView() {
-    return preparedIndex.map(_ -> record.views().getLast());
+    return preparedPoint.map(_ -> record.views().getLast());
   }
 
   public List<Peer> getArchiveMembers() {

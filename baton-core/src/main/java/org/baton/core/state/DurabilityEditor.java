@@ -15,12 +15,11 @@ import org.jspecify.annotations.Nullable;
  * memory-only group it permits all of them.
  */
 final class DurabilityEditor {
-  private final long orderedIndex;
+
   private @Nullable Durability state;
 
-  DurabilityEditor(Optional<Durability> current, long orderedIndex) {
+  DurabilityEditor(Optional<Durability> current) {
     this.state = current.orElse(null);
-    this.orderedIndex = orderedIndex;
   }
 
   Optional<Durability> build() {
@@ -39,7 +38,7 @@ final class DurabilityEditor {
     return changed;
   }
 
-  void prepareView(Command.PrepareView command, Membership membership) {
+  void prepareView(Command.PrepareView command, Membership membership, SyncPoint point) {
     if (state == null || command.revision() != state.getRevision()) {
       return;
     }
@@ -54,12 +53,12 @@ final class DurabilityEditor {
           new DurableView(
               command.voterIds().stream().map(known::get).toList(),
               command.archiveIds().stream().map(known::get).toList()));
-      revise(state, state.established(), membership, views, Optional.of(orderedIndex));
+      revise(state, state.established(), membership, views, Optional.of(point));
     }
   }
 
   void cancelView(long revision, Membership membership) {
-    if (state != null && revision == state.getRevision() && state.preparedIndex().isPresent()) {
+    if (state != null && revision == state.getRevision() && state.preparedPoint().isPresent()) {
       revise(state, state.established(), membership, state.getBaseViews(), Optional.empty());
     }
   }
@@ -95,7 +94,7 @@ final class DurabilityEditor {
               state.restart(),
               state.established(),
               state.record(),
-              state.preparedIndex(),
+              state.preparedPoint(),
               command.nomineeIds());
     }
   }
@@ -105,14 +104,14 @@ final class DurabilityEditor {
       boolean established,
       Membership membership,
       List<DurableView> views,
-      Optional<Long> preparedIndex) {
+      Optional<SyncPoint> preparedPoint) {
     state =
         new Durability(
             current.archiveSize(),
             current.restart(),
             established,
             current.record().revise(membership.epoch(), views),
-            preparedIndex,
+            preparedPoint,
             current.nomineeIds());
   }
 }

@@ -22,7 +22,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     List<SwapRecord> swapEvents = new ArrayList<>();
     DeploymentEditor editor =
         new DeploymentEditor(current.deployment(), orderedIndex, swapEvents::add);
-    DurabilityEditor views = new DurabilityEditor(current.durability(), orderedIndex);
+    DurabilityEditor views = new DurabilityEditor(current.durability());
     Membership membership = current.membership();
     boolean recovered = false;
     for (Command command : commands) {
@@ -41,7 +41,8 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
             membership = views.commitView(revision, membership, changed);
           }
         }
-        case Command.PrepareView prepare -> views.prepareView(prepare, membership);
+        case Command.PrepareView prepare ->
+            views.prepareView(prepare, membership, SyncPoint.of(orderedIndex, current));
         case Command.CancelView cancel -> views.cancelView(cancel.revision(), membership);
         case Command.Nominate nomination -> views.nominate(nomination);
         case Command.ReportSync _ -> {}
