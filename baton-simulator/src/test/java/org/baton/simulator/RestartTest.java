@@ -268,7 +268,7 @@ final class RestartTest {
               4,
               cluster -> {
                 ModuleSpec module = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos");
-                var unused =
+                var _ =
                     cluster
                         .listActive()
                         .getLast()
