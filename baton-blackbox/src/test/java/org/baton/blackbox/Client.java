@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.baton.api.Artifact;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -121,6 +122,16 @@ final class Client implements Callable<Integer> {
     if (driven) {
       Thread.ofPlatform().daemon().start(this::readInstructions);
     }
+    // The last accepted message of a killed predecessor, and those that it may have sent next.
+    Recorder.findLastAcceptance(outputDirectory, "client" + index)
+        .map(Accepted::id)
+        .ifPresent(
+            id ->
+                LongStream.range(0, 20)
+                    .forEach(
+                        offset ->
+                            unresolvedIds.add(
+                                new MessageId(id.senderId(), id.sequence() + offset))));
     Event outcome = runIncarnation(index == 0 && !join);
     while (outcome instanceof Terminated(Termination termination)
         && termination.cause() != Termination.Cause.FAILED) {

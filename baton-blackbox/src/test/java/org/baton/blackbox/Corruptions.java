@@ -145,6 +145,8 @@ final class Corruptions {
           replaceEvent(
               survivor.findFirst(Finished.class).orElseThrow(),
               new Finished(List.of(ModuleSpec.of(ModuleKind.TOTAL_ORDER, "other"))));
+      case NO_FALSE_ROLLBACK ->
+          appendEvents(new SwapChanged(createSwap("first", SwapRecord.State.ROLLED_BACK)));
       case EVERY_RESULT -> replaceEvent(accepted);
       case CALLBACK_CONTRACT -> replaceEvent(delivery, createEviction(), delivery);
       case PROGRESS -> appendEvents(new TimedOut("a common view"));

@@ -97,6 +97,8 @@ final class GenerationChecks {
         } else {
           preparingId = swap.id().equals(preparingId) ? null : preparingId;
           checkOutcome(history, swap);
+          violations.require(
+              swap.state() != SwapRecord.State.ROLLED_BACK, Check.NO_FALSE_ROLLBACK, history, swap);
         }
       }
     }

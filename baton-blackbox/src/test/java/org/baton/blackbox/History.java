@@ -23,13 +23,10 @@ record History(String name, List<Entry> entries) {
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file :
           files.filter(f -> f.toString().endsWith(Recorder.SUFFIX)).sorted().toList()) {
-        String text = Files.readString(file);
-        // A crash can cut off the last line.
-        String completeLines = text.substring(0, text.lastIndexOf('\n') + 1);
         histories.add(
             new History(
                 directory.relativize(file).toString(),
-                completeLines.lines().parallel().map(Entry::parseLine).toList()));
+                Recorder.readLines(file).parallel().map(Entry::parseLine).toList()));
       }
     }
     return histories;

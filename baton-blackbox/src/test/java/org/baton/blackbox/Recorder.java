@@ -8,6 +8,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.blackbox.Event.Accepted;
 
 /** Appends events to a new file, each with one system call, so that SIGKILL loses none. */
 final class Recorder {
@@ -18,6 +22,30 @@ final class Recorder {
   Recorder(Path directory, String prefix) throws IOException {
     Files.createDirectories(directory);
     output = new FileOutputStream(Files.createTempFile(directory, prefix + "-", SUFFIX).toFile());
+  }
+
+  /** Returns the last acceptance in the newest file with {@code prefix}, if there is one. */
+  static Optional<Accepted> findLastAcceptance(Path directory, String prefix) throws IOException {
+    Optional<Path> newest;
+    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+      newest =
+          files
+              .filter(file -> file.getFileName().toString().startsWith(prefix + "-"))
+              .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+    }
+    if (newest.isEmpty()) {
+      return Optional.empty();
+    }
+    return readLines(newest.get())
+        .filter(line -> line.contains("\"Accepted\""))
+        .reduce((_, later) -> later)
+        .map(line -> (Accepted) Entry.parseLine(line).event());
+  }
+
+  /** Omits a last line that a crash has cut off. */
+  static Stream<String> readLines(Path file) throws IOException {
+    String text = Files.readString(file);
+    return text.substring(0, text.lastIndexOf('\n') + 1).lines();
   }
 
   synchronized Entry append(Event event) {
