@@ -10,6 +10,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,6 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,20 +41,16 @@ import tools.jackson.databind.JsonNode;
 class AdminCommandsTest {
   private static final String GROUP = "orders";
 
-  @TempDir static Path credentials;
+  @TempDir Path credentials;
   @TempDir Path directory;
 
   private final List<Member> members = new CopyOnWriteArrayList<>();
   private volatile Consumer<SwapRecord> swapListener = _ -> {};
 
-  @BeforeAll
-  static void createCredentials() {
-    runCredentials("create", credentials.toString()).assertExitCode(0);
-    runCredentials("issue", credentials.toString(), "release", "--role=operator").assertExitCode(0);
-  }
-
   @BeforeEach
   void startGroup() throws Exception {
+    runCredentials("create", credentials.toString()).assertExitCode(0);
+    runCredentials("issue", credentials.toString(), "release", "--role=operator").assertExitCode(0);
     for (String name : List.of("a", "b", "c")) {
       startMember(name);
     }
@@ -123,6 +119,76 @@ class AdminCommandsTest {
     assertThat(run("history").output()).containsPattern("completed +operator +" + module);
   }
 
+  /** Only the second version reads {@code hop_count}, so the outcomes show which code ran. */
+  @Test
+  void swapsBetweenTwoVersionsOfOneClassAndRecordsTheirHashesAndIndexes() throws Exception {
+    String firstJar = new ExampleJar(directory).build();
+    String secondJar =
+        new ExampleJar(directory)
+            .replaceText(ExampleJar.FACTORY_FILE, "chain_length", "hop_count")
+            .build();
+    Member sender = members.getLast();
+
+    run("swap", "--jar", firstJar, "--parameter=chain_length=2").assertExitCode(0);
+    sender.multicast(new byte[1]).get();
+    assertThat(run("swap", "--jar", firstJar, "--parameter=hop_count=1").assertExitCode(1).output())
+        .contains("hop_count");
+    run("swap", "--jar", secondJar, "--parameter=hop_count=1").assertExitCode(0);
+    sender.multicast(new byte[1]).get();
+    run("rollback").assertExitCode(0);
+
+    JsonNode history = run("history", "--json").assertExitCode(0).parseJson();
+    assertThat(history.findValuesAsString("state"))
+        .containsExactly("COMPLETED", "ABORTED", "COMPLETED", "COMPLETED");
+    assertThat(history.findValuesAsString("index")).containsExactly("0", "1", "1", "2");
+    List<String> hashes = history.findValuesAsString("artifact_hash");
+    assertThat(hashes.get(2)).isNotEqualTo(hashes.getFirst());
+    assertThat(hashes.getLast()).isEqualTo(hashes.getFirst());
+    assertModulesEverywhere(
+        List.of("chain@" + hashes.getFirst().substring(0, 12) + "{chain_length=2}"));
+  }
+
+  @Test
+  void refusesADefectiveJarWithTheCause() throws IOException {
+    List<ModuleSpec> initialModules = members.getFirst().getStatus().modules();
+    String provision = "context.provide(TotalOrder.SERVICE, this);";
+
+    assertBadInput(
+        "Baton-SPI-Version", "swap", "--jar", buildEditedJar(ExampleJar.MANIFEST_FILE, "1", "2"));
+    assertBadInput(
+        "org.baton.spi.ModuleFactory",
+        "swap",
+        "--jar",
+        buildEditedJar(ExampleJar.SERVICE_FILE, "org.example", "# org.example"));
+    assertAborted("TotalOrder", buildEditedJar(ExampleJar.ORDER_FILE, provision, ""));
+    assertAborted(
+        "Runnable",
+        buildEditedJar(
+            ExampleJar.ORDER_FILE,
+            provision,
+            provision
+                + "var none = org.baton.spi.Service.None.class;"
+                + "context.require(org.baton.spi.Service.of(Runnable.class, none, none));"));
+    assertAborted(
+        "chain_length=65", new ExampleJar(directory).build(), "--parameter=chain_length=65");
+
+    assertThat(members.getFirst().getStatus().modules()).isEqualTo(initialModules);
+  }
+
+  @Test
+  void showsRefusedConnectionsOfAnotherGroupInTheStatus() {
+    assertThat(readRefusedHandshakeCount()).isZero();
+    CommandResult.execute(List.of("credentials", "create", directory.toString(), "--group=quotes"))
+        .assertExitCode(0);
+
+    String address = "--address=" + members.getFirst().getSelf().address();
+    CommandResult.execute(
+            List.of("status", address, "--group=quotes", "--credentials=" + directory))
+        .assertExitCode(3);
+
+    await().until(() -> readRefusedHandshakeCount() > 0);
+  }
+
   @Test
   void namesTheRefusingMemberAndPrintsItsReasonAsText() {
     CommandResult swap = run("swap", "heartbeat", "--parameter=timeout_ms=\u001b[2J\nforged");
@@ -180,6 +246,32 @@ class AdminCommandsTest {
     assertThat(run("history").assertExitCode(0).output()).startsWith("no swaps");
   }
 
+  /** Follows the steps in docs/security.md. */
+  @Test
+  void rotatesTheAuthorityWithoutARestart() throws Exception {
+    String jar = new ExampleJar(directory).build();
+    run("swap", "--jar", jar).assertExitCode(0);
+    runCredentials("create", directory.toString()).assertExitCode(0);
+    byte[] newAuthority = Files.readAllBytes(directory.resolve("ca.pem"));
+
+    Files.write(credentials.resolve("ca.pem"), newAuthority, StandardOpenOption.APPEND);
+    for (String name : List.of("member.pem", "member.key", "operator.pem", "operator.key")) {
+      Files.write(credentials.resolve(name), Files.readAllBytes(directory.resolve(name)));
+    }
+    // Each member reads its files again at its own time.
+    await().atMost(Duration.ofSeconds(60)).until(() -> run("swap", "--jar", jar).exitCode() == 0);
+    run("status", "--identity=release").assertExitCode(0);
+    Files.write(credentials.resolve("ca.pem"), newAuthority);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> run("status", "--identity=release").exitCode() == 3);
+
+    Member joiner = startMember("d");
+    assertThat(joiner.multicast(new byte[1]).get()).isInstanceOf(SendResult.Accepted.class);
+    assertThat(joiner.getStatus().modules()).extracting(ModuleSpec::name).contains("chain");
+    assertThat(joiner.getStatus().departures()).isEmpty();
+  }
+
   @Test
   void namesTheCauseOfBadInput() throws IOException {
     Path corruptJar = Files.writeString(directory.resolve("corrupt.jar"), "text");
@@ -194,6 +286,23 @@ class AdminCommandsTest {
     assertBadInput("nobody.pem does not exist", "status", "--identity=nobody");
     assertThat(runCredentials("create", credentials.toString()).assertExitCode(2).errors())
         .contains("never overwritten");
+  }
+
+  private long readRefusedHandshakeCount() {
+    return run("status", "--json").parseJson().at("/status/counters/handshakes_refused").asLong();
+  }
+
+  private String buildEditedJar(String fileName, String target, String replacement)
+      throws IOException {
+    return new ExampleJar(directory).replaceText(fileName, target, replacement).build();
+  }
+
+  private void assertAborted(String expectedCause, String jar, String... options) {
+    List<String> arguments = new ArrayList<>(List.of("swap", "--jar", jar));
+    arguments.addAll(List.of(options));
+    assertThat(run(arguments.toArray(String[]::new)).assertExitCode(1).output())
+        .containsPattern("^aborted: .*on [abc]#")
+        .contains(expectedCause);
   }
 
   private void assertBadInput(String expectedCause, String... arguments) {

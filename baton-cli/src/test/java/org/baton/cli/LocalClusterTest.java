@@ -18,6 +18,8 @@ import tools.jackson.databind.JsonNode;
 /** Runs {@code baton member} processes through {@code baton cluster}. */
 @Timeout(300)
 class LocalClusterTest {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(90);
+
   @TempDir Path directory;
 
   @AfterEach
@@ -67,6 +69,41 @@ class LocalClusterTest {
     assertThat(readStatus().get("departures")).isEmpty();
   }
 
+  /** The handler ignores interrupts and calls no service, so nothing can end its thread. */
+  @Test
+  void rollsBackAHandlerThatNeverReturnsOnAllMembers() throws Exception {
+    Path triggerFile = directory.resolve("trigger");
+    String signature = "public void onDecided(long slotIndex) {";
+    String loop =
+        "if (new java.io.File(\"%s\").exists()) { while (true) {} }".formatted(triggerFile);
+    String jar =
+        new ExampleJar(directory)
+            .replaceText(ExampleJar.ORDER_FILE, signature, signature + loop)
+            .build();
+    run("cluster", "up", "--rate=300").assertExitCode(0);
+    JsonNode initialStatus = readStatus();
+    run("swap", "--jar", jar).assertExitCode(0);
+
+    Files.createFile(triggerFile);
+    awaitStatus(status -> status.path("modules").equals(initialStatus.get("modules")));
+
+    assertThat(run("history").output()).containsPattern("rolled back .*chain@.* on m\\d#.*return");
+    long rollbackIndex = readStatus().get("ordered_index").asLong();
+    for (JsonNode member : initialStatus.at("/view/members")) {
+      String[] options = {
+        "--address=" + member.get("address").asString(),
+        "--group=local",
+        "--credentials=" + directory.resolve("credentials")
+      };
+      await()
+          .atMost(STATUS_TIMEOUT)
+          .until(
+              () ->
+                  readStatus(options).at("/archive/durable_index").asLong() > rollbackIndex + 300);
+      assertThat(readStatus(options).get("view")).isEqualTo(initialStatus.get("view"));
+    }
+  }
+
   @Test
   void sparesAProcessThatReusesARecordedId() throws Exception {
     Process unrelated = new ProcessBuilder("sleep", "300").start();
@@ -94,11 +131,13 @@ class LocalClusterTest {
   }
 
   private void awaitStatus(Predicate<JsonNode> condition) {
-    await().atMost(Duration.ofSeconds(90)).until(this::readStatus, condition);
+    await().atMost(STATUS_TIMEOUT).until(this::readStatus, condition);
   }
 
-  private JsonNode readStatus() {
-    return run("status", "--json").parseJson().path("status");
+  private JsonNode readStatus(String... options) {
+    String[] arguments =
+        Stream.concat(Stream.of("status", "--json"), Stream.of(options)).toArray(String[]::new);
+    return run(arguments).parseJson().path("status");
   }
 
   private static void sendSignal(String signal, JsonNode member) throws Exception {

@@ -29,6 +29,17 @@ final class SimulatorCommandsTest {
   }
 
   @Test
+  void verifyPassesTheExampleJarAndFailsABrokenCopy(@TempDir Path directory) throws IOException {
+    ExampleJar example = new ExampleJar(directory);
+    assertThat(executeArguments("module", "verify", example.build(), "--seeds=4")).isZero();
+    assertThat(output.toString()).contains("chain PASSED");
+
+    example.replaceText(ExampleJar.ORDER_FILE, "log.sendVotes(", "List.of(");
+    assertThat(executeArguments("module", "verify", example.build(), "--seeds=4")).isOne();
+    assertThat(output.toString()).contains("seed 4 FAILED swap_completes");
+  }
+
+  @Test
   void verifyPrintsTheFirstFailingSeedAndItsContract() {
     assertThat(executeCommand("module verify heartbeat --parameter timeout_ms=30000 --seeds 4..6"))
         .isEqualTo(1);
