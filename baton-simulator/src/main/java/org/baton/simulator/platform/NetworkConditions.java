@@ -27,8 +27,5 @@ public record NetworkConditions(
         delayNanos, jitterNanos, bytesPerSecond, loss, duplicate, reorder, retransmits);
   }
 
-  /** Tells whether every frame on an open link arrives in time. */
-  public boolean isReliable() {
-    return lossRate == 0 && reorderRate == 0;
-  }
+  
 }
