@@ -28,6 +28,7 @@ final class DemoCommand implements Callable<Integer> {
       A checker then verifies every delivery of every member.
       """;
 
+  // Swaps are serialized, so that on a slow machine they run later instead of being rejected.
   private static final String SCENARIO =
       """
       {
@@ -40,18 +41,23 @@ final class DemoCommand implements Callable<Integer> {
         "application": {"state_bytes": 1048576},
         "events": [
           {"at_s": 4.3, "action": "swap", "id": "swap-1", "module": "total_order",
+           "repeat": {"count": 1, "every_s": 1.8, "serialize": true},
            "expect": {"outcome": "complete"}},
           {"at_s": 6.3, "action": "swap", "id": "swap-2", "module": "reliable_multicast",
+           "repeat": {"count": 1, "every_s": 1.8, "serialize": true},
            "expect": {"outcome": "complete"}},
           {"at_s": 8.3, "action": "swap", "id": "swap-3", "module": "failure_detector",
+           "repeat": {"count": 1, "every_s": 1.8, "serialize": true},
            "expect": {"outcome": "complete"}},
           {"at_s": 10.3, "action": "swap", "id": "swap-4", "module": "total_order",
+           "repeat": {"count": 1, "every_s": 1.8, "serialize": true},
            "expect": {"outcome": "complete_or_abort"}},
           {"on": "swap_requested", "swap_id": "swap-4", "after_ms": 20,
            "action": "kill", "target": "leader"},
           {"at_s": 12.3, "action": "restart", "target": "all_removed"},
           {"at_s": 17.3, "action": "swap", "id": "swap-5",
            "module": ["total_order", "reliable_multicast", "failure_detector"],
+           "repeat": {"count": 1, "every_s": 1.8, "serialize": true},
            "expect": {"outcome": "complete"}}
         ],
         "expect": {"max_unexpected_evictions": 0, "max_refused_fraction": 0}

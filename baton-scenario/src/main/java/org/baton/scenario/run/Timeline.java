@@ -84,6 +84,8 @@ final class Timeline {
   }
 
   private void runEvent(Event event) throws IOException, InterruptedException {
+    // A trial selection links the code that would otherwise delay the reaction to the trigger.
+    createSelector(event, 0, startNanos).selectMembers(event.selection());
     long firstNanos = awaitTrigger(event) + event.delay().toNanos();
     firedEvents.add(
         new Event(
