@@ -26,6 +26,4 @@ public record NetworkConditions(
     return new NetworkConditions(
         delayNanos, jitterNanos, bytesPerSecond, loss, duplicate, reorder, retransmits);
   }
-
-  
 }

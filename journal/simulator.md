@@ -1,0 +1,92 @@
+# The simulator: what it models, and how well it finds bugs
+
+## Problem
+
+A lost or reordered message needs a rare interleaving of crashes, recoveries and swaps. Real processes
+reach few of those, and cannot replay them. A simulator that passes proves little, though, unless it is
+known to find bugs. This file records both the design and that evidence.
+
+## Design
+
+- **The unit is `StackMember` on a `Platform`,** not the protocol stack alone. That includes the send and
+  delivery queues, state transfer and termination, and lets the scenario runner's checker judge both.
+- **A crashed member still shuts down,** disconnected and with its callbacks hidden. Dropping it would be
+  simpler, but then leaks could be checked only on survivors.
+- **A crash drops half of the member's frames in transit.** Crashes land between events, so otherwise every
+  broadcast would be atomic.
+- **Faults find recoveries without hooks.** The API shows no recovery in progress. A fault instead waits for
+  a control frame whose listener and tag nobody has sent for 150 ms. Its gain was not measured alone.
+- **A handler that never returns** needs real time. A thread handoff for every step was rejected unmeasured,
+  as too slow. A watchdog abandons the handler and interrupts it; if it unwinds, the run continues.
+
+## What is demanded, and what is not
+
+- The first version gave the checker every run. 3 of 600 seeds then failed because crashes had taken the
+  majority of a view that was decided but never announced. Loss of the majority is now judged from the
+  members' status, and counts only injected crashes, so an eviction that strands the group still fails.
+- The 5 s bound for removal was first applied under all faults. 2 of 600 seeds missed it while leaders were
+  paused, starved and cut off in turn. Waiving the bound for such runs would have left three quarters of the
+  seeds unchecked. Instead the 5 s restart after each severe fault, which mattered in 32 of 10,000 seeds.
+- An early run showed a stack trace in a trace, from a seed that passed its safety checks. The stack had
+  masked a throwing built-in module by aborting its swap. With a check for that, 711 of 2,000 seeds failed.
+
+## Bugs found
+
+No seed has shown a lost, doubled or reordered message in the unmodified stack. Seed numbers belong to the
+schedule of their time.
+
+| Found by | Bug |
+| --- | --- |
+| 711 of 2,000 seeds | A trial's log had no epoch yet when `multi-paxos` queried it, so swaps to it aborted. |
+| Seeds 108, 290, 362 | While a crashed member held back collection, all healthy members terminated at twice the retention limit. |
+| Seed 1598 | Lagging members caught up one epoch per 1 to 2 s, because repair forgot the source that had answered. |
+| Seed 1863 | Learning an old decision restarted the timer for refusing sends, which then took 5.7 s. |
+| Seed 20 at 400 members | A member whose four repair neighbors had all crashed stayed behind for 10 s. |
+| Seed 6777 | A voter that was one epoch behind ignored the next epoch's elections. The majority needed it, so the group stalled for 4.4 s. |
+| `module verify` | `rotating-sequencer` lost decisions: 71 pulls in 5.5 s without faults. |
+| Faulty modules | A multicast module that dropped runs was never rolled back. An order module that cut nothing passed its trial. |
+| Seeds 5, 754, 786 | The checker took successive pauses of different members for one period without a majority. |
+
+## Planted bugs
+
+A seed counts only if it breaks an invariant and no internal check fires. Three members, seeds 1 to 300,
+with the first schedule:
+
+| Bug | First seed | Seeds that found it |
+| --- | --- | --- |
+| No duplicate filter | 3 | 249 |
+| A minority decides | 5 | 137 |
+| Blocks freed before every member has them | 4 | 78 |
+| Blocks freed before their delivery | 3 | 49 |
+| Execution past an epoch's end | 19 | 27 |
+| A vote without the blocks | 31 | 7 |
+| Recovery ignores the highest log | 20 | 5 |
+| A minority elects | 53 | 3 |
+| A vote after a promise | 130 | 2 |
+| Votes of an earlier round count | none | 0 |
+
+The last five need two rounds to overlap, which lasts about two round trips. The leader churn profile
+therefore got longer delays, more frequent faults, single messages, and randomly broken directed links,
+all in one change. Its seeds that found each bug, of about 75 before and about 100 after:
+
+| Bug | Before | After | After, five members |
+| --- | --- | --- | --- |
+| Recovery ignores the highest log | 4 | 8 | 7 |
+| A minority elects | 3 | 8 | 7 |
+| A vote after a promise | 1 | 3 | 4 |
+| A vote without the blocks | 4 | 3 | 4 |
+| Votes of an earlier round count | 0 | 0 | 0 |
+
+The counts are small, and the gain is at most about twofold. The stale-vote bug was never found, so it is not
+in `PlantedBugTest`. It probably needs a late vote for the same index and then a second failure before the real
+votes arrive. The simulator gives no evidence about that rule.
+
+## Speed
+
+On a 32-core machine that other work kept at a load of 40 to 330, so only CPU times are meaningful:
+
+| Run | CPU time | Result |
+| --- | --- | --- |
+| 10,000 seeds, 3 to 30 members, 452 million events | 3,549 s | Seed 6777 failed |
+| 20 seeds, 400 members | 812 s | Seed 20 failed |
+| All tests of `baton-simulator`, on two cores | 386 s in user mode | Passed |
