@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * What this member has observed of the others. On a coordinator it covers the whole group.
  *
  * <p>A suspicion, from any member's detector, is only a reason to ping. A member is
- * <b>unresponsive</b> from an unanswered ping until it is heard again.
+ * <b>unresponsive</b> from an unanswered ping, or a long silence, until it is heard again.
  */
 final class HealthTable {
   /** A member whose report is this late is pinged, even if no detector suspects it. */
@@ -110,19 +110,11 @@ final class HealthTable {
     overdueNanos = StatusReporter.getIntervalNanos(roster) + REPORT_SLACK_NANOS;
   }
 
-  /**
-   * Members start to report to this one only now, so their earlier silence means nothing here. The
-   * silences that the leader saw last continue, or frequent role changes could postpone an eviction
-   * forever.
-   */
+  /** Members start to report to this one only now, so their earlier silence means nothing here. */
   void startObserving() {
     restartSilences();
     startNanos = clock.getNanos();
-    boolean inherits = startNanos - leaderSilencesNanos < CONTACT_NANOS;
     for (Entry entry : entries.values()) {
-      long inheritedMillis = inherits ? leaderSilenceMillis.getOrDefault(entry.peer.id(), 0L) : 0;
-      entry.observedSinceNanos -=
-          Math.min(MILLISECONDS.toNanos(inheritedMillis), MAX_INHERITED_NANOS);
       entry.firstUnansweredPingNanos = NONE;
       entry.unresponsive = entry.down;
       entry.responsiveSinceNanos = clock.getNanos();
@@ -276,7 +268,8 @@ final class HealthTable {
     boolean pinged = entry.firstUnansweredPingNanos != NONE;
     if (lastHeardNanos > entry.lastHeardNanos && lastHeardNanos > entry.firstUnansweredPingNanos) {
       recordAnswer(entry, lastHeardNanos);
-    } else if (pinged && nowNanos - entry.firstUnansweredPingNanos > getTimeoutNanos(entry)) {
+    } else if ((pinged && nowNanos - entry.firstUnansweredPingNanos > getTimeoutNanos(entry))
+        || entry.getSilenceNanos(nowNanos) > CONTACT_NANOS) {
       entry.unresponsive = true;
       entry.accusers.clear();
     }
@@ -337,8 +330,19 @@ final class HealthTable {
     }
   }
 
+  /**
+   * A silence in the last checkpoint was observed while a majority was connected, and continues.
+   * Otherwise repeated failovers or outages could postpone an eviction forever.
+   */
   private void restartSilences() {
     observingSinceNanos = clock.getNanos();
-    entries.values().forEach(entry -> entry.observedSinceNanos = observingSinceNanos);
+    for (Entry entry : entries.values()) {
+      Long millis = leaderSilenceMillis.get(entry.peer.id());
+      boolean continues =
+          millis != null && transport.getLastHeardNanos(entry.peer) < leaderSilencesNanos;
+      long inheritedNanos = continues ? MILLISECONDS.toNanos(requireNonNull(millis)) : 0;
+      entry.observedSinceNanos =
+          observingSinceNanos - Math.min(inheritedNanos, MAX_INHERITED_NANOS);
+    }
   }
 }

@@ -48,7 +48,9 @@ final class RecoveryTrigger {
   /** {@code standbyIndex} counts the responsive coordinators ahead of this one. */
   void runAsCoordinator(Roster roster, int standbyIndex, long nowNanos) {
     GroupLog.Progress progress = log.getProgress();
-    long stallNanos = getStallNanos(progress, nowNanos) - standbyIndex * STANDBY_DELAY_NANOS;
+    long standbyDelayNanos =
+        STANDBY_DELAY_NANOS + roster.getMembers().size() * STALL_NANOS_PER_MEMBER;
+    long stallNanos = getStallNanos(progress, nowNanos) - standbyIndex * standbyDelayNanos;
     boolean turnIsLost = health.isUnresponsive(progress.responsibleId());
     long sealedTerm = findSealedTerm(progress, nowNanos);
     if (sealedTerm < 0) {
