@@ -15,6 +15,7 @@ import org.baton.core.state.SyncPoint;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.SnapshotPort;
+import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -53,13 +54,17 @@ final class ArchiveSession {
 
   /** {@code onProgress} runs after each sync, and after a failure. */
   ArchiveSession(
-      LocalMember local, Executor protocolExecutor, SnapshotPort application, Runnable onProgress) {
+      LocalMember local,
+      Clock clock,
+      Executor protocolExecutor,
+      SnapshotPort application,
+      Runnable onProgress) {
     this.local = local;
     this.protocolExecutor = protocolExecutor;
     this.application = application;
     this.onProgress = onProgress;
-    this.entryQueue = new DiskQueue(local.platform(), protocolExecutor);
-    this.snapshotQueue = new DiskQueue(local.platform(), protocolExecutor);
+    this.entryQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    this.snapshotQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
   }
 
   void open(long generation, ArchivePosition start, SyncPoint point) {

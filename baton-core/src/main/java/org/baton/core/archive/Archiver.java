@@ -142,7 +142,7 @@ final class Archiver {
 
   private void openSession(ArchivePosition start, GroupState state, long generation) {
     LOG.info("{} starts to archive after {}", local.self(), start);
-    session = new ArchiveSession(local, protocolExecutor, application, this::reconcile);
+    session = new ArchiveSession(local, clock, protocolExecutor, application, this::reconcile);
     session.open(generation, start, SyncPoint.of(start.lastIndex(), state));
     reportedPoint = SyncPoint.NONE;
     retainedHashes = Set.of();

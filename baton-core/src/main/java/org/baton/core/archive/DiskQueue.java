@@ -5,17 +5,22 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.core.platform.Platform;
+import org.baton.spi.service.Clock;
 
 /** Runs one blocking task at a time off the protocol thread, and notices when it hangs. */
 public final class DiskQueue {
   static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Platform platform;
+  private final Clock clock;
   private final Executor protocolExecutor;
   private boolean busy;
-  private volatile long progressNanos;
+  private long progressNanos;
+  private volatile boolean progressed;
 
-  public DiskQueue(Platform platform, Executor protocolExecutor) {
+  /** Timeouts use {@code clock}, which leaves out a pause of the whole process. */
+  public DiskQueue(Platform platform, Clock clock, Executor protocolExecutor) {
+    this.clock = clock;
     this.platform = platform;
     this.protocolExecutor = protocolExecutor;
   }
@@ -26,7 +31,7 @@ public final class DiskQueue {
       throw new IllegalStateException("a disk task is already running");
     }
     busy = true;
-    recordProgress();
+    progressNanos = clock.getNanos();
     platform
         .getDiskExecutor()
         .execute(
@@ -45,11 +50,15 @@ public final class DiskQueue {
 
   /** Restarts the timeout of a long task. Thread-safe. */
   void recordProgress() {
-    progressNanos = platform.nanoTime();
+    progressed = true;
   }
 
   boolean isHung(Duration timeout) {
-    return busy && platform.nanoTime() - progressNanos > timeout.toNanos();
+    if (progressed) {
+      progressed = false;
+      progressNanos = clock.getNanos();
+    }
+    return busy && clock.getNanos() - progressNanos > timeout.toNanos();
   }
 
   private <T> void finish(Consumer<T> callback, T result) {

@@ -10,6 +10,7 @@ import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +31,7 @@ public final class RecordKeeper {
   RecordKeeper(
       ModuleContext context, LocalMember local, Executor protocolExecutor, Runnable onChange) {
     this.local = local;
-    this.queue = new DiskQueue(local.platform(), protocolExecutor);
+    this.queue = new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.retryTimer = new Timer(context, this::writeIfChanged);
     this.onChange = onChange;
   }

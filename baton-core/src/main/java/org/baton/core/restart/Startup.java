@@ -20,6 +20,7 @@ import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.JarLibrary;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
 import org.slf4j.Logger;
 
 /**
@@ -34,6 +35,7 @@ public final class Startup {
   private final MembershipModule membership;
   private final JarLibrary library;
   private final Group group;
+  private final DiskQueue diskQueue;
 
   public Startup(
       ModuleContext context,
@@ -47,6 +49,8 @@ public final class Startup {
     this.application = application;
     this.membership = membership;
     this.library = library;
+    this.diskQueue =
+        new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.group = context.require(Group.SERVICE);
   }
 
@@ -57,22 +61,21 @@ public final class Startup {
       startAfresh(founder);
       return;
     }
-    new DiskQueue(local.platform(), protocolExecutor)
-        .run(
-            () -> DirectoryContents.read(disk, local),
-            contents -> {
-              if (contents.record().isEmpty()) {
-                startAfresh(founder);
-              } else {
-                onUsedDirectory.accept(contents);
-                membership.join(false);
-              }
-            },
-            cause -> {
-              String reason = cause instanceof IOException ? cause.getMessage() : cause.toString();
-              String detail = "cannot use the data directory " + disk + ": " + reason;
-              membership.terminate(new Termination(Termination.Cause.FAILED, detail));
-            });
+    diskQueue.run(
+        () -> DirectoryContents.read(disk, local),
+        contents -> {
+          if (contents.record().isEmpty()) {
+            startAfresh(founder);
+          } else {
+            onUsedDirectory.accept(contents);
+            membership.join(false);
+          }
+        },
+        cause -> {
+          String reason = cause instanceof IOException ? cause.getMessage() : cause.toString();
+          String detail = "cannot use the data directory " + disk + ": " + reason;
+          membership.terminate(new Termination(Termination.Cause.FAILED, detail));
+        });
   }
 
   /** Replays {@code archive} to the application, and then enters the provisional generation. */
