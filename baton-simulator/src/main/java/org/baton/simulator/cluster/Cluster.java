@@ -275,7 +275,10 @@ public final class Cluster {
     if (!termination.shouldRejoin()) {
       return;
     }
-    if (evictionForbidden) {
+    boolean isJustified =
+        termination.cause() == Termination.Cause.RESTARTED
+            && new ProgressCheck(this).isMajorityLost(member);
+    if (evictionForbidden && !isJustified) {
       reportViolation("no_false_eviction", member + " was evicted: " + termination.detail());
     }
     pendingRejoinCount++;

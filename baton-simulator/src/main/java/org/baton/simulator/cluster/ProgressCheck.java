@@ -111,11 +111,23 @@ public final class ProgressCheck {
             .mapToLong(member -> member.getStatus().view().id())
             .max()
             .orElse(0);
+    return hasCrashedMajoritySince(latestViewId);
+  }
+
+  private boolean hasCrashedMajoritySince(long latestViewId) {
     return cluster.getIncarnations().stream()
         .map(member -> member.getStatus().view())
         .filter(view -> view.id() >= latestViewId && !view.members().isEmpty())
         .distinct()
         .anyMatch(this::hasCrashedMajority);
+  }
+
+  /**
+   * Tells whether half of the latest view that {@code survivor} knows of, or of a later one, has
+   * crashed.
+   */
+  boolean isMajorityLost(SimulatedMember survivor) {
+    return hasCrashedMajoritySince(survivor.getStatus().view().id());
   }
 
   private boolean hasCrashedMajority(View view) {
