@@ -83,6 +83,7 @@ final class Election {
   private final Clock clock;
   private final Supplier<Replica> replica;
   private final Channel<LogMessage> logChannel;
+  private final LogRepair repair;
   private final Channel<Message> channel;
   private final Timer retryTimer;
   private final AdaptiveTimeout retryInterval;
@@ -100,12 +101,14 @@ final class Election {
       ModuleContext context,
       LocalMember local,
       Channel<LogMessage> logChannel,
+      LogRepair repair,
       Supplier<Replica> replica,
       BooleanSupplier hasEntered) {
     this.self = local.self();
     this.clock = context.require(Clock.SERVICE);
     this.replica = replica;
     this.logChannel = logChannel;
+    this.repair = repair;
     this.channel =
         new Channel<>(
             context,
@@ -258,6 +261,9 @@ final class Election {
     if (message.round().epoch() != state.getEpoch()) {
       if (message instanceof Prepare prepare && prepare.round().epoch() < state.getEpoch()) {
         sendChain(source, prepare.round().epoch(), prepare.decidedIndex());
+      } else if (message instanceof Prepare) {
+        // The candidate may need this member for its majority.
+        repair.catchUpFrom(source);
       }
       return;
     }

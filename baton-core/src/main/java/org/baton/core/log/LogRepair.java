@@ -73,9 +73,13 @@ final class LogRepair {
   /** A new epoch has started. If its predecessor had to be pulled, it probably has to be, too. */
   void continueCatchUp() {
     if (catchUpSource != null) {
-      request(catchUpSource, replica.get().getLog().getDecidedIndex() + 1);
+      catchUpFrom(catchUpSource);
       catchUpSource = null;
     }
+  }
+
+  void catchUpFrom(Peer source) {
+    request(source, replica.get().getLog().getDecidedIndex() + 1);
   }
 
   /** There is something to decide, which {@code newHolder} knows of. */
@@ -101,7 +105,7 @@ final class LogRepair {
     Replica state = replica.get();
     Peer source =
         requireNonNull(sources).select(attempt++, holder, state.getRoster().getLeader().id());
-    request(source, state.getLog().getDecidedIndex() + 1);
+    catchUpFrom(source);
     timer.schedule(attempt < RepairSources.CYCLE_LENGTH ? timeout.getNanos() : IDLE_TIMEOUT_NANOS);
   }
 

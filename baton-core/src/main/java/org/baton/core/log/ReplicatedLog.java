@@ -62,8 +62,9 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     this.channel = new Channel<>(context, LogMessage.class, this::onMessage);
     this.commands = new CommandPool(clock);
     this.gate = new ProposalGate(context, lanes, commands);
-    this.election = new Election(context, local, channel, this::getReplica, () -> replica != null);
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
+    this.election =
+        new Election(context, local, channel, repair, this::getReplica, () -> replica != null);
     this.repairEnabled = repairEnabled;
     context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
     context.provide(VoteLog.SERVICE, this);
