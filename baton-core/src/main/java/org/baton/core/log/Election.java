@@ -44,7 +44,7 @@ final class Election {
   private static final long REQUEST_EXPIRY_NANOS = MILLISECONDS.toNanos(300);
 
   /** The slots before the decided index that are sent along with the opening slot. */
-  private static final int OVERLAP_SLOTS = 16;
+  private static final int OVERLAP_SLOTS = 2;
 
   sealed interface Message {
     Round round();
@@ -73,6 +73,7 @@ final class Election {
     Phase phase = Phase.PREPARING;
     List<Command> commands = List.of();
     long deadlineNanos;
+    boolean openingSlotSent;
 
     Candidacy(Round round) {
       this.round = round;
@@ -249,11 +250,27 @@ final class Election {
             best.getKey(),
             new Grant(current.round, best.getValue(), decidedIndex, current.commands));
       }
-      case DECIDING ->
-          logChannel.send(
-              listOthers(), state.readChain(state.getEpoch(), decidedIndex - OVERLAP_SLOTS));
+      case DECIDING -> sendOpeningSlot(current);
     }
     retryTimer.schedule(retryInterval.getNanos());
+  }
+
+  /** A retry is as small as possible, or it would queue behind itself in a large group. */
+  private void sendOpeningSlot(Candidacy current) {
+    Replica state = replica.get();
+    SlotLog log = state.getLog();
+    if (!current.openingSlotSent) {
+      current.openingSlotSent = true;
+      long firstIndex = log.getDecidedIndex() - OVERLAP_SLOTS;
+      logChannel.send(listOthers(), state.readChain(state.getEpoch(), firstIndex));
+      return;
+    }
+    Roster roster = state.getRoster();
+    List<Peer> missingVoters =
+        roster.getVoters().stream()
+            .filter(voter -> state.getTally().getVote(roster.getRank(voter.id())) == 0)
+            .toList();
+    logChannel.send(missingVoters, state.readChain(state.getEpoch(), log.getLastIndex()));
   }
 
   private void onMessage(Peer source, Message message) {
