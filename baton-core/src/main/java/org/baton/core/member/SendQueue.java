@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Numbers this member's messages, and holds them until the protocol thread takes them in runs. */
 final class SendQueue {
   private static final int INITIAL_STAGING_BYTES = 16 << 10;
-  private static final int MAX_IDLE_STAGING_BYTES = 4 << 20;
+  private static final int MAX_IDLE_STAGING_BYTES = 256 << 10;
 
   private record TakenRun(long lastSequence, int byteCount) {}
 

@@ -128,14 +128,15 @@ final class MemberLauncher {
             // Members outnumber cores, so none may size its thread pools for the whole machine.
             "-XX:ActiveProcessorCount=2",
             "-XX:+UseSerialGC",
-            "-XX:+UseTransparentHugePages",
             "-Xmx" + budgetMib + "m",
             "-Xms" + Math.min(budgetMib, 512) + "m",
             "-Xmn" + Math.min(budgetMib / 4, 128) + "m",
             // Otherwise 15 collections in a row copy what startup allocated, at 10 ms each.
             "-XX:MaxTenuringThreshold=1",
-            // Otherwise loading classes triggers full collections.
-            "-XX:MetaspaceSize=256m",
+            // Only a full collection unloads retired modules and their compiled code. This
+            // threshold causes none at startup, and then one for every few dozen jars.
+            "-XX:MetaspaceSize=38m",
+            "-XX:MinMetaspaceFreeRatio=10",
             "-XX:+ExitOnOutOfMemoryError",
             // The counters are a mapped file, whose writeback can stall a safepoint.
             "-XX:-UsePerfData",
@@ -153,7 +154,7 @@ final class MemberLauncher {
     if (workload.scenario().members() > 2 * Runtime.getRuntime().availableProcessors()) {
       // Every JVM compiles the same code. The optimizing compiler would take minutes of the whole
       // machine for that, during which the group would starve (journal/dense-machines.md).
-      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-Xmn32m"));
+      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-Xmn32m", "-XX:+UseTransparentHugePages"));
     }
     if (workload.scenario().limits().resourceGrowth().isPresent()) {
       // Keeps the resident heap constant, so that the rest of the resident memory is native.
