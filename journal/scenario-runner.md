@@ -56,7 +56,18 @@ That leaves two open misses. With 6 members at 20,000 messages/s on an overloade
 worst live heap by 13% (1.7 MB) and native memory by 34% (42 MB); both limits are 10%. In a run with 4 members and
 swaps 50 to 300, the JVM's tracking attributed the growth to compiled code (6 MB), direct buffers (4 MB) and committed
 metaspace (4 MB). On the heap it was 0.3 MB of byte arrays and the swap history, which stops at 128 records; there
-were 52 more classes after 250 more jars. This looks like warm-up, but no run has been long enough to show a plateau.
+were 52 more classes after 250 more jars. The first guess was JIT warm-up.
+
+Two runs with 3 members and all 520 swaps point to late class unloading instead:
+
+| Member | Native memory, swap 50 to 520 | Compiled code |
+| --- | --- | --- |
+| No forced collection between the samples (5 members) | +29 to +41% | 28 to 43 MB (3 measured) |
+| A full collection and a trim about every 120 swaps (1 member) | +6% | 26 to 33 MB, flat from swap 275 |
+
+The serial collector unloads classes only in a full collection, and the raised metaspace threshold postpones that.
+Retired modules' code probably accumulates until the final sample, and its pages then stay resident. A lower threshold,
+or a collector that unloads concurrently, has not been tried. The worst live heap grew by 7% and 11% in these runs.
 
 ## `missing_artifact`
 
