@@ -192,7 +192,9 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
 
   @Override
   public void recover(Command.Recover command, long minimumTerm) {
+    // The slot goes to every member directly, so it carries only what the order module may not.
     List<Command> openingCommands = new ArrayList<>(commands.toList());
+    openingCommands.removeIf(pending -> !(pending instanceof Command.ReportFault));
     openingCommands.add(command);
     election.recover(openingCommands, minimumTerm);
   }
@@ -312,11 +314,15 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     boolean wasKnown = state.getLog().contains(lastSent.getPosition());
     state.merge(chain);
     mergeEarlyPushes();
-    if (source.id() == state.getPromisedRound().ownerId() && state.isElectionPending()) {
+    boolean isElection =
+        source.id() == state.getPromisedRound().ownerId() && state.isElectionPending();
+    if (isElection) {
       election.onOwnerChain();
     }
     if (!state.getLog().contains(lastSent.getPosition())) {
-      if (lastSent.index() > getDecidedIndex()) {
+      if (isElection && chain.slots().getFirst().index() > getDecidedIndex() + 1) {
+        repair.catchUpFrom(source);
+      } else if (lastSent.index() > getDecidedIndex()) {
         expectDecision(source);
       }
     } else if (chain.last().isAfter(state.getLog().getLast())) {
