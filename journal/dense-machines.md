@@ -1,0 +1,60 @@
+# 400 members on one machine
+
+## Problem
+
+The first run of 400 processes on 32 cores had formed 308 members after 5 minutes, at a load
+average of 519. A member has 8% of a core there. An *idle* member used 15%.
+
+All figures are single runs on virtual machines with AMD EPYC cores. "8 cores" is a machine that ran
+nothing else; the 32-core machine also ran builds and simulations.
+
+## Wrong guesses
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| TLS | 64 members on 8 cores, with and without it | 10.5% of a core each, against 10.3%. Not the steady cost |
+| Certificate checks during formation | Profile | The TLS thread used 0.4% |
+| Reflection in the service handles | `-Djdk.reflect.useNativeAccessorOnly` | 10.3% against 10.2% |
+| Frames | Halved the block frames, by removing the cap on the batch interval | 10.4% against 10.5%. No change |
+| The optimizing compiler will fix it | Enabled it | It took 8 s of CPU per member and was still running. Formation took 94 s against 26 s |
+
+The profile was flat: no method above 4%. The cost follows the number of *wake-ups*, about 750 µs
+each. We infer that a thread which shares a core with a dozen other JVMs starts every wake-up with
+cold caches; we did not confirm that with hardware counters. The scheduler then batches by itself,
+but only by saturating the machine, and a coordinator that needs 30% of a core gets its fair 8%.
+
+## What helped
+
+**Spacing wake-ups** (`WakeUpModerator`). The protocol thread measures how late its timed waits end,
+and sleeps for a multiple of that between polls. 100 members on 8 cores, 3,000 messages/s, TLS:
+
+| Multiple | Formation | Wake-ups/s | Time runnable but waiting | p50 at 20 s |
+| --- | --- | --- | --- | --- |
+| 0 | 85 s | not sampled | not sampled | 3,899 ms, with three leader changes |
+| 5 | 47 s | 75 | 22% | 133 ms |
+| 10 | 45 s | 72 | 14% | 180 ms |
+| 25 | 48 s | 56 | 6% | 199 ms |
+
+We chose 20, for the coordinators' headroom. With it, the first-tier compiler alone, an AOT cache and
+slower heartbeats on crowded hosts, 400 members formed in about 60 s. Those four were not measured
+separately at 400.
+
+**Removing positive feedback.** The group then ran, but any disturbance became a collapse of 35 s or
+more. Each cause was a repair that adds load exactly when there is too much:
+
+| Feedback | Evidence | Fix |
+| --- | --- | --- |
+| A late member asked random members for blocks, and each needed a TLS handshake | 257 connections per member, where the overlays need about 40 | Only about 32 members at a time go beyond their neighbors. The start-up transient fell from 35 s to 15 s |
+| A starved coordinator pinged every late member ten times a second | 284,000 frames from one member, against 69,000 in a better run | A ping timeout that follows the response time, and a ping budget |
+| Fixed relay timeouts of 15 ms started every fallback on every slot | Read in the code | `RelayTimeout` follows the time to a decision |
+| An election sent 16 slots and all pending commands to everyone, on every retry | Simulator, 400 members: the candidate's uplink filled, and recovery never finished | Small opening slots, and retries only to missing voters |
+
+The first fix went too far: after 45% of the members crashed, 4% of the survivors had no live
+neighbor and almost never asked anyone else. Neighbors now answer even when they have nothing, so
+their silence is evidence.
+
+## Where it stands
+
+See [the baseline](baseline.md). The machine is still near saturation at 5,000 messages/s, and new
+code or new links cost seconds. The limit is the per-process cost of a wake-up, not bandwidth. Members
+of one host must share blocks *and* control traffic before this configuration can carry the full load.
