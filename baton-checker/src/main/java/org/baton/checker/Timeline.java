@@ -267,10 +267,27 @@ public final class Timeline {
   /** Returns the last view that {@code member} installed, and the later ones that contain it. */
   private List<GroupView> listCandidateViews(Incarnation member, long timeNanos) {
     long ownId = member.getViewIdAt(timeNanos);
-    long latestId = findViewAt(timeNanos + VIEW_DELIVERY_NANOS).map(GroupView::id).orElse(ownId);
+    long latestId =
+        Math.max(
+            findViewAt(timeNanos + VIEW_DELIVERY_NANOS).map(GroupView::id).orElse(ownId),
+            findQueuedViewId(member, timeNanos));
     return views.subMap(ownId, true, Math.max(ownId, latestId), true).values().stream()
         .filter(view -> view.contains(member))
         .toList();
+  }
+
+  /**
+   * Returns the last view that a slowed callback may have kept in the delivery queue of {@code
+   * member}, or 0. Only a view that this member was the first to install can be hidden that way.
+   */
+  private long findQueuedViewId(Incarnation member, long timeNanos) {
+    return member.getSlowSpans().stream()
+        .filter(slow -> slow.contains(timeNanos))
+        .flatMap(slow -> findViewAt(slow.endNanos() + VIEW_DELIVERY_NANOS).stream())
+        .filter(view -> view.installer().equals(member))
+        .mapToLong(GroupView::id)
+        .max()
+        .orElse(0);
   }
 
   /** Returns since when {@code member} has heard only a minority of {@code view}, if that is so. */
