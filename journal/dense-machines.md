@@ -39,6 +39,10 @@ We chose 20, for the coordinators' headroom. With it, the first-tier compiler al
 slower heartbeats on crowded hosts, 400 members formed in about 60 s. Those four were not measured
 separately at 400.
 
+It was first on by default. Then a run of 12 members on a machine that was 39% idle showed a median
+latency of up to 300 ms: the hypervisor stole 23% of the time, which also makes waits late. It is now
+a switch, `-Dbaton.moderateWakeUps=true`, that the scenario runner sets above two members a core.
+
 **Removing positive feedback.** The group then ran, but any disturbance became a collapse of 35 s or
 more. Each cause was a repair that adds load exactly when there is too much:
 

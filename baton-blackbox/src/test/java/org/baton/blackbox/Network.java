@@ -93,7 +93,7 @@ final class Network implements AutoCloseable {
       Process holder = holdNamespace(enterNamespace(router), "-n");
       holders.add(holder);
       String link = "client" + index;
-      String gateway = "10.77." + index + ".1";
+      String gateway = "198.19." + index + ".1";
       runScript(
           router,
           List.of(
@@ -124,7 +124,7 @@ final class Network implements AutoCloseable {
   }
 
   private static String formatHost(int index) {
-    return "10.77." + index + ".2";
+    return "198.19." + index + ".2";
   }
 
   private static Process holdNamespace(List<String> prefix, String flags) throws IOException {

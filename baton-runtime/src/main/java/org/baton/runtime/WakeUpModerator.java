@@ -14,6 +14,13 @@ import java.util.concurrent.locks.LockSupport;
  * machine with idle cores that is microseconds, and nothing is delayed.
  */
 final class WakeUpModerator {
+  /**
+   * Lets a dozen members share each core. It is off by default, because a hypervisor's steal time
+   * also makes waits late, and then raises latency tenfold on a machine with idle cores. Turn it on
+   * when members outnumber cores. See journal/dense-machines.md.
+   */
+  private static final boolean ENABLED = Boolean.getBoolean("baton.moderateWakeUps");
+
   private static final long UNCONTENDED_LATENESS_NANOS = MICROSECONDS.toNanos(300);
   private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_PERIOD_NANOS = MILLISECONDS.toNanos(40);
@@ -34,6 +41,9 @@ final class WakeUpModerator {
 
   /** Returns the time until the next wake-up is due, or a value of at most 0. */
   long getDelayNanos() {
+    if (!ENABLED) {
+      return 0;
+    }
     long periodNanos = PERIOD_FACTOR * (latenessNanos - UNCONTENDED_LATENESS_NANOS);
     return lastWakeUpNanos + Math.min(periodNanos, MAX_PERIOD_NANOS) - System.nanoTime();
   }

@@ -154,7 +154,12 @@ final class MemberLauncher {
     if (workload.scenario().members() > 2 * Runtime.getRuntime().availableProcessors()) {
       // Every JVM compiles the same code. The optimizing compiler would take minutes of the whole
       // machine for that, during which the group would starve (journal/dense-machines.md).
-      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-Xmn32m", "-XX:+UseTransparentHugePages"));
+      options.addAll(
+          List.of(
+              "-XX:TieredStopAtLevel=1",
+              "-Xmn32m",
+              "-XX:+UseTransparentHugePages",
+              "-Dbaton.moderateWakeUps=true"));
     }
     if (workload.scenario().limits().resourceGrowth().isPresent()) {
       // Keeps the resident heap constant, so that the rest of the resident memory is native.
