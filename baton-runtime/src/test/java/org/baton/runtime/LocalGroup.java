@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.WeakHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,7 +43,7 @@ final class LocalGroup implements AfterEachCallback {
   /** If set, each member that starts later gets a data directory in it. */
   Path dataRoot;
 
-  private final Map<RecordingApplication, MemberConfig> configs = new HashMap<>();
+  private final Map<RecordingApplication, MemberConfig> configs = new WeakHashMap<>();
   private final List<RecordingApplication> applications = new ArrayList<>();
   private final Map<Peer, Platform> platforms = new HashMap<>();
 
