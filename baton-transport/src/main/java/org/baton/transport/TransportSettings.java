@@ -20,9 +20,9 @@ record TransportSettings(
     QueueLimits controlLimits,
     QueueLimits bulkLimits) {
 
-  /** One arena of 4 MiB chunks: Netty's default of two arenas per core multiplies the footprint. */
+  /** One arena of 2 MiB chunks: Netty's default of two arenas per core multiplies the footprint. */
   private static final ByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(true, 1, 1, 8192, 9, 0, 0, false);
+      new PooledByteBufAllocator(true, 1, 1, 8192, 8, 0, 0, false);
 
   /** A blocking host name lookup. */
   interface NameResolver {
