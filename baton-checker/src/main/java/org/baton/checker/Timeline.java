@@ -278,16 +278,28 @@ public final class Timeline {
 
   /**
    * Returns the last view that a slowed callback may have kept in the delivery queue of {@code
-   * member}, or 0. Only a view that this member was the first to install can be hidden that way.
+   * member}, or 0. Only a view that this member was the first to install can be hidden that way,
+   * and only once each member that it removes without an eviction has stopped or asked to leave.
    */
   private long findQueuedViewId(Incarnation member, long timeNanos) {
     return member.getSlowSpans().stream()
         .filter(slow -> slow.contains(timeNanos))
-        .flatMap(slow -> findViewAt(slow.endNanos() + VIEW_DELIVERY_NANOS).stream())
+        .map(
+            slow ->
+                viewsByTime.subMap(timeNanos, true, slow.endNanos() + VIEW_DELIVERY_NANOS, true))
+        .flatMap(queued -> queued.values().stream())
         .filter(view -> view.installer().equals(member))
+        .filter(view -> haveDeparturesBegun(view, timeNanos))
         .mapToLong(GroupView::id)
         .max()
         .orElse(0);
+  }
+
+  private boolean haveDeparturesBegun(GroupView view, long timeNanos) {
+    return members.stream()
+        .filter(member -> findRemoval(member).filter(view::equals).isPresent())
+        .filter(member -> findEviction(member).isEmpty())
+        .allMatch(member -> Math.min(member.getStopNanos(), member.getLeaveNanos()) <= timeNanos);
   }
 
   /** Returns since when {@code member} has heard only a minority of {@code view}, if that is so. */

@@ -133,6 +133,59 @@ class MembershipCheckTest extends CheckerTestBase {
     assertNoViolation();
   }
 
+  private void startPairWithBlockedMember() {
+    startGroup(2);
+    group.logFault(Fault.Kind.SLOW_CONSUMER, 0);
+    group.advance(100);
+  }
+
+  private void leaveAndStopPeer() {
+    var _ = group.get(1).recorder.leave();
+    group.advance(100);
+    group.kill(1);
+  }
+
+  private List<Sent> acceptSendsOfBlockedMember() {
+    List<Sent> pending = group.runStalled(100, group.select(0), null);
+    group.get(0).acceptAll();
+    group.advance(2000);
+    return pending;
+  }
+
+  private void unblockAndInstallView(List<Sent> pending) {
+    group.logFault(Fault.Kind.SLOW_CONSUMER_END, 0);
+    group.installView(group.active);
+    group.deliverAndAccept(pending);
+  }
+
+  @Test
+  void blockedMemberMayAcceptInAQueuedView() {
+    startPairWithBlockedMember();
+    leaveAndStopPeer();
+    unblockAndInstallView(acceptSendsOfBlockedMember());
+    assertNoViolation();
+  }
+
+  @Test
+  void blockedMinorityMustNotCommitAView() {
+    startPairWithBlockedMember();
+    group.kill(1);
+    unblockAndInstallView(acceptSendsOfBlockedMember());
+    assertViolation(MAJORITY_REQUIRED, "committed view");
+  }
+
+  @Test
+  void queuedViewDoesNotExcuseAnEarlierAcceptance() {
+    startPairWithBlockedMember();
+    group.partition(1);
+    List<Sent> pending = acceptSendsOfBlockedMember();
+    heal(1);
+    group.advance(100);
+    leaveAndStopPeer();
+    unblockAndInstallView(pending);
+    assertViolation(MAJORITY_REQUIRED, "had it accepted");
+  }
+
   private void heal(Integer... isolated) {
     group.logFault(Fault.Kind.HEAL);
     group.active.addAll(group.select(isolated));
