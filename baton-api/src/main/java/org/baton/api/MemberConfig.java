@@ -1,5 +1,6 @@
 package org.baton.api;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param dataDirectory where this member keeps its views and its archive; empty if memory-only
  * @param archiveMembers how many members of a new group archive; a joiner adopts the group's number
  * @param snapshotIntervalBytes the archived bytes after which an archive member takes a snapshot
+ * @param compression how this member compresses the blocks that it writes
+ * @param sharedMemoryDirectory where members of one host share blocks; empty if this one does not
  */
 public record MemberConfig(
     String group,
@@ -37,7 +40,9 @@ public record MemberConfig(
     long retentionBytes,
     Optional<Path> dataDirectory,
     int archiveMembers,
-    long snapshotIntervalBytes) {
+    long snapshotIntervalBytes,
+    Compression compression,
+    Optional<Path> sharedMemoryDirectory) {
 
   public MemberConfig {
     seeds = List.copyOf(seeds);
@@ -96,6 +101,9 @@ public record MemberConfig(
     private boolean memoryOnly;
     private int archiveMembers = 3;
     private long snapshotIntervalBytes = 256 << 20;
+    private Compression compression = Compression.ZSTD;
+    private Optional<Path> sharedMemoryDirectory =
+        Optional.of(Path.of("/dev/shm")).filter(Files::isDirectory);
 
     private Builder(String group, String bindAddress) {
       requireAddress("bindAddress", bindAddress);
@@ -189,6 +197,27 @@ public record MemberConfig(
       return this;
     }
 
+    /** Default: {@link Compression#ZSTD}. */
+    public Builder compression(Compression value) {
+      compression = value;
+      return this;
+    }
+
+    /**
+     * A directory on a memory file system. Members share blocks there if they have the same group,
+     * host and user. Default: /dev/shm, where it exists.
+     */
+    public Builder sharedMemoryDirectory(Path value) {
+      sharedMemoryDirectory = Optional.of(value);
+      return this;
+    }
+
+    /** Makes this member receive every block over the network. */
+    public Builder disableSharedMemory() {
+      sharedMemoryDirectory = Optional.empty();
+      return this;
+    }
+
     public MemberConfig build() {
       require(
           memoryOnly == (dataDirectory == null),
@@ -209,7 +238,9 @@ public record MemberConfig(
           retentionBytes,
           Optional.ofNullable(dataDirectory),
           archiveMembers,
-          snapshotIntervalBytes);
+          snapshotIntervalBytes,
+          compression,
+          sharedMemoryDirectory);
     }
   }
 }

@@ -9,12 +9,18 @@ import static java.util.Objects.requireNonNull;
  * @param name the label that operators see
  * @param host the failure domain
  * @param address where other members connect, as {@code host:port}
+ * @param sharedMemoryId equal on members that share memory, and 0 on a member that shares none
  */
-public record Peer(long id, String name, String host, String address) {
+public record Peer(long id, String name, String host, String address, long sharedMemoryId) {
   public Peer {
     requireNonNull(name, "name");
     requireNonNull(host, "host");
     requireNonNull(address, "address");
+  }
+
+  /** Creates a member that shares no memory. */
+  public Peer(long id, String name, String host, String address) {
+    this(id, name, host, address, 0);
   }
 
   @Override

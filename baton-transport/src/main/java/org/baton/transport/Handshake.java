@@ -152,10 +152,13 @@ final class Handshake {
     output.writeUTF(peer.name());
     output.writeUTF(peer.host());
     output.writeUTF(peer.address());
+    output.writeLong(peer.sharedMemoryId());
   }
 
   private static Peer readPeer(DataInput input) throws IOException {
-    Peer peer = new Peer(input.readLong(), input.readUTF(), input.readUTF(), input.readUTF());
+    Peer peer =
+        new Peer(
+            input.readLong(), input.readUTF(), input.readUTF(), input.readUTF(), input.readLong());
     if (peer.id() == Network.ANY_ID) {
       throw new RefusedException("peer id " + Network.ANY_ID + " is reserved");
     }

@@ -132,6 +132,8 @@ final class MemberDaemon {
         config.retentionBytes(),
         config.dataDirectory(),
         config.archiveMembers(),
-        config.snapshotIntervalBytes());
+        config.snapshotIntervalBytes(),
+        config.compression(),
+        config.sharedMemoryDirectory());
   }
 }

@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.baton.api.Compression;
+import org.baton.core.platform.Network;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.spi.service.BlockId;
 
@@ -14,7 +16,7 @@ import org.baton.spi.service.BlockId;
  * <pre>
  * offset  size    field
  *      0     4    CRC32C of all following bytes
- *      4     4    encoding of the messages: 0, uncompressed
+ *      4     4    compression of the messages: 0 none, 1 an LZ4 block, 2 a Zstandard frame
  *      8     8    writer id
  *     16     8    sequence in the writer's lane
  *     24     4    run count
@@ -22,37 +24,41 @@ import org.baton.spi.service.BlockId;
  *    ...          per run, per message: length (4), payload
  * </pre>
  *
- * <p>The run headers let the protocol thread order a block without reading its messages.
+ * <p>The run headers let the protocol thread order a block without decompressing its messages.
  */
 public final class Block {
-  private static final int ENCODING_OFFSET = 4;
+  private static final int COMPRESSION_OFFSET = 4;
   private static final int WRITER_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
   private static final int RUN_COUNT_OFFSET = 24;
   private static final int HEADER_BYTES = 28;
   private static final int RUN_HEADER_BYTES = 24;
-  private static final int UNCOMPRESSED = 0;
+  private static final Compression[] COMPRESSIONS = Compression.values();
 
   private final BlockId id;
   private final ByteBuf bytes;
-  private final ByteBuffer headers;
-  private final ByteBuffer deliveryBuffer;
+  private final ByteBuffer view;
+  private final Compression compression;
+
+  /** Where each run starts in the uncompressed messages, followed by where the last one ends. */
   private final int[] runOffsets;
 
   private Block(ByteBuf bytes, ByteBuffer view) {
     this.bytes = bytes;
-    this.headers = view;
-    this.deliveryBuffer = view.asReadOnlyBuffer();
+    this.view = view;
     this.id = new BlockId(view.getLong(WRITER_OFFSET), view.getLong(SEQUENCE_OFFSET));
-    this.runOffsets = new int[view.getInt(RUN_COUNT_OFFSET)];
-    long offset = HEADER_BYTES + (long) RUN_HEADER_BYTES * runOffsets.length;
-    for (int i = 0; i < runOffsets.length; i++) {
-      runOffsets[i] = (int) offset;
-      offset += Integer.toUnsignedLong(view.getInt(getRunHeaderOffset(i) + 20));
+    this.compression = COMPRESSIONS[view.getInt(COMPRESSION_OFFSET)];
+    this.runOffsets = new int[view.getInt(RUN_COUNT_OFFSET) + 1];
+    long messageBytes = 0;
+    for (int i = 1; i < runOffsets.length; i++) {
+      messageBytes += Integer.toUnsignedLong(view.getInt(getRunHeaderOffset(i - 1) + 20));
+      runOffsets[i] = (int) messageBytes;
     }
-    if (offset != view.limit()) {
+    if (isCompressed()
+        ? messageBytes > Network.MAX_FRAME_BYTES
+        : messageBytes != view.limit() - getMessagesOffset()) {
       throw new MalformedMessageException(
-          id + " has " + view.limit() + " bytes, but its run headers describe " + offset);
+          id + " has " + view.limit() + " bytes, but its runs claim " + messageBytes);
     }
   }
 
@@ -75,10 +81,10 @@ public final class Block {
     }
     ByteBuf bytes = writeHeader(id, runCount, contentBytes, allocator);
     for (Block part : parts) {
-      part.copyRange(HEADER_BYTES, getRunHeaderOffset(part.getRunCount()), bytes);
+      part.copyRange(HEADER_BYTES, part.getMessagesOffset(), bytes);
     }
     for (Block part : parts) {
-      part.copyRange(getRunHeaderOffset(part.getRunCount()), part.getByteCount(), bytes);
+      part.copyRange(part.getMessagesOffset(), part.getByteCount(), bytes);
     }
     return seal(bytes);
   }
@@ -98,17 +104,46 @@ public final class Block {
     if (view.getInt(0) != computeChecksum(view)) {
       throw new MalformedMessageException(peekId(bytes) + " has a wrong checksum");
     }
-    int encoding = view.getInt(ENCODING_OFFSET);
+    int compression = view.getInt(COMPRESSION_OFFSET);
     int runCount = view.getInt(RUN_COUNT_OFFSET);
-    if (encoding != UNCOMPRESSED
+    if (compression < 0
+        || compression >= COMPRESSIONS.length
         || runCount < 0
         || runCount > (view.limit() - HEADER_BYTES) / RUN_HEADER_BYTES) {
       throw new MalformedMessageException(
-          peekId(bytes) + " has encoding " + encoding + " and " + runCount + " runs");
+          peekId(bytes) + " has compression " + compression + " and " + runCount + " runs");
     }
     Block block = new Block(bytes, view);
     bytes.retain();
     return block;
+  }
+
+  /** Returns a compressed copy of this uncompressed block. */
+  Block compress(Compression algorithm) {
+    int capacity = Compressors.getMaxCompressedBytes(getMessageBytes());
+    ByteBuf scratch = bytes.alloc().buffer(capacity, capacity);
+    try {
+      scratch.writerIndex(
+          Compressors.compress(algorithm, sliceMessages(), scratch.nioBuffer(0, capacity)));
+      int byteCount = getMessagesOffset() + scratch.readableBytes();
+      ByteBuf copy = bytes.alloc().buffer(byteCount, byteCount);
+      copyRange(0, getMessagesOffset(), copy);
+      return seal(copy.setInt(COMPRESSION_OFFSET, algorithm.ordinal()).writeBytes(scratch));
+    } finally {
+      scratch.release();
+    }
+  }
+
+  /** Returns the uncompressed messages in a new buffer. */
+  ByteBuf decompressMessages() {
+    int byteCount = getMessageBytes();
+    ByteBuf messages = bytes.alloc().buffer(byteCount, byteCount);
+    try {
+      Compressors.decompress(compression, sliceMessages(), messages.nioBuffer(0, byteCount));
+      return messages.writerIndex(byteCount).retain();
+    } finally {
+      messages.release();
+    }
   }
 
   public BlockId getId() {
@@ -116,39 +151,41 @@ public final class Block {
   }
 
   public int getRunCount() {
-    return runOffsets.length;
+    return runOffsets.length - 1;
   }
 
   public long getSenderId(int runIndex) {
-    return headers.getLong(getRunHeaderOffset(runIndex));
+    return view.getLong(getRunHeaderOffset(runIndex));
   }
 
   public long getFirstSequence(int runIndex) {
-    return headers.getLong(getRunHeaderOffset(runIndex) + 8);
+    return view.getLong(getRunHeaderOffset(runIndex) + 8);
   }
 
   public int getMessageCount(int runIndex) {
-    return headers.getInt(getRunHeaderOffset(runIndex) + 16);
+    return view.getInt(getRunHeaderOffset(runIndex) + 16);
   }
 
-  /** Returns where the run's messages start in {@link #getDeliveryBuffer}. */
-  public int getRunOffset(int runIndex) {
+  /** Returns where a run starts in the uncompressed messages. The run count gives their end. */
+  int getRunOffset(int runIndex) {
     return runOffsets[runIndex];
   }
 
-  public byte[] copyMessages(int runIndex) {
-    byte[] messages = new byte[headers.getInt(getRunHeaderOffset(runIndex) + 20)];
-    headers.get(runOffsets[runIndex], messages);
-    return messages;
+  boolean isCompressed() {
+    return compression != Compression.NONE;
   }
 
-  /** Returns a read-only view whose position and limit belong to the delivery thread. */
-  public ByteBuffer getDeliveryBuffer() {
-    return deliveryBuffer;
+  /** Returns the messages as they are stored, which may be compressed. Thread-safe. */
+  ByteBuffer sliceMessages() {
+    return view.slice(getMessagesOffset(), view.limit() - getMessagesOffset());
+  }
+
+  int getUncompressedByteCount() {
+    return getMessagesOffset() + getMessageBytes();
   }
 
   public int getByteCount() {
-    return headers.limit();
+    return view.limit();
   }
 
   ByteBuf getBytes() {
@@ -159,6 +196,14 @@ public final class Block {
     bytes.release();
   }
 
+  private int getMessagesOffset() {
+    return getRunHeaderOffset(getRunCount());
+  }
+
+  private int getMessageBytes() {
+    return runOffsets[getRunCount()];
+  }
+
   private void copyRange(int start, int end, ByteBuf destination) {
     destination.writeBytes(bytes, bytes.readerIndex() + start, end - start);
   }
@@ -166,7 +211,7 @@ public final class Block {
   private static ByteBuf writeHeader(
       BlockId id, int runCount, int contentBytes, ByteBufAllocator allocator) {
     ByteBuf bytes = allocator.buffer(HEADER_BYTES + contentBytes, HEADER_BYTES + contentBytes);
-    bytes.writeInt(0).writeInt(UNCOMPRESSED);
+    bytes.writeInt(0).writeInt(Compression.NONE.ordinal());
     return bytes.writeLong(id.writerId()).writeLong(id.sequence()).writeInt(runCount);
   }
 
@@ -187,7 +232,7 @@ public final class Block {
 
   private static int computeChecksum(ByteBuffer view) {
     CRC32C checksum = new CRC32C();
-    checksum.update(view.duplicate().position(ENCODING_OFFSET));
+    checksum.update(view.duplicate().position(COMPRESSION_OFFSET));
     return (int) checksum.getValue();
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.core.system.BatchPacer;
+import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.BlockId;
@@ -20,6 +21,9 @@ final class LaneWriter {
   private final Clock clock;
   private final Timer timer;
   private final Consumer<Block> output;
+  private final CompressionPolicy compression;
+  private final Counters.Counter uncompressedBytes;
+  private final Counters.Counter writtenBytes;
   private final BatchPacer pacer = new BatchPacer();
   private final List<Block> pendingRuns = new ArrayList<>();
   private int pendingBytes;
@@ -32,6 +36,9 @@ final class LaneWriter {
     this.clock = context.require(Clock.SERVICE);
     this.timer = new Timer(context, this::writeBlock);
     this.output = output;
+    this.compression = new CompressionPolicy(local.config().compression());
+    this.uncompressedBytes = local.counters().register("block_bytes_uncompressed");
+    this.writtenBytes = local.counters().register("block_bytes_written");
   }
 
   BatchPacer getPacer() {
@@ -74,7 +81,10 @@ final class LaneWriter {
   }
 
   private void writeBlock() {
-    Block block = Block.merge(new BlockId(selfId, ++writtenPosition), pendingRuns, allocator);
+    BlockId id = new BlockId(selfId, ++writtenPosition);
+    Block block = compression.compressIfSmaller(Block.merge(id, pendingRuns, allocator));
+    uncompressedBytes.add(block.getUncompressedByteCount());
+    writtenBytes.add(block.getByteCount());
     discardPendingRuns();
     pacer.recordBatch(clock.getNanos());
     output.accept(block);

@@ -9,6 +9,7 @@ import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
+import org.baton.core.block.BlockReader;
 import org.baton.core.block.SealedRun;
 import org.baton.core.state.Command;
 
@@ -66,25 +67,30 @@ public final class ExecutedSlot {
   /** Called on the protocol thread, before the application has consumed this slot. */
   public List<CopiedRun> copyRuns() {
     List<CopiedRun> copies = new ArrayList<>(runs.size());
-    for (DeliveredRun run : runs) {
-      Block block = run.block();
-      copies.add(
-          new CopiedRun(
-              run.sender(),
-              block.getFirstSequence(run.runIndex()),
-              block.getMessageCount(run.runIndex()),
-              block.copyMessages(run.runIndex())));
+    try (BlockReader reader = new BlockReader()) {
+      for (DeliveredRun run : runs) {
+        Block block = run.block();
+        ByteBuffer messages = reader.readRun(block, run.runIndex());
+        byte[] bytes = new byte[messages.remaining()];
+        messages.get(bytes);
+        copies.add(
+            new CopiedRun(
+                run.sender(),
+                block.getFirstSequence(run.runIndex()),
+                block.getMessageCount(run.runIndex()),
+                bytes));
+      }
     }
     return copies;
   }
 
   /** Runs the callbacks. Called at most once, on the delivery thread. */
-  public void deliverTo(Application application) {
+  public void deliverTo(Application application, BlockReader reader) {
     eventsBefore.forEach(event -> event.accept(application));
     if (!runs.isEmpty()) {
-      Cursor cursor = new Cursor(firstIndex, runs.getFirst());
+      Cursor cursor = new Cursor(firstIndex, runs.getFirst().sender());
       for (DeliveredRun run : runs) {
-        cursor.deliverRun(run, application);
+        cursor.deliverRun(run, reader.readRun(run.block(), run.runIndex()), application);
       }
     }
     eventsAfter.forEach(event -> event.accept(application));
@@ -92,23 +98,24 @@ public final class ExecutedSlot {
 
   /** Presents each message in turn, without copying or allocating. */
   private static final class Cursor implements Message {
+    private static final ByteBuffer NO_PAYLOAD = ByteBuffer.allocate(0);
+
     private long index;
     private long sequence;
     private Peer sender;
-    private ByteBuffer payload;
+    private ByteBuffer payload = NO_PAYLOAD;
 
-    Cursor(long firstIndex, DeliveredRun firstRun) {
+    Cursor(long firstIndex, Peer firstSender) {
       index = firstIndex;
-      sender = firstRun.sender();
-      payload = firstRun.block().getDeliveryBuffer();
+      sender = firstSender;
     }
 
-    void deliverRun(DeliveredRun run, Application application) {
+    void deliverRun(DeliveredRun run, ByteBuffer messages, Application application) {
       Block block = run.block();
       sender = run.sender();
-      payload = block.getDeliveryBuffer();
+      payload = messages;
       sequence = block.getFirstSequence(run.runIndex());
-      int offset = block.getRunOffset(run.runIndex());
+      int offset = messages.position();
       for (int remaining = block.getMessageCount(run.runIndex()); remaining > 0; remaining--) {
         int length = payload.clear().order(ByteOrder.BIG_ENDIAN).getInt(offset);
         offset += SealedRun.LENGTH_BYTES;

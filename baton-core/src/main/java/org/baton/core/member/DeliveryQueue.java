@@ -15,6 +15,7 @@ import org.baton.api.Roles;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.core.block.BlockReader;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.restart.RecoveryPort;
 import org.baton.core.text.PlainTextLogger;
@@ -64,6 +65,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private volatile @Nullable Restart unannouncedRestart;
 
   // Confined to the delivery thread.
+  private final BlockReader reader = new BlockReader();
   private SnapshotPosition position = new SnapshotPosition(0, 0);
   private boolean joined;
 
@@ -147,6 +149,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     finalStep =
         () -> {
           try {
+            reader.close();
             releaseBlocks.run();
           } finally {
             try {
@@ -209,7 +212,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   /** A slot at or below the position is already part of the restored snapshot. */
   private void consumeSlot(ExecutedSlot slot) {
     if (slot.getSlotIndex() > position.slotIndex()) {
-      slot.deliverTo(filter);
+      slot.deliverTo(filter, reader);
       position = new SnapshotPosition(slot.getSlotIndex(), slot.getLastIndex());
     }
     consumedSlot = slot.getSlotIndex();

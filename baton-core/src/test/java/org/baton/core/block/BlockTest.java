@@ -9,10 +9,16 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.baton.api.Compression;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.spi.service.BlockId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BlockTest {
   private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false);
@@ -29,8 +35,68 @@ class BlockTest {
     assertThat(received.getRunCount()).isEqualTo(2);
     assertThat(received.getSenderId(1)).isEqualTo(2);
     assertThat(received.getFirstSequence(1)).isEqualTo(8);
-    ByteBuffer payload = received.getDeliveryBuffer().position(received.getRunOffset(1) + 4);
-    assertThat(StandardCharsets.UTF_8.decode(payload).toString()).isEqualTo("second");
+    assertThat(readText(new BlockReader(), received, 1)).isEqualTo("second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LZ4,false", "LZ4,true", "ZSTD,false", "ZSTD,true"})
+  void runsOfCompressedBlocksAreReadInAnyOrder(Compression compression, boolean direct) {
+    var allocator = new UnpooledByteBufAllocator(direct);
+    List<Block> blocks = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      List<Block> runs =
+          List.of(wrap(1, 1, ("a" + index).repeat(900)), wrap(2, 1, ("b" + index).repeat(900)));
+      Block written =
+          new CompressionPolicy(compression)
+              .compressIfSmaller(Block.merge(new BlockId(9, index), runs, allocator));
+      assertThat(written.getByteCount()).isLessThan(200);
+      blocks.add(Block.parse(written.getBytes()));
+      written.release();
+    }
+
+    try (BlockReader reader = new BlockReader()) {
+      for (int index = 0; index < 40; index++) {
+        assertThat(readText(reader, blocks.get(index), 1)).isEqualTo(("b" + index).repeat(900));
+      }
+      for (int index = 39; index >= 0; index--) {
+        assertThat(readText(reader, blocks.get(index), 0)).isEqualTo(("a" + index).repeat(900));
+      }
+    }
+
+    blocks.forEach(Block::release);
+    assertThat(allocator.metric().usedHeapMemory() + allocator.metric().usedDirectMemory())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LZ4,999", "LZ4,1001", "ZSTD,999", "ZSTD,1001"})
+  void compressedDataOfAnotherSizeIsRefused(Compression compression, int claimedBytes) {
+    ByteBuffer compressed = ByteBuffer.allocate(Compressors.getMaxCompressedBytes(1000));
+    compressed.limit(
+        Compressors.compress(compression, ByteBuffer.allocate(1000), compressed.duplicate()));
+
+    assertThatThrownBy(
+            () ->
+                Compressors.decompress(compression, compressed, ByteBuffer.allocate(claimedBytes)))
+        .isInstanceOf(MalformedMessageException.class);
+  }
+
+  @Test
+  void compressionStopsForRandomBytesAndResumesAfterThem() {
+    var policy = new CompressionPolicy(Compression.ZSTD);
+    byte[] randomBytes = new byte[4000];
+    new Random(1).nextBytes(randomBytes);
+    for (int count = 0; count < 300; count++) {
+      Block incompressible = Block.wrap(1, new SealedRun(1, 1, randomBytes), ALLOCATOR);
+      assertThat(policy.compressIfSmaller(incompressible)).isSameAs(incompressible);
+    }
+
+    List<Boolean> outcomes =
+        Stream.generate(() -> policy.compressIfSmaller(wrap(1, 1, "a".repeat(4000))).isCompressed())
+            .limit(130)
+            .toList();
+
+    assertThat(outcomes).startsWith(false).endsWith(true, true).isSorted();
   }
 
   @Test
@@ -44,6 +110,12 @@ class BlockTest {
       assertThatThrownBy(() -> Block.parse(truncated))
           .isInstanceOf(MalformedMessageException.class);
     }
+  }
+
+  private static String readText(BlockReader reader, Block block, int runIndex) {
+    ByteBuffer messages = reader.readRun(block, runIndex);
+    assertThat(messages.getInt()).isEqualTo(messages.remaining());
+    return StandardCharsets.UTF_8.decode(messages).toString();
   }
 
   private static Block wrap(long senderId, long sequence, String text) {

@@ -3,6 +3,7 @@ package org.baton.simulator.cluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.baton.api.Compression;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
 import org.baton.simulator.platform.SimulatedNetwork;
@@ -103,6 +104,7 @@ public record ClusterSettings(
             .seeds(seeds)
             .sendBufferBytes(sendBufferBytes)
             .retentionBytes(retentionBytes)
+            .compression(Compression.values()[(nodeIndex + 1) % Compression.values().length])
             .disableSecurity();
     modules.forEach(builder::module);
     archive.ifPresentOrElse(

@@ -1,0 +1,97 @@
+package org.baton.core.block;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import org.baton.api.Compression;
+import org.baton.spi.codec.MalformedMessageException;
+
+/**
+ * The compression libraries behind one signature. Each method takes two buffers of the same kind,
+ * heap or direct, and uses them from position to limit.
+ */
+public final class Compressors {
+  private static final int ZSTD_LEVEL = 1;
+
+  private Compressors() {}
+
+  /** Returns a capacity that holds the compressed form of any {@code byteCount} bytes. */
+  public static int getMaxCompressedBytes(int byteCount) {
+    return byteCount + byteCount / 128 + 128;
+  }
+
+  /** Returns the number of bytes written to {@code target}. */
+  public static int compress(Compression compression, ByteBuffer source, ByteBuffer target) {
+    return switch (compression) {
+      case NONE -> copy(source, target);
+      case LZ4 ->
+          LZ4Factory.fastestInstance()
+              .fastCompressor()
+              .compress(
+                  source,
+                  source.position(),
+                  source.remaining(),
+                  target,
+                  target.position(),
+                  target.remaining());
+      case ZSTD ->
+          source.isDirect()
+              ? Zstd.compress(target, source, ZSTD_LEVEL)
+              : (int)
+                  Zstd.compressByteArray(
+                      target.array(),
+                      target.arrayOffset() + target.position(),
+                      target.remaining(),
+                      source.array(),
+                      source.arrayOffset() + source.position(),
+                      source.remaining(),
+                      ZSTD_LEVEL);
+    };
+  }
+
+  /** Fills {@code target}, or throws if {@code source} does not decompress to exactly that size. */
+  public static void decompress(Compression compression, ByteBuffer source, ByteBuffer target) {
+    int expectedBytes = target.remaining();
+    long actualBytes;
+    try {
+      actualBytes =
+          switch (compression) {
+            case NONE -> copy(source, target);
+            case LZ4 ->
+                LZ4Factory.fastestInstance()
+                    .safeDecompressor()
+                    .decompress(
+                        source,
+                        source.position(),
+                        source.remaining(),
+                        target,
+                        target.position(),
+                        expectedBytes);
+            case ZSTD ->
+                source.isDirect()
+                    ? Zstd.decompress(target, source)
+                    : Zstd.decompressByteArray(
+                        target.array(),
+                        target.arrayOffset() + target.position(),
+                        expectedBytes,
+                        source.array(),
+                        source.arrayOffset() + source.position(),
+                        source.remaining());
+          };
+    } catch (LZ4Exception | ZstdException e) {
+      throw new MalformedMessageException(compression + " data is corrupt: " + e.getMessage());
+    }
+    if (actualBytes != expectedBytes) {
+      throw new MalformedMessageException(
+          compression + " data has " + actualBytes + " bytes; expected " + expectedBytes);
+    }
+  }
+
+  private static int copy(ByteBuffer source, ByteBuffer target) {
+    int byteCount = source.remaining();
+    target.put(source);
+    return byteCount;
+  }
+}
