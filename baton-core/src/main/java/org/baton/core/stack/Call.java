@@ -1,30 +1,23 @@
 package org.baton.core.stack;
 
 import io.netty.util.ReferenceCountUtil;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
 
 /** One queued invocation of a request, reply or notification. */
 final class Call {
-  private static final Object[] NO_ARGUMENTS = {};
-  private static final Method RUN = findRunMethod();
-
   private final InstalledModule caller;
   private final Endpoint endpoint;
-  private final Method method;
-  private final Object[] arguments;
+  private final Invocation invocation;
 
-  Call(InstalledModule caller, Endpoint endpoint, Method method, Object[] arguments) {
+  Call(InstalledModule caller, Endpoint endpoint, Invocation invocation) {
     this.caller = caller;
     this.endpoint = endpoint;
-    this.method = method;
-    this.arguments = arguments;
+    this.invocation = invocation;
   }
 
   /** Creates a call that runs {@code task} as a handler of {@code module}. */
   static Call toTask(InstalledModule module, Runnable task) {
-    return new Call(module, new Handler(module, task), RUN, NO_ARGUMENTS);
+    return new Call(module, new Handler(module, task), Invocation.RUN);
   }
 
   /** Creates a call that runs {@code step} as part of the stack, outside any handler. */
@@ -34,7 +27,7 @@ final class Call {
           step.run();
           return null;
         };
-    return new Call(module, endpoint, RUN, NO_ARGUMENTS);
+    return new Call(module, endpoint, Invocation.RUN);
   }
 
   InstalledModule getCaller() {
@@ -46,33 +39,23 @@ final class Call {
   }
 
   Call redirect(Endpoint newEndpoint) {
-    return new Call(caller, newEndpoint, method, arguments);
+    return new Call(caller, newEndpoint, invocation);
   }
 
   /** Runs the call on {@code target}, and returns what it threw, or null. */
   @Nullable Throwable invoke(Object target) {
     try {
-      method.invoke(target, arguments);
+      invocation.applyTo(target);
       return null;
-    } catch (InvocationTargetException e) {
-      return e.getCause();
-    } catch (IllegalAccessException e) {
-      return e;
+    } catch (Throwable failure) {
+      return failure;
     }
   }
 
   /** A call owns its reference-counted arguments until a handler receives them. */
   void discard() {
-    for (Object argument : arguments) {
+    for (Object argument : invocation.getReferenceArguments()) {
       ReferenceCountUtil.release(argument);
-    }
-  }
-
-  private static Method findRunMethod() {
-    try {
-      return Runnable.class.getMethod("run");
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("Runnable has no method run", e);
     }
   }
 }

@@ -43,14 +43,14 @@ final class InstalledModule implements FixedModuleContext {
     this.stack = stack;
     this.identity = identity;
     this.supervisor = supervisor;
-    this.handles = new ServiceHandles(stack, this, budget);
+    this.handles = new ServiceHandles(stack, this);
   }
 
   @Override
   public <Q> Q require(Service<Q, ?, ?> service) {
     Route route = declare(service);
     requiredRoutes.add(route);
-    return handles.create(service.requests(), route, route::getRequestEntry);
+    return handles.createRequester(service.requests(), route);
   }
 
   @Override
@@ -71,15 +71,11 @@ final class InstalledModule implements FixedModuleContext {
     subscriptions.add(new Declaration(route, createHandler(service.notifications(), handler)));
   }
 
-  /** A provider that has been replaced can no longer notify. */
   @Override
   public <N> N getNotifier(Service<?, ?, N> service) {
     Route route = declare(service);
     publishedRoutes.add(route);
-    return handles.create(
-        service.notifications(),
-        route,
-        () -> route.isProvidedBy(this) ? route.getNotificationEntry() : _ -> null);
+    return handles.createNotifier(service.notifications(), route);
   }
 
   @Override
@@ -204,6 +200,10 @@ final class InstalledModule implements FixedModuleContext {
 
   void reportFault(Throwable cause) {
     requireNonNull(supervisor).onFault(cause);
+  }
+
+  ModuleBudget getBudget() {
+    return budget;
   }
 
   long getId() {
