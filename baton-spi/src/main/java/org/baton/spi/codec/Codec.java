@@ -42,7 +42,7 @@ public final class Codec<T> {
 
   public byte[] encode(T value) {
     WireWriter writer = new WireWriter();
-    layout.writer().accept(writer, requireNonNull(value));
+    layout.write(writer, requireNonNull(value));
     return writer.toByteArray();
   }
 
@@ -53,7 +53,15 @@ public final class Codec<T> {
    */
   public T decode(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
-    Object value = layout.reader().apply(reader);
+    Object value;
+    try {
+      value = layout.read(reader);
+    } catch (MalformedMessageException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // A record's constructor has rejected its components.
+      throw new MalformedMessageException("invalid " + type.getSimpleName(), e);
+    }
     if (reader.getRemainingBytes() > 0) {
       throw new MalformedMessageException(
           reader.getRemainingBytes() + " bytes follow the " + type.getSimpleName());

@@ -1,42 +1,35 @@
 package org.baton.spi.codec;
 
-import static java.util.Objects.requireNonNull;
-
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
-/** Derives layouts by reflection. */
+/** Derives layouts from type declarations. */
 final class Layouts {
   private static final Layout BOOLEAN =
-      new Layout(
-          (out, value) -> out.writeLong((Boolean) value ? 1 : 0), in -> in.readInt(0, 1) == 1);
+      createLayout((out, value) -> out.write((boolean) value), WireReader::readBoolean);
   private static final Layout INT =
-      new Layout(
-          (out, value) -> out.writeLong((Integer) value),
-          in -> in.readInt(Integer.MIN_VALUE, Integer.MAX_VALUE));
+      createLayout((out, value) -> out.write((int) value), WireReader::readInt);
   private static final Layout LONG =
-      new Layout((out, value) -> out.writeLong((Long) value), WireReader::readLong);
+      createLayout((out, value) -> out.write((long) value), WireReader::readLong);
   private static final Layout DOUBLE =
-      new Layout(
-          (out, value) -> out.writeLong(Double.doubleToLongBits((Double) value)),
-          in -> Double.longBitsToDouble(in.readLong()));
+      createLayout((out, value) -> out.write((double) value), WireReader::readDouble);
   private static final Layout BYTES =
-      new Layout((out, value) -> out.writeBytes((byte[]) value), WireReader::readBytes);
+      createLayout((out, value) -> out.write((byte[]) value), WireReader::readBytes);
   private static final Layout STRING =
-      new Layout(
-          (out, value) -> out.writeBytes(((String) value).getBytes(StandardCharsets.UTF_8)),
-          in -> new String(in.readBytes(), StandardCharsets.UTF_8));
+      createLayout(
+          (out, value) -> out.write(((String) value).getBytes(StandardCharsets.UTF_8)),
+          WireReader::readString);
   private static final Map<Class<?>, Layout> SCALARS =
       Map.of(
           boolean.class, BOOLEAN,
@@ -54,13 +47,12 @@ final class Layouts {
 
   static Layout derive(Class<?> type) {
     if (type.isRecord()) {
-      return deriveRecord(type);
+      return RecordLayoutGenerator.generateLayout(type);
     }
     if (type.isEnum()) {
       Object[] constants = type.getEnumConstants();
-      List<Object> constantList = List.of(constants);
-      return new Layout(
-          (out, value) -> out.writeLong(constantList.indexOf(value)),
+      return createLayout(
+          (out, value) -> out.write(Arrays.asList(constants).indexOf(value)),
           in -> constants[in.readInt(0, constants.length - 1)]);
     }
     if (type.isSealed()) {
@@ -69,7 +61,7 @@ final class Layouts {
     throw new IllegalArgumentException("a message cannot contain " + type.getTypeName());
   }
 
-  private static Layout deriveComponent(Type type) {
+  static Layout deriveComponent(Type type) {
     if (type instanceof Class<?> plain) {
       Layout scalar = SCALARS.get(plain);
       return scalar != null ? scalar : Codec.getLayout(plain);
@@ -90,114 +82,100 @@ final class Layouts {
   }
 
   private static Layout deriveList(Layout element) {
-    return new Layout(
+    return createLayout(
         (out, value) -> {
-          List<?> list = (List<?>) value;
-          out.writeLong(list.size());
-          list.forEach(item -> element.writer().accept(out, item));
+          Object[] items = ((List<?>) value).toArray();
+          out.write(items.length);
+          for (Object item : items) {
+            element.write(out, item);
+          }
         },
         in -> {
           Object[] items = new Object[in.readCount()];
-          Arrays.setAll(items, _ -> element.reader().apply(in));
+          for (int index = 0; index < items.length; index++) {
+            items[index] = element.read(in);
+          }
           return List.of(items);
         });
   }
 
   private static Layout deriveMap(Layout key, Layout mapped) {
-    return new Layout(
+    return createLayout(
         (out, value) -> {
           Map<?, ?> map = (Map<?, ?>) value;
-          out.writeLong(map.size());
+          out.write(map.size());
           map.forEach(
               (entryKey, entryValue) -> {
-                key.writer().accept(out, entryKey);
-                mapped.writer().accept(out, entryValue);
+                key.write(out, entryKey);
+                mapped.write(out, entryValue);
               });
         },
         in -> {
           Map<Object, Object> map = new LinkedHashMap<>();
           for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            map.put(key.reader().apply(in), mapped.reader().apply(in));
+            map.put(key.read(in), mapped.read(in));
           }
           return Collections.unmodifiableMap(map);
         });
   }
 
   private static Layout deriveOptional(Layout element) {
-    return new Layout(
+    return createLayout(
         (out, value) -> {
           Optional<?> optional = (Optional<?>) value;
-          out.writeLong(optional.isPresent() ? 1 : 0);
-          optional.ifPresent(item -> element.writer().accept(out, item));
+          out.write(optional.isPresent() ? 1 : 0);
+          optional.ifPresent(item -> element.write(out, item));
         },
-        in -> in.readInt(0, 1) == 1 ? Optional.of(element.reader().apply(in)) : Optional.empty());
+        in -> in.readInt(0, 1) == 1 ? Optional.of(element.read(in)) : Optional.empty());
   }
 
   /** The tag is a hash of the subtype's simple name, so adding a subtype changes no other tag. */
   private static Layout deriveSealed(Class<?> type) {
-    Map<Long, Layout> layoutsByTag = new HashMap<>();
-    Map<Class<?>, Long> tags = new HashMap<>();
-    for (Class<?> subtype : type.getPermittedSubclasses()) {
-      long tag = subtype.getSimpleName().hashCode() % (1 << 20);
-      if (!subtype.isRecord() || layoutsByTag.put(tag, Codec.getLayout(subtype)) != null) {
+    Class<?>[] subtypes = type.getPermittedSubclasses();
+    int[] tags = new int[subtypes.length];
+    Layout[] layouts = new Layout[subtypes.length];
+    Set<Integer> usedTags = new HashSet<>();
+    for (int index = 0; index < subtypes.length; index++) {
+      Class<?> subtype = subtypes[index];
+      tags[index] = subtype.getSimpleName().hashCode() % (1 << 20);
+      if (!subtype.isRecord() || !usedTags.add(tags[index])) {
         throw new IllegalArgumentException(
             subtype.getName() + " is not a record, or its name hashes like another subtype's");
       }
-      tags.put(subtype, tag);
+      layouts[index] = Codec.getLayout(subtype);
     }
-    return new Layout(
+    return createLayout(
         (out, value) -> {
-          out.writeLong(requireNonNull(tags.get(value.getClass())));
-          Codec.getLayout(value.getClass()).writer().accept(out, value);
+          int index = 0;
+          while (subtypes[index] != value.getClass()) {
+            index++;
+          }
+          out.write(tags[index]);
+          layouts[index].write(out, value);
         },
         in -> {
           long tag = in.readLong();
-          Layout layout = layoutsByTag.get(tag);
-          if (layout == null) {
-            throw new MalformedMessageException("tag " + tag + " is no " + type.getSimpleName());
+          for (int index = 0; index < tags.length; index++) {
+            if (tags[index] == tag) {
+              return layouts[index].read(in);
+            }
           }
-          return layout.reader().apply(in);
+          throw new MalformedMessageException("tag " + tag + " is no " + type.getSimpleName());
         });
   }
 
-  private static Layout deriveRecord(Class<?> type) {
-    RecordComponent[] components = type.getRecordComponents();
-    Method[] accessors = new Method[components.length];
-    Class<?>[] componentTypes = new Class<?>[components.length];
-    Layout[] layouts = new Layout[components.length];
-    for (int i = 0; i < components.length; i++) {
-      accessors[i] = components[i].getAccessor();
-      accessors[i].setAccessible(true);
-      componentTypes[i] = components[i].getType();
-      layouts[i] = deriveComponent(components[i].getGenericType());
-    }
-    Constructor<?> constructor;
-    try {
-      constructor = type.getDeclaredConstructor(componentTypes);
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError(type.getName() + " has no canonical constructor", e);
-    }
-    constructor.setAccessible(true);
-    return new Layout(
-        (out, value) -> {
-          try {
-            for (int i = 0; i < layouts.length; i++) {
-              layouts[i].writer().accept(out, accessors[i].invoke(value));
-            }
-          } catch (ReflectiveOperationException e) {
-            throw new IllegalArgumentException("cannot read a " + type.getSimpleName(), e);
-          }
-        },
-        in -> {
-          Object[] values = new Object[layouts.length];
-          for (int i = 0; i < layouts.length; i++) {
-            values[i] = layouts[i].reader().apply(in);
-          }
-          try {
-            return constructor.newInstance(values);
-          } catch (ReflectiveOperationException e) {
-            throw new MalformedMessageException("invalid " + type.getSimpleName(), e);
-          }
-        });
+  private static Layout createLayout(
+      BiConsumer<WireWriter, Object> writer, Function<WireReader, Object> reader) {
+    return new Layout() {
+      @Override
+      void write(WireWriter out, Object value) {
+        writer.accept(out, value);
+      }
+
+      @Override
+      Object read(WireReader in) {
+        return reader.apply(in);
+      }
+    };
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.spi.codec;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Reads what {@link WireWriter} wrote, and never allocates more than the input justifies. */
@@ -21,6 +22,18 @@ final class WireReader {
       }
     }
     throw new MalformedMessageException("unterminated integer at offset " + position);
+  }
+
+  boolean readBoolean() {
+    return readInt(0, 1) == 1;
+  }
+
+  double readDouble() {
+    return Double.longBitsToDouble(readLong());
+  }
+
+  int readInt() {
+    return readInt(Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 
   int readInt(int min, int max) {
@@ -46,6 +59,12 @@ final class WireReader {
     int count = readCount();
     position += count;
     return Arrays.copyOfRange(bytes, position - count, position);
+  }
+
+  String readString() {
+    int count = readCount();
+    position += count;
+    return new String(bytes, position - count, count, StandardCharsets.UTF_8);
   }
 
   int getRemainingBytes() {

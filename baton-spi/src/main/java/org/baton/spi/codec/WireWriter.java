@@ -10,7 +10,7 @@ final class WireWriter {
   private int length;
 
   /** Writes a zigzag varint: 7 bits a byte, least significant first. */
-  void writeLong(long value) {
+  void write(long value) {
     reserve(MAX_VARINT_BYTES);
     long remaining = (value << 1) ^ (value >> 63);
     while ((remaining & ~0x7FL) != 0) {
@@ -20,8 +20,20 @@ final class WireWriter {
     bytes[length++] = (byte) remaining;
   }
 
-  void writeBytes(byte[] value) {
-    writeLong(value.length);
+  void write(int value) {
+    write((long) value);
+  }
+
+  void write(boolean value) {
+    write(value ? 1L : 0L);
+  }
+
+  void write(double value) {
+    write(Double.doubleToLongBits(value));
+  }
+
+  void write(byte[] value) {
+    write(value.length);
     reserve(value.length);
     System.arraycopy(value, 0, bytes, length, value.length);
     length += value.length;
