@@ -10,4 +10,13 @@
   <artifactId>baton-api</artifactId>
   <name>Baton API</name>
   <description>What applications import.</description>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -2,6 +2,7 @@ package org.baton.api;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.ResourceBundle;
 import java.util.ServiceLoader;
 
 /** Starts members. Several members can share a JVM. */
@@ -42,6 +43,11 @@ public final class Baton {
    */
   public static void createCredentials(Path directory, String group) {
     loadImplementation().createCredentials(directory, group);
+  }
+
+  /** Returns the version of Baton on the class path, such as {@code 0.1.0}. */
+  public static String getVersion() {
+    return ResourceBundle.getBundle("org.baton.api.build").getString("version");
   }
 
   static Implementation loadImplementation() {

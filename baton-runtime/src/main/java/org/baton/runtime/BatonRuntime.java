@@ -24,7 +24,7 @@ import org.baton.spi.Parameters;
 import org.baton.spi.Roster;
 import org.baton.transport.security.CredentialGenerator;
 
-/** The implementation behind {@link Baton}, found through the {@link ServiceLoader}. */
+/** The implementation behind {@link Baton}, found through the {@link java.util.ServiceLoader}. */
 public final class BatonRuntime implements Baton.Implementation {
   private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
 
@@ -60,6 +60,15 @@ public final class BatonRuntime implements Baton.Implementation {
   @Override
   public void createCredentials(Path directory, String group) {
     CredentialGenerator.generateAll(directory, group, CREDENTIAL_VALIDITY);
+  }
+
+  /** Throws {@link IllegalArgumentException} if no other member could connect to the address. */
+  public static void checkAdvertisedAddress(MemberConfig config) {
+    if (config.advertisedAddress().matches("(0\\.0\\.0\\.0|\\[[0:]+]):\\d+")) {
+      throw new IllegalArgumentException(
+          "advertisedAddress '%s' is a wildcard; set an address that other members can connect to"
+              .formatted(config.advertisedAddress()));
+    }
   }
 
   /** Constructs the module in a stack that never starts, which also validates its parameters. */

@@ -71,11 +71,7 @@ final class RuntimeMember implements Member {
       MemberConfig config,
       ModuleLoader loader,
       BiFunction<Peer, Platform, StackMember> createMember) {
-    if (config.advertisedAddress().matches("(0\\.0\\.0\\.0|\\[[0:]+]):\\d+")) {
-      throw new IllegalArgumentException(
-          "advertisedAddress '%s' is a wildcard; set an address that other members can connect to"
-              .formatted(config.advertisedAddress()));
-    }
+    BatonRuntime.checkAdvertisedAddress(config);
     TcpNetwork network = TcpNetwork.bind(config);
     FileDisk disk = null;
     try {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.baton.cli.daemon.SyntheticLoad;
 import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.Role;
 import picocli.CommandLine.Command;

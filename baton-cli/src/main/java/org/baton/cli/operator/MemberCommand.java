@@ -1,21 +1,30 @@
 package org.baton.cli.operator;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import org.baton.api.Baton;
 import org.baton.api.MemberConfig;
-import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
-import org.baton.transport.security.Role;
+import org.baton.cli.config.ConfigFile;
+import org.baton.cli.config.Units.DurationConverter;
+import org.baton.cli.daemon.DaemonService;
+import org.baton.cli.daemon.MemberDaemon;
+import org.baton.cli.daemon.SyntheticLoad;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code baton member}. */
 @Command(
@@ -28,71 +37,33 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
-      "0:The member stopped on request.",
+      "0:The member stopped on request, or the settings are valid.",
       "1:The group refused the member, or it failed.",
       AdminCommand.EXIT_BAD_INPUT_HELP
     })
 public final class MemberCommand implements Callable<Integer> {
-  @Option(
-      names = "--bind",
-      paramLabel = "HOST:PORT",
-      required = true,
-      description = "The address to listen on. Port 0 selects a free port.")
-  private String bindAddress;
+  private static final List<String> COMMAND_LINE_OPTIONS = List.of("--config", "--check", "--help");
 
   @Option(
-      names = "--advertise",
-      paramLabel = "HOST:PORT",
-      description = "The address that other members connect to. Default: the bind address.")
-  private @Nullable String advertisedAddress;
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A TOML file whose keys are the options below. The command line overrides it.")
+  private @Nullable Path configFile;
 
   @Option(
-      names = "--seed",
-      paramLabel = "HOST:PORT",
-      split = "\\s*,\\s*",
-      splitSynopsisLabel = ",",
-      description = "Members to join through.")
-  private List<String> seeds = new ArrayList<>();
+      names = "--check",
+      description = "Validate the settings and credentials, print the settings, and exit.")
+  private boolean checkOnly;
+
+  @Mixin private MemberOptions options;
 
   @Option(
-      names = "--found",
-      description = "Start a new group, unless the data directory has been used.")
-  private boolean found;
-
-  @Option(
-      names = "--data-directory",
-      paramLabel = "DIRECTORY",
-      description = "Where the member keeps its views and archive. It is created if necessary.")
-  private @Nullable Path dataDirectory;
-
-  @Option(
-      names = "--memory-only",
-      description = "Keep nothing on disk. The crash of a majority then loses everything.")
-  private boolean memoryOnly;
-
-  @Option(
-      names = "--archive-members",
-      paramLabel = "N",
-      description = "With --found: how many members archive the messages. Default: 3.")
-  private @Nullable Integer archiveMembers;
-
-  @Option(
-      names = "--name",
-      paramLabel = "NAME",
-      description = "The member's label. Default: the advertised address.")
-  private @Nullable String name;
-
-  @Option(
-      names = "--host",
-      paramLabel = "NAME",
-      description = "The failure domain. Default: the host of the advertised address.")
-  private @Nullable String host;
-
-  @Option(
-      names = "--module",
-      paramLabel = "NAME",
-      description = "With --found: a built-in module that replaces the default of its kind.")
-  private List<String> moduleNames = new ArrayList<>();
+      names = "--leave-timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      defaultValue = "10s",
+      description = "How long a stop waits for the graceful leave. Default: ${DEFAULT-VALUE}.")
+  private Duration leaveTimeout;
 
   @Option(
       names = "--rate",
@@ -100,14 +71,21 @@ public final class MemberCommand implements Callable<Integer> {
       description = "Multicast this many synthetic messages per second. Default: 0.")
   private double rate;
 
-  @Mixin private SecurityOptions security;
   @Mixin private Console console;
+  @Spec private CommandSpec command;
 
   @Override
-  public Integer call() {
-    checkOptions();
-    SyntheticLoad.checkRate(rate);
-    var daemon = new MemberDaemon(createConfig(), rate, this::printJoined);
+  public Integer call() throws IOException {
+    MemberConfig config = loadSettings();
+    if (checkOnly) {
+      printSettings();
+      return ExitCode.OK;
+    }
+    return runDaemon(config);
+  }
+
+  private int runDaemon(MemberConfig config) throws IOException {
+    var daemon = new MemberDaemon(config, rate, leaveTimeout, this::printJoined);
     var exitCode = new CompletableFuture<Integer>();
     // Without halt, the JVM would report a graceful stop as exit code 143.
     Runtime.getRuntime()
@@ -119,44 +97,59 @@ public final class MemberCommand implements Callable<Integer> {
                     Runtime.getRuntime().halt(exitCode.join());
                   }
                 }));
-    try {
-      Optional<String> failure = daemon.run(found);
+    boolean hasFailed = true;
+    try (daemon) {
+      for (DaemonService.Factory factory : listServiceFactories()) {
+        factory.start(config).ifPresent(daemon::addService);
+      }
+      Optional<String> failure = daemon.run(options.isFounder());
       failure.ifPresent(console::printError);
-      exitCode.complete(failure.isEmpty() ? ExitCode.OK : AdminCommand.EXIT_FAILED);
+      hasFailed = failure.isPresent();
     } finally {
-      exitCode.complete(AdminCommand.EXIT_FAILED);
+      exitCode.complete(hasFailed ? AdminCommand.EXIT_FAILED : ExitCode.OK);
     }
     return exitCode.join();
   }
 
-  private void checkOptions() {
-    if (memoryOnly == (dataDirectory != null)) {
-      throw new IllegalArgumentException(
-          "exactly one of --data-directory and --memory-only is required");
+  private MemberConfig loadSettings() throws IOException {
+    if (configFile == null) {
+      return validateSettings();
     }
-    // A used data directory replaces the seeds.
-    if (found ? !seeds.isEmpty() : seeds.isEmpty() && memoryOnly) {
-      throw new IllegalArgumentException("exactly one of --found and --seed is required");
-    }
-    if (!found && (!moduleNames.isEmpty() || archiveMembers != null)) {
-      throw new IllegalArgumentException(
-          "--module and --archive-members need --found; a joiner adopts the group's settings");
+    ConfigFile file = ConfigFile.applyTo(command, configFile, COMMAND_LINE_OPTIONS);
+    try {
+      return validateSettings();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file.addLocations(String.valueOf(e.getMessage())), e);
     }
   }
 
-  private MemberConfig createConfig() {
-    MemberConfig.Builder config = MemberConfig.builder(security.getGroup(), bindAddress);
-    Optional.ofNullable(dataDirectory).ifPresentOrElse(config::dataDirectory, config::memoryOnly);
-    Optional.ofNullable(archiveMembers).ifPresent(config::archiveMembers);
-    security
-        .getCredentials(Role.MEMBER)
-        .ifPresentOrElse(config::credentials, config::disableSecurity);
-    Optional.ofNullable(advertisedAddress).ifPresent(config::advertisedAddress);
-    Optional.ofNullable(name).ifPresent(config::name);
-    Optional.ofNullable(host).ifPresent(config::host);
-    ModuleNames.select(moduleNames, Baton.listModules(), "the class path")
-        .forEach(module -> config.module(ModuleSpec.of(module.kind(), module.name())));
-    return config.seeds(seeds).build();
+  private MemberConfig validateSettings() {
+    SyntheticLoad.checkRate(rate);
+    MemberConfig config = options.createConfig();
+    listServiceFactories().forEach(factory -> factory.validate(config));
+    return config;
+  }
+
+  private List<DaemonService.Factory> listServiceFactories() {
+    return command.mixins().values().stream()
+        .map(CommandSpec::userObject)
+        .filter(DaemonService.Factory.class::isInstance)
+        .map(DaemonService.Factory.class::cast)
+        .toList();
+  }
+
+  /** Prints the settings that have a value, wherever it came from. */
+  private void printSettings() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    for (OptionSpec option : command.options()) {
+      Object value = option.getValue();
+      if (value != null && !COMMAND_LINE_OPTIONS.contains(option.longestName())) {
+        settings.put(option.longestName().substring(2), value.toString());
+      }
+    }
+    List<List<?>> rows = new ArrayList<>();
+    settings.forEach((key, value) -> rows.add(List.of(key, value)));
+    console.printResult(settings, Console.formatTable(rows));
   }
 
   private void printJoined(Peer self) {

@@ -17,10 +17,6 @@ import org.baton.cli.BatonCommand;
 record MemberProcess(String name, long pid, String token) {
   private static final String TOKEN_OPTION = "-Dbaton.process.token=";
 
-  /** The direct memory holds the default retention limit and the network's buffers. */
-  private static final List<String> MEMORY_OPTIONS =
-      List.of("-Xms32m", "-Xmx1g", "-XX:MaxDirectMemorySize=3g", "-XX:+UseSerialGC");
-
   static MemberProcess start(String name, List<String> options, ClusterDirectory directory)
       throws IOException {
     String token = UUID.randomUUID().toString();
@@ -28,8 +24,9 @@ record MemberProcess(String name, long pid, String token) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // First, because the operating system may report only the start of a long command line.
     command.add(TOKEN_OPTION + token);
-    command.add("@" + Path.of(System.getProperty("baton.home"), "bin", "jvm.options"));
-    command.addAll(MEMORY_OPTIONS);
+    for (String optionsFile : List.of("jvm.options", "member.options")) {
+      command.add("@" + Path.of(System.getProperty("baton.home"), "bin", optionsFile));
+    }
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(List.of(BatonCommand.class.getName(), "member", "--json", "--name", name));
     command.addAll(options);

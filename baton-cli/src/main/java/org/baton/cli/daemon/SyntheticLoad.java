@@ -1,4 +1,4 @@
-package org.baton.cli.operator;
+package org.baton.cli.daemon;
 
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import org.baton.api.Member;
 
 /** Gives a group traffic to swap under. It is not a benchmark: a refused message is not retried. */
-final class SyntheticLoad {
+public final class SyntheticLoad {
   private static final int MAX_RATE = 1_000_000;
   private static final int PAYLOAD_BYTES = 200;
   private static final long TICK_NANOS = 1_000_000;
@@ -17,7 +17,7 @@ final class SyntheticLoad {
 
   private SyntheticLoad() {}
 
-  static void checkRate(double rate) {
+  public static void checkRate(double rate) {
     if (!(rate >= 0 && rate <= MAX_RATE)) {
       throw new IllegalArgumentException(
           "--rate " + rate + " is outside the range 0 to " + MAX_RATE + " messages per second");

@@ -1,8 +1,9 @@
-package org.baton.cli.operator;
+package org.baton.cli.daemon;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,61 +14,49 @@ import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
-import org.baton.api.Message;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
-import org.baton.api.View;
 import org.baton.core.text.PlainText;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs one member after another on the same address, until a stop is requested or one fails. */
-final class MemberDaemon {
+public final class MemberDaemon implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberDaemon.class);
-  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(10);
 
   private final MemberConfig initialConfig;
   private final double rate;
+  private final Duration leaveTimeout;
+  private final List<DaemonService> services = new ArrayList<>();
   private final Consumer<Peer> joinListener;
   private final CompletableFuture<Boolean> stopRequested = new CompletableFuture<>();
 
-  /** The daemon has no replicated state. It needs the view only for seeds. */
-  private static final class Incarnation implements Application {
-    final CompletableFuture<Termination> termination = new CompletableFuture<>();
-    volatile List<Peer> members = List.of();
-
-    @Override
-    public void onMessage(Message message) {}
-
-    @Override
-    public void onView(View view) {
-      members = view.members();
-    }
-
-    @Override
-    public void onTerminated(Termination cause) {
-      termination.complete(cause);
-    }
-  }
-
-  MemberDaemon(MemberConfig config, double rate, Consumer<Peer> joinListener) {
+  public MemberDaemon(
+      MemberConfig config, double rate, Duration leaveTimeout, Consumer<Peer> joinListener) {
     this.initialConfig = config;
     this.rate = rate;
+    this.leaveTimeout = leaveTimeout;
     this.joinListener = joinListener;
   }
 
+  /** Adds a service before {@link #run}. The daemon closes it. */
+  public void addService(DaemonService service) {
+    services.add(service);
+  }
+
   /** Makes {@link #run} leave the group and return. Thread-safe. */
-  void requestStop() {
+  public void requestStop() {
     stopRequested.complete(true);
   }
 
   /** Returns the cause of the failure, or empty after a requested stop. */
-  Optional<String> run(boolean found) {
+  public Optional<String> run(boolean found) {
     MemberConfig config = initialConfig;
     for (boolean isFounder = found; ; isFounder = false) {
-      var incarnation = new Incarnation();
+      var incarnation = new Incarnation(createApplication());
       try (Member member =
           isFounder ? Baton.found(config, incarnation) : Baton.join(config, incarnation)) {
+        services.forEach(service -> service.attach(member));
         serve(member, incarnation);
         if (stopRequested.isDone()) {
           leaveGroup(member, incarnation);
@@ -83,6 +72,20 @@ final class MemberDaemon {
     }
   }
 
+  @Override
+  public void close() {
+    services.reversed().forEach(DaemonService::close);
+  }
+
+  private Application createApplication() {
+    List<Application> applications =
+        services.stream().flatMap(service -> service.createApplication().stream()).toList();
+    if (applications.size() > 1) {
+      throw new IllegalStateException("several services have an application: " + applications);
+    }
+    return applications.isEmpty() ? _ -> {} : applications.getFirst();
+  }
+
   /** Returns when the member has terminated or a stop is requested. */
   private void serve(Member member, Incarnation incarnation) {
     CompletableFuture<?> end = CompletableFuture.anyOf(incarnation.termination, stopRequested);
@@ -95,12 +98,12 @@ final class MemberDaemon {
     end.join();
   }
 
-  private static void leaveGroup(Member member, Incarnation incarnation) {
+  private void leaveGroup(Member member, Incarnation incarnation) {
     if (incarnation.termination.isDone() || !member.getStatus().hasMajority()) {
       return;
     }
     try {
-      member.leave().orTimeout(LEAVE_TIMEOUT.toMillis(), MILLISECONDS).join();
+      member.leave().orTimeout(leaveTimeout.toMillis(), MILLISECONDS).join();
     } catch (CompletionException e) {
       LOGGER.warn("Stopping without a graceful leave: {}", PlainText.escape(e.getCause()));
     }

@@ -1,0 +1,41 @@
+package org.baton.cli.daemon;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.baton.api.Application;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+
+/**
+ * An optional part of {@code baton member}, such as an endpoint. It starts before the first
+ * incarnation of the member, and stays open across rejoins.
+ */
+public interface DaemonService extends AutoCloseable {
+  /**
+   * Returns the callbacks for the next incarnation. They can run before {@link #attach}. At most
+   * one service of a daemon has callbacks, because a member has one snapshot.
+   */
+  default Optional<Application> createApplication() {
+    return Optional.empty();
+  }
+
+  /** Receives each incarnation as soon as it has started, which may be before it has joined. */
+  void attach(Member member);
+
+  /** Called after the last incarnation has stopped. */
+  @Override
+  void close();
+
+  /** The options of a service. {@code baton member} uses each of its mixins that implements it. */
+  interface Factory {
+    /**
+     * Checks the options without side effects.
+     *
+     * @throws IllegalArgumentException with a message that names the {@code --option}
+     */
+    void validate(MemberConfig config);
+
+    /** Returns empty if the options disable the service. */
+    Optional<DaemonService> start(MemberConfig config) throws IOException;
+  }
+}

@@ -1,0 +1,193 @@
+package org.baton.cli.operator;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.baton.api.Baton;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleSpec;
+import org.baton.cli.config.Units.SizeConverter;
+import org.baton.runtime.BatonRuntime;
+import org.baton.transport.security.ReloadingCredentials;
+import org.baton.transport.security.Role;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of {@code baton member} that make up its {@link MemberConfig}. */
+final class MemberOptions {
+  /** Maps the patterns of a setting's name in the API's error messages to its option. */
+  private static final Map<String, String> OPTIONS_BY_SETTING =
+      Map.of(
+          "^group ", "--group ",
+          "^name ", "--name ",
+          "^seed ", "--seed ",
+          "^bindAddress ", "--bind ",
+          "^advertisedAddress ", "--advertise ",
+          "^archiveMembers ", "--archive-members ",
+          "sendBufferBytes ", "--send-buffer ",
+          "^retentionBytes ", "--retention ",
+          "^snapshotIntervalBytes ", "--snapshot-interval ");
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST:PORT",
+      description = "The address to listen on. Port 0 selects a free port. Required.")
+  private @Nullable String bindAddress;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "The address that other members connect to. Default: the bind address.")
+  private @Nullable String advertisedAddress;
+
+  @Option(
+      names = {"--seed", "--seeds"},
+      paramLabel = "HOST:PORT",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description = "Members to join through.")
+  private List<String> seeds = new ArrayList<>();
+
+  @Option(
+      names = "--found",
+      description = "Start a new group, unless the data directory has been used.")
+  private boolean found;
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DIRECTORY",
+      description = "Where the member keeps its views and archive. It is created if necessary.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--memory-only",
+      description = "Keep nothing on disk. The crash of a majority then loses everything.")
+  private boolean memoryOnly;
+
+  @Option(
+      names = "--archive-members",
+      paramLabel = "N",
+      description = "With --found: how many members archive the messages. Default: 3.")
+  private @Nullable Integer archiveMembers;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The member's label. Default: the advertised address.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "The failure domain. Default: the host of the advertised address.")
+  private @Nullable String host;
+
+  @Option(
+      names = {"--module", "--modules"},
+      paramLabel = "NAME",
+      description = "With --found: a built-in module that replaces the default of its kind.")
+  private List<String> moduleNames = new ArrayList<>();
+
+  @Option(
+      names = "--send-buffer",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "The limit on bytes sent but not yet accepted. Default: 32MiB.")
+  private @Nullable Long sendBufferBytes;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "The limit on bytes retained for a lagging member. Default: 2GiB.")
+  private @Nullable Long retentionBytes;
+
+  @Option(
+      names = "--snapshot-interval",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "The archived bytes between two snapshots. Default: 256MiB.")
+  private @Nullable Long snapshotIntervalBytes;
+
+  @Mixin private SecurityOptions security;
+
+  boolean isFounder() {
+    return found;
+  }
+
+  /** Returns a validated configuration. An error's message names the options that caused it. */
+  MemberConfig createConfig() {
+    checkOptions();
+    try {
+      MemberConfig config = buildConfig();
+      BatonRuntime.checkAdvertisedAddress(config);
+      runForOption(
+          "--credentials",
+          () ->
+              config
+                  .credentials()
+                  .ifPresent(
+                      files -> new ReloadingCredentials(files, Role.MEMBER, config.group())));
+      return config;
+    } catch (IllegalArgumentException e) {
+      String message = String.valueOf(e.getMessage());
+      for (Map.Entry<String, String> entry : OPTIONS_BY_SETTING.entrySet()) {
+        message = message.replaceFirst(entry.getKey(), entry.getValue());
+      }
+      throw new IllegalArgumentException(message, e);
+    }
+  }
+
+  private void checkOptions() {
+    if (memoryOnly == (dataDirectory != null)) {
+      throw new IllegalArgumentException(
+          "exactly one of --data-directory and --memory-only is required");
+    }
+    // A used data directory replaces the seeds.
+    if (found ? !seeds.isEmpty() : seeds.isEmpty() && memoryOnly) {
+      throw new IllegalArgumentException("exactly one of --found and --seed is required");
+    }
+    if (!found && (!moduleNames.isEmpty() || archiveMembers != null)) {
+      throw new IllegalArgumentException(
+          "--module and --archive-members need --found; a joiner adopts the group's settings");
+    }
+    if (sendBufferBytes != null && sendBufferBytes > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException("--send-buffer " + sendBufferBytes + " is not below 2GiB");
+    }
+  }
+
+  private MemberConfig buildConfig() {
+    if (bindAddress == null) {
+      throw new IllegalArgumentException("--bind is required");
+    }
+    MemberConfig.Builder config = MemberConfig.builder(security.getGroup(), bindAddress);
+    Optional.ofNullable(dataDirectory).ifPresentOrElse(config::dataDirectory, config::memoryOnly);
+    Optional.ofNullable(archiveMembers).ifPresent(config::archiveMembers);
+    security
+        .getCredentials(Role.MEMBER)
+        .ifPresentOrElse(config::credentials, config::disableSecurity);
+    Optional.ofNullable(advertisedAddress).ifPresent(config::advertisedAddress);
+    Optional.ofNullable(name).ifPresent(config::name);
+    Optional.ofNullable(host).ifPresent(config::host);
+    Optional.ofNullable(sendBufferBytes).map(Math::toIntExact).ifPresent(config::sendBufferBytes);
+    Optional.ofNullable(retentionBytes).ifPresent(config::retentionBytes);
+    Optional.ofNullable(snapshotIntervalBytes).ifPresent(config::snapshotIntervalBytes);
+    runForOption(
+        "--modules",
+        () ->
+            ModuleNames.select(moduleNames, Baton.listModules(), "the class path")
+                .forEach(module -> config.module(ModuleSpec.of(module.kind(), module.name()))));
+    return config.seeds(seeds).build();
+  }
+
+  private static void runForOption(String optionName, Runnable action) {
+    try {
+      action.run();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(optionName + ": " + e.getMessage(), e);
+    }
+  }
+}
