@@ -43,6 +43,7 @@ import picocli.CommandLine.ParseResult;
       MemberCommand.class,
       DemoCommand.class,
       ScenarioCommand.class,
+      BenchmarkCommand.class,
       CommandLine.HelpCommand.class,
     },
     exitCodeListHeading = "%nExit codes:%n",

@@ -134,7 +134,8 @@ final class ScenarioRunCommand implements Callable<Integer> {
             Optional.ofNullable(payloadFile),
             rateFactor,
             archiveMembers == null ? OptionalInt.empty() : OptionalInt.of(archiveMembers),
-            Optional.ofNullable(cluster).map(ClusterArguments::toOptions));
+            Optional.ofNullable(cluster).map(ClusterArguments::toOptions),
+            Optional.empty());
     return ScenarioRunner.runAndCheck(options, command.commandLine().getOut());
   }
 }

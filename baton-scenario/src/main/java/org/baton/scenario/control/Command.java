@@ -37,6 +37,9 @@ public sealed interface Command {
   /** Starts sending, once the member has joined. {@code startNanos} is the scenario's time 0. */
   record StartLoad(long startNanos) implements Command {}
 
+  /** Sets the rate to {@code factor} times the scenario's. */
+  record ScaleRate(double factor) implements Command {}
+
   /** Sends nothing that is scheduled after {@code endNanos}. */
   record StopLoad(long endNanos) implements Command {}
 

@@ -48,7 +48,12 @@ public sealed interface Report {
    * @param isIdle whether the load has stopped, and every send and request has its result
    */
   record Progress(
-      long timeNanos, long deliveredIndex, boolean isIdle, long p50Micros, long p99Micros)
+      long timeNanos,
+      long deliveredIndex,
+      long refusalCount,
+      boolean isIdle,
+      long p50Micros,
+      long p99Micros)
       implements Report {}
 
   record Resources(RunRecord.ResourceSample sample) implements Report {}

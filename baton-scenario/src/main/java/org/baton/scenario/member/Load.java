@@ -69,6 +69,14 @@ final class Load {
     }
   }
 
+  void scaleRate(double factor) {
+    senders.forEach(sender -> sender.scaleRate(factor));
+  }
+
+  long getRefusalCount() {
+    return senders.stream().mapToLong(Sender::getRefusalCount).sum();
+  }
+
   void stopAt(long endNanos) {
     senders.forEach(sender -> sender.stopAt(endNanos));
   }

@@ -146,6 +146,7 @@ public final class MemberMain {
         startNanos = timeNanos;
         member.whenJoined().thenRun(() -> load.start(member, timeNanos));
       }
+      case Command.ScaleRate(double factor) -> load.scaleRate(factor);
       case Command.StopLoad(long endNanos) -> load.stopAt(endNanos);
       case Command.Swap swap -> {
         SwapRequest request = swap.toRequest();
@@ -186,6 +187,7 @@ public final class MemberMain {
     return new Report.Progress(
         System.nanoTime(),
         application.getDeliveredIndex(),
+        load.getRefusalCount(),
         idle,
         latency.getValueAtPercentile(50),
         latency.getValueAtPercentile(99));

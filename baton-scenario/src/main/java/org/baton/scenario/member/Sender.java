@@ -3,6 +3,7 @@ package org.baton.scenario.member;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -26,6 +27,7 @@ final class Sender {
   private final Supplier<BitSet> view;
   private final long clockOffsetNanos;
   private final ReentrantLock lock = new ReentrantLock();
+  private final AtomicLong refusalCount = new AtomicLong();
 
   private long startNanos;
   private boolean hasArrival;
@@ -90,6 +92,14 @@ final class Sender {
     return refusedPayload != null;
   }
 
+  void scaleRate(double factor) {
+    arrivals.scaleRate(factor);
+  }
+
+  long getRefusalCount() {
+    return refusalCount.get();
+  }
+
   void stopAt(long loadEndNanos) {
     endNanos = loadEndNanos;
   }
@@ -111,6 +121,8 @@ final class Sender {
     long result = recorder.offer(payload);
     if (result > 0) {
       lastSequence = result;
+    } else {
+      refusalCount.incrementAndGet();
     }
     boolean backpressure = result == Refusal.BACKPRESSURE.code();
     refusedPayload = backpressure ? payload : null;

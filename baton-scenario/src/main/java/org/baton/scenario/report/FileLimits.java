@@ -159,7 +159,7 @@ final class FileLimits {
     long endNanos = faults.get(faultIndex).endNanos();
     long nextNanos =
         faultIndex + 1 < faults.size() ? faults.get(faultIndex + 1).startNanos() : NEVER;
-    long trafficEndNanos = run.getStartNanos() + run.getScenario().duration().toNanos();
+    long trafficEndNanos = run.getLoadEndNanos();
     if (endNanos >= NEVER) {
       return Optional.of(
           Measurement.ofSeconds(

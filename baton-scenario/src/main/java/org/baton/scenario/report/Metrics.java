@@ -31,9 +31,7 @@ final class Metrics {
   private Metrics(Run run) {
     this.run = run;
     members = run.getTimeline().getMembers();
-    long endNanos =
-        MemberLatencies.getInterval(run.getStartNanos() + run.getScenario().duration().toNanos())
-            .startNanos();
+    long endNanos = MemberLatencies.getInterval(run.getLoadEndNanos()).startNanos();
     long warmNanos = MemberLatencies.getInterval(run.getMeasuredSpan().startNanos()).endNanos();
     span =
         new TimeSpan(
@@ -78,6 +76,10 @@ final class Metrics {
             .count());
     values.put("seed", run.getRecords().getFirst().seed());
     values.put("rate_factor", run.getRecords().getFirst().rateFactor());
+    run.findBenchmarkWindow()
+        .ifPresent(
+            window ->
+                values.put("offered_messages_per_s", Math.round(window.offeredMessagesPerS())));
     put(
         "delivered_messages_per_s",
         members.stream()
@@ -108,12 +110,19 @@ final class Metrics {
               .flatMap(r -> Stream.ofNullable(r.metrics().get(name)))
               .mapToDouble(Double::doubleValue));
     }
-    long deliveryCount =
-        members.stream()
-            .mapToLong(member -> member.getHistory().getDeliveries().getDeliveryCount())
-            .sum();
-    double cpuSeconds = run.getRecords().stream().mapToDouble(RunRecord::cpuSeconds).sum();
-    put("cpu_s_per_million_deliveries", OptionalDouble.of(1e6 * cpuSeconds / deliveryCount));
+    put("cpu_s_per_million_deliveries", OptionalDouble.of(1e6 * measureCpuSecondsPerDelivery()));
+  }
+
+  /** Covers the window of a benchmark, or else the whole run with its warm-up. */
+  private double measureCpuSecondsPerDelivery() {
+    Optional<RunRecord.Window> window = run.findBenchmarkWindow();
+    if (window.isPresent()) {
+      double coreCount = 1e9 * window.get().cpuSeconds() / run.getMeasuredSpan().getDurationNanos();
+      return coreCount
+          / members.stream().mapToDouble(m -> run.getLatencies(m).measureRate(span)).sum();
+    }
+    return run.getRecords().stream().mapToDouble(RunRecord::cpuSeconds).sum()
+        / members.stream().mapToLong(m -> m.getHistory().getDeliveries().getDeliveryCount()).sum();
   }
 
   private void addLatencies() {

@@ -252,7 +252,20 @@ final class Run {
 
   /** Returns the span to which limits apply. */
   TimeSpan getMeasuredSpan() {
-    return new TimeSpan(getStartNanos() + WARM_UP_NANOS, NEVER);
+    return findBenchmarkWindow()
+        .map(window -> new TimeSpan(window.startNanos(), window.endNanos()))
+        .orElse(new TimeSpan(getStartNanos() + WARM_UP_NANOS, NEVER));
+  }
+
+  Optional<RunRecord.Window> findBenchmarkWindow() {
+    return Optional.ofNullable(records.getFirst().window());
+  }
+
+  /** Returns when the load was scheduled to end. */
+  long getLoadEndNanos() {
+    return findBenchmarkWindow()
+        .map(RunRecord.Window::endNanos)
+        .orElse(getStartNanos() + scenario.duration().toNanos());
   }
 
   /** Returns the p99 latency up to which a member counts as delivering current traffic. */

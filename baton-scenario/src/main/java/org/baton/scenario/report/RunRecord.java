@@ -3,6 +3,7 @@ package org.baton.scenario.report;
 import java.util.List;
 import java.util.Map;
 import org.baton.checker.FaultLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one orchestrator observed beside the histories. Times are on the clock of the histories.
@@ -11,6 +12,7 @@ import org.baton.checker.FaultLog;
  * @param cpuSeconds the CPU time of this orchestrator's member processes since time 0
  * @param metrics further values for the report, such as {@code compression_ratio} and {@code
  *     clock_error_bound_ms}; over several machines, the report shows the highest
+ * @param window null unless the run is a benchmark
  */
 public record RunRecord(
     FaultLog faultLog,
@@ -18,7 +20,12 @@ public record RunRecord(
     double rateFactor,
     double cpuSeconds,
     List<ResourceSample> resourceSamples,
-    Map<String, Double> metrics) {
+    Map<String, Double> metrics,
+    @Nullable Window window) {
+
+  /** The part of a benchmark that was measured, and the CPU time of the members in it. */
+  public record Window(
+      long startNanos, long endNanos, double offeredMessagesPerS, double cpuSeconds) {}
 
   /** The resources of one member process after a full collection and {@code swapCount} swaps. */
   public record ResourceSample(

@@ -38,6 +38,7 @@ public final class ScenarioChecker {
       Files.writeString(directory.resolve("report.html"), HtmlReport.render(report, run, control));
       printSummary(report, out);
       out.println(report.describeVerdict() + " Report: " + directory.resolve("report.html"));
+      printMetrics(report, out);
       return report.exitCode();
     } catch (IOException | ScenarioFormatException e) {
       out.println("cannot check " + directory + ": " + e.getMessage());
@@ -107,13 +108,18 @@ public final class ScenarioChecker {
                     HtmlReport.formatValue(swap.window() == null ? null : swap.window().p99Ms()),
                     HtmlReport.formatValue(
                         swap.controlWindow() == null ? null : swap.controlWindow().p99Ms())));
+  }
+
+  private static void printMetrics(Report report, PrintWriter out) {
     out.println(
         Stream.of(
                 "member_count",
                 "delivered_messages_per_s",
                 "mean_payload_bytes",
                 "compression_ratio",
+                "p50_latency_ms",
                 "p99_latency_ms",
+                "p99_time_to_accepted_ms",
                 "cpu_s_per_million_deliveries")
             .map(name -> name + " " + HtmlReport.formatValue(report.metrics().get(name)))
             .collect(Collectors.joining("; ")));

@@ -163,6 +163,11 @@ final class Group implements Closeable {
     return allProcesses;
   }
 
+  /** Returns the CPU time of all incarnations so far. */
+  long sumCpuNanos() {
+    return allProcesses.stream().mapToLong(MemberProcess::sampleCpuNanos).sum();
+  }
+
   /** Returns the indexes of the live members of the latest view. */
   synchronized List<Integer> listView() {
     return listLiveIndexes(view);

@@ -150,22 +150,35 @@ final class GroupRun {
       RunDirectory directory, List<Event> events, Group group, Testbed testbed, SwapDriver swaps)
       throws IOException, InterruptedException {
     var tasks = new Tasks();
-    var monitor = new ProgressMonitor(group, display);
     var injector = new FaultInjector(scenario, group, testbed.findLinks(), tasks, display);
     long offsetNanos = deployment.getClockOffsetNanos();
     long startNanos = deployment.chooseStartNanos();
+    var monitor = new ProgressMonitor(group, display, startNanos);
     var timeline = new Timeline(workload, group, tasks, injector, swaps, startNanos, offsetNanos);
     group.startLoad(startNanos);
     display.start(startNanos);
     Tasks.sleepUntil(startNanos);
-    long startCpuNanos = sumCpuNanos(group);
+    long startCpuNanos = group.sumCpuNanos();
     var rejoins = new Tasks();
     rejoins.startTask(timeline::rejoinRestartedMembers);
+    RunRecord.Window window = null;
     boolean drained;
     try {
       try {
-        tasks.startTask(() -> monitor.displayProgress(startNanos));
-        timeline.runEvents(events);
+        if (options.benchmark().isPresent()) {
+          window =
+              new BenchmarkDriver(
+                      options.benchmark().get(),
+                      scenario.rate().getFirst().messagesPerSecond(),
+                      group,
+                      monitor,
+                      display,
+                      () -> System.nanoTime() + offsetNanos)
+                  .runBenchmark();
+        } else {
+          tasks.startTask(() -> monitor.displayProgress(startNanos, Long.MAX_VALUE));
+          timeline.runEvents(events);
+        }
       } finally {
         // This also lifts the faults that are still in force.
         tasks.cancelAll();
@@ -177,7 +190,7 @@ final class GroupRun {
     }
     display.printEvent("%s", drained ? "the group has drained" : "the group did not drain in 30 s");
     long endNanos = System.nanoTime();
-    double cpuSeconds = (double) (sumCpuNanos(group) - startCpuNanos) / 1e9;
+    double cpuSeconds = (double) (group.sumCpuNanos() - startCpuNanos) / 1e9;
     Map<String, Double> metrics = new TreeMap<>();
     metrics.put("unsent_message_count", (double) finishHistories(group));
     metrics.putAll(deployment.finishRun());
@@ -190,7 +203,8 @@ final class GroupRun {
             options.rateFactor(),
             cpuSeconds,
             swaps.getResourceSamples(),
-            metrics));
+            metrics,
+            window));
     return timeline.getFiredEvents();
   }
 
@@ -201,9 +215,5 @@ final class GroupRun {
         () -> group.listLiveProcesses().stream().map(p -> p.findLastReport(Report.Finished.class));
     group.waitUntil(() -> replies.get().allMatch(Optional::isPresent), FINISH_TIMEOUT);
     return replies.get().flatMap(Optional::stream).mapToLong(Report.Finished::unsentCount).sum();
-  }
-
-  private static long sumCpuNanos(Group group) {
-    return group.listAllProcesses().stream().mapToLong(MemberProcess::sampleCpuNanos).sum();
   }
 }

@@ -21,40 +21,54 @@ final class ProgressMonitor {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
 
+  /** The median member's rate and p50, the worst member's p99, and all members' refusals. */
+  record Sample(double messagesPerSecond, double p50Ms, double p99Ms, long refusalCount) {}
+
   private final Group group;
   private final LiveDisplay display;
+  private final Map<MemberProcess, Report.Progress> previous = new HashMap<>();
 
-  ProgressMonitor(Group group, LiveDisplay display) {
+  ProgressMonitor(Group group, LiveDisplay display, long startNanos) {
     this.group = group;
     this.display = display;
+    var initial = new Report.Progress(startNanos, 0, 0, false, 0, 0);
+    group.listLiveProcesses().forEach(process -> previous.put(process, initial));
   }
 
-  /** Shows the median member's rate and p50, and the worst member's p99, until interrupted. */
-  void displayProgress(long startNanos) throws InterruptedException {
-    Map<MemberProcess, Report.Progress> previous = new HashMap<>();
-    group
-        .listLiveProcesses()
-        .forEach(process -> previous.put(process, new Report.Progress(startNanos, 0, false, 0, 0)));
-    for (long second = 1; ; second++) {
+  /** Shows one sample per second after {@code startNanos}, {@code sampleCount} times. */
+  void displayProgress(long startNanos, long sampleCount) throws InterruptedException {
+    for (long second = 1; second <= sampleCount; second++) {
       Tasks.sleepUntil(startNanos + second * 1_000_000_000);
-      List<Double> rates = new ArrayList<>();
-      List<Double> medians = new ArrayList<>();
-      long worstMicros = 0;
-      for (var entry : pollMembers().entrySet()) {
-        entry.getKey().sampleCpuNanos();
-        Report.Progress now = entry.getValue();
-        Report.Progress before =
-            entry.getKey().hasJoined() ? previous.put(entry.getKey(), now) : null;
-        if (before != null) {
-          double seconds = (double) (now.timeNanos() - before.timeNanos()) / 1e9;
-          rates.add((double) Math.max(0, now.deliveredIndex() - before.deliveredIndex()) / seconds);
-          medians.add((double) now.p50Micros() / 1e3);
-          worstMicros = Math.max(worstMicros, now.p99Micros());
-        }
-      }
-      display.printRow(
-          group.getViewSize(), findMedian(rates), findMedian(medians), (double) worstMicros / 1e3);
+      displaySample(takeSample());
     }
+  }
+
+  void displaySample(Sample sample) {
+    display.printRow(
+        group.getViewSize(), sample.messagesPerSecond(), sample.p50Ms(), sample.p99Ms());
+  }
+
+  /** Measures the time since the previous sample. */
+  Sample takeSample() throws InterruptedException {
+    List<Double> rates = new ArrayList<>();
+    List<Double> medians = new ArrayList<>();
+    long worstMicros = 0;
+    long refusalCount = 0;
+    for (var entry : pollMembers().entrySet()) {
+      entry.getKey().sampleCpuNanos();
+      Report.Progress now = entry.getValue();
+      Report.Progress before =
+          entry.getKey().hasJoined() ? previous.put(entry.getKey(), now) : null;
+      if (before != null) {
+        double seconds = (double) (now.timeNanos() - before.timeNanos()) / 1e9;
+        rates.add((double) Math.max(0, now.deliveredIndex() - before.deliveredIndex()) / seconds);
+        medians.add((double) now.p50Micros() / 1e3);
+        worstMicros = Math.max(worstMicros, now.p99Micros());
+        refusalCount += now.refusalCount() - before.refusalCount();
+      }
+    }
+    return new Sample(
+        findMedian(rates), findMedian(medians), (double) worstMicros / 1e3, refusalCount);
   }
 
   /** Returns whether, within 30 s, all live members were idle in one view at one index. */

@@ -14,7 +14,8 @@ public record RunOptions(
     Optional<Path> payloadFile,
     double rateFactor,
     OptionalInt archiveMembers,
-    Optional<ClusterOptions> cluster) {
+    Optional<ClusterOptions> cluster,
+    Optional<BenchmarkOptions> benchmark) {
 
   public RunOptions {
     if (archiveMembers.orElse(0) < 0) {
@@ -34,6 +35,19 @@ public record RunOptions(
         Optional.empty(),
         1,
         OptionalInt.empty(),
+        Optional.empty(),
         Optional.empty());
+  }
+
+  public RunOptions withBenchmark(BenchmarkOptions options) {
+    return new RunOptions(
+        scenarioFile,
+        outputDirectory,
+        seed,
+        payloadFile,
+        rateFactor,
+        archiveMembers,
+        cluster,
+        Optional.of(options));
   }
 }

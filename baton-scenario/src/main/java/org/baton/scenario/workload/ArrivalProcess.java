@@ -18,6 +18,7 @@ public final class ArrivalProcess {
   private final Bursts bursts;
   private final SplittableRandom random;
 
+  private volatile double rateFactor = 1;
   private double timeNanos;
   private long intervalEndNanos;
   private double messagesPerNano;
@@ -37,6 +38,11 @@ public final class ArrivalProcess {
     random = new SplittableRandom(seed);
     remainingMessages = random.nextExponential();
     segment = workload.getSegment(0);
+  }
+
+  /** Multiplies the scenario's rate from the next interval on. Any thread may call this. */
+  public void scaleRate(double factor) {
+    rateFactor = factor;
   }
 
   /** Drops the arrivals before {@code startNanos}, for a member that joins late. */
@@ -83,7 +89,12 @@ public final class ArrivalProcess {
       shareView = view;
     }
     messagesPerNano =
-        segment.messagesPerSecond() / 1e9 * share * fraction * bursts.advanceTo(startNanos);
+        rateFactor
+            * segment.messagesPerSecond()
+            / 1e9
+            * share
+            * fraction
+            * bursts.advanceTo(startNanos);
     intervalEndNanos =
         Math.min(
             startNanos + MAX_INTERVAL_NANOS, Math.min(shareEndNanos, bursts.getPhaseEndNanos()));

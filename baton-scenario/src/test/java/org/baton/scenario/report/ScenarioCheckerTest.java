@@ -67,7 +67,7 @@ class ScenarioCheckerTest {
   private int check(String events, String expect) throws IOException {
     FaultLog faultLog = group.finish();
     directory.writeRunRecord(
-        0, new RunRecord(faultLog, 1, 1, 2, samples, Map.of("compression_ratio", 2.5)));
+        0, new RunRecord(faultLog, 1, 1, 2, samples, Map.of("compression_ratio", 2.5), null));
     Files.writeString(
         directory.getScenarioFile(),
         "{'name': '<b>', 'members': 4, 'duration_s': %d, 'rate': [%s], 'events': [%s], 'expect': {%s}}"
@@ -108,7 +108,7 @@ class ScenarioCheckerTest {
     control.runTraffic(3500, 3);
     directory
         .getControlDirectory()
-        .writeRunRecord(0, new RunRecord(control.finish(), 1, 1, 0, List.of(), Map.of()));
+        .writeRunRecord(0, new RunRecord(control.finish(), 1, 1, 0, List.of(), Map.of(), null));
 
     assertThat(
             check(

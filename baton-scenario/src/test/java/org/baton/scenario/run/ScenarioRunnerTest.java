@@ -144,7 +144,8 @@ class ScenarioRunnerTest {
                 Optional.empty(),
                 1,
                 OptionalInt.empty(),
-                Optional.of(cluster));
+                Optional.of(cluster),
+                Optional.empty());
         runs.add(() -> ScenarioRunner.runAndCheck(options, new PrintWriter(output)));
       }
       for (Future<Integer> run : machines.invokeAll(runs)) {
