@@ -14,4 +14,12 @@ public interface Message {
 
   /** A read-only buffer whose remaining bytes are the payload. */
   ByteBuffer payload();
+
+  /**
+   * Returns false if the next message follows at once, unless the member terminates first. An
+   * application can defer work, such as flushing its output, until this returns true.
+   */
+  default boolean isEndOfBatch() {
+    return true;
+  }
 }

@@ -88,7 +88,7 @@ public final class ExecutedSlot {
   public void deliverTo(Application application, BlockReader reader) {
     eventsBefore.forEach(event -> event.accept(application));
     if (!runs.isEmpty()) {
-      Cursor cursor = new Cursor(firstIndex, runs.getFirst().sender());
+      Cursor cursor = new Cursor(firstIndex, lastIndex, runs.getFirst().sender());
       for (DeliveredRun run : runs) {
         cursor.deliverRun(run, reader.readRun(run.block(), run.runIndex()), application);
       }
@@ -100,12 +100,14 @@ public final class ExecutedSlot {
   private static final class Cursor implements Message {
     private static final ByteBuffer NO_PAYLOAD = ByteBuffer.allocate(0);
 
+    private final long lastIndex;
     private long index;
     private long sequence;
     private Peer sender;
     private ByteBuffer payload = NO_PAYLOAD;
 
-    Cursor(long firstIndex, Peer firstSender) {
+    Cursor(long firstIndex, long lastIndex, Peer firstSender) {
+      this.lastIndex = lastIndex;
       index = firstIndex;
       sender = firstSender;
     }
@@ -145,6 +147,11 @@ public final class ExecutedSlot {
     @Override
     public ByteBuffer payload() {
       return payload;
+    }
+
+    @Override
+    public boolean isEndOfBatch() {
+      return index == lastIndex;
     }
   }
 }
