@@ -111,7 +111,7 @@ public record MemberConfig(
       this.bindAddress = bindAddress;
       advertisedAddress = bindAddress;
       module(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "heartbeat"));
-      module(ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "striped-tree"));
+      module(ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "host-shared"));
       module(ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer"));
     }
 

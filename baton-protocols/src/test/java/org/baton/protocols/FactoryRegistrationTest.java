@@ -24,7 +24,8 @@ class FactoryRegistrationTest {
 
     assertThat(names)
         .containsEntry(ModuleKind.FAILURE_DETECTOR, List.of("heartbeat", "phi-accrual", "swim"))
-        .containsEntry(ModuleKind.RELIABLE_MULTICAST, List.of("striped-tree", "grid", "direct"))
+        .containsEntry(
+            ModuleKind.RELIABLE_MULTICAST, List.of("host-shared", "grid", "striped-tree", "direct"))
         .containsEntry(
             ModuleKind.TOTAL_ORDER, List.of("sequencer", "rotating-sequencer", "multi-paxos"));
   }

@@ -15,12 +15,16 @@ import org.baton.spi.Roster;
 
 /** The members of a group, from which a test derives each member's roster. */
 public record TestGroup(List<Peer> voters, List<Peer> learners, Roles roles) {
-  /** Creates a group whose first three eligible voters are the coordinators. */
+  /**
+   * Creates a group on eight hosts, the first of which shares no memory. The first three eligible
+   * voters are the coordinators.
+   */
   public static TestGroup create(int voterCount, int learnerCount, int demotedPercent, long seed) {
     Random random = new Random(seed);
     List<Peer> members =
         IntStream.range(0, voterCount + learnerCount)
-            .mapToObj(rank -> new Peer(random.nextLong(), "m" + rank, "host" + rank % 8, ""))
+            .mapToObj(
+                rank -> new Peer(random.nextLong(), "m" + rank, "host" + rank % 8, "", rank % 8))
             .toList();
     List<Peer> voters = members.subList(0, voterCount);
     List<Peer> shuffled = new ArrayList<>(voters);

@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -30,6 +31,7 @@ import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;
+import org.baton.runtime.memory.MappedSharedMemory;
 import org.baton.transport.TcpNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,11 +76,16 @@ final class RuntimeMember implements Member {
     BatonRuntime.checkAdvertisedAddress(config);
     TcpNetwork network = TcpNetwork.bind(config);
     FileDisk disk = null;
+    Optional<MappedSharedMemory> sharedMemory =
+        config.sharedMemoryDirectory().flatMap(directory -> openSharedMemory(directory, config));
     try {
       disk = config.dataDirectory().map(RuntimeMember::openDisk).orElse(null);
-      Peer self = createIdentity(config, network.getPort());
+      Peer self =
+          createIdentity(
+              config, network.getPort(), sharedMemory.map(MappedSharedMemory::getId).orElse(0L));
       ProtocolLoop loop = new ProtocolLoop(network);
-      RuntimePlatform platform = new RuntimePlatform(self, network, disk, loader, loop);
+      RuntimePlatform platform =
+          new RuntimePlatform(self, network, disk, sharedMemory, loader, loop);
       StackMember stackMember = createMember.apply(self, platform);
       RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
       network.setAdminHandler(new AdminServer(member));
@@ -87,6 +94,7 @@ final class RuntimeMember implements Member {
       return member;
     } catch (RuntimeException | Error e) {
       network.close();
+      sharedMemory.ifPresent(MappedSharedMemory::close);
       if (disk != null) {
         RuntimePlatform.unlock(disk);
       }
@@ -102,10 +110,22 @@ final class RuntimeMember implements Member {
     }
   }
 
-  private static Peer createIdentity(MemberConfig config, int boundPort) {
+  private static Optional<MappedSharedMemory> openSharedMemory(
+      Path directory, MemberConfig config) {
+    try {
+      return Optional.of(MappedSharedMemory.open(directory, config.group(), config.host()));
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.warn(
+          "cannot share memory in {}, so blocks go over the network: {}", directory, e.toString());
+      return Optional.empty();
+    }
+  }
+
+  private static Peer createIdentity(MemberConfig config, int boundPort, long sharedMemoryId) {
     String address = config.advertisedAddress().replaceFirst(":0+$", ":" + boundPort);
     String name = config.name().equals(config.advertisedAddress()) ? address : config.name();
-    return new Peer(ID_GENERATOR.nextLong(1, Long.MAX_VALUE), name, config.host(), address);
+    return new Peer(
+        ID_GENERATOR.nextLong(1, Long.MAX_VALUE), name, config.host(), address, sharedMemoryId);
   }
 
   @Override

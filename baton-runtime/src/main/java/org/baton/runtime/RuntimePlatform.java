@@ -21,7 +21,9 @@ import org.baton.core.platform.Disk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
+import org.baton.core.platform.SharedMemory;
 import org.baton.runtime.disk.FileDisk;
+import org.baton.runtime.memory.MappedSharedMemory;
 import org.baton.transport.TcpNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ final class RuntimePlatform implements Platform {
 
   private final TcpNetwork network;
   private final @Nullable FileDisk disk;
+  private final Optional<MappedSharedMemory> sharedMemory;
   private final ModuleLoader moduleLoader;
   private final ProtocolLoop protocolLoop;
   private final RandomGenerator random;
@@ -47,8 +50,10 @@ final class RuntimePlatform implements Platform {
       Peer self,
       TcpNetwork network,
       @Nullable FileDisk disk,
+      Optional<MappedSharedMemory> sharedMemory,
       ModuleLoader moduleLoader,
       ProtocolLoop loop) {
+    this.sharedMemory = sharedMemory;
     this.disk = disk;
     this.network = network;
     this.moduleLoader = moduleLoader;
@@ -131,6 +136,11 @@ final class RuntimePlatform implements Platform {
     return Optional.ofNullable(disk);
   }
 
+  @Override
+  public Optional<SharedMemory> getSharedMemory() {
+    return sharedMemory.map(SharedMemory.class::cast);
+  }
+
   /** On POSIX systems the file is unlinked at once, so even a crash leaves nothing behind. */
   @Override
   public SeekableByteChannel createSpoolFile() throws IOException {
@@ -148,6 +158,7 @@ final class RuntimePlatform implements Platform {
     deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
     resultExecutor.setKeepAliveTime(1, MILLISECONDS);
     network.close();
+    sharedMemory.ifPresent(MappedSharedMemory::close);
     if (disk != null) {
       closeDisk(disk);
     }

@@ -9,6 +9,7 @@ import org.baton.api.Compression;
 import org.baton.core.platform.Network;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.spi.service.BlockId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runs that one writer packed together. All integers are big-endian.
@@ -42,6 +43,9 @@ public final class Block {
 
   /** Where each run starts in the uncompressed messages, followed by where the last one ends. */
   private final int[] runOffsets;
+
+  /** Saves the member that shared this block a second decompression. */
+  private volatile @Nullable Block sharedCopy;
 
   private Block(ByteBuf bytes, ByteBuffer view) {
     this.bytes = bytes;
@@ -118,6 +122,23 @@ public final class Block {
     return block;
   }
 
+  /**
+   * Takes ownership of what {@link #writeUncompressed} wrote on this host, without verifying it.
+   */
+  static Block adopt(ByteBuf bytes) {
+    return new Block(bytes, bytes.nioBuffer().slice());
+  }
+
+  /** Fills {@code target}, which has {@link #getUncompressedByteCount} bytes. */
+  void writeUncompressed(ByteBuffer target) {
+    target
+        .put(0, view, 0, getMessagesOffset())
+        .putInt(COMPRESSION_OFFSET, Compression.NONE.ordinal());
+    Compressors.decompress(
+        compression, sliceMessages(), target.slice(getMessagesOffset(), getMessageBytes()));
+    target.putInt(0, computeChecksum(target));
+  }
+
   /** Returns a compressed copy of this uncompressed block. */
   Block compress(Compression algorithm) {
     int capacity = Compressors.getMaxCompressedBytes(getMessageBytes());
@@ -192,8 +213,21 @@ public final class Block {
     return bytes;
   }
 
+  /** Takes ownership of {@code copy}. */
+  void setSharedCopy(Block copy) {
+    sharedCopy = copy;
+  }
+
+  @Nullable Block getSharedCopy() {
+    return sharedCopy;
+  }
+
   void release() {
     bytes.release();
+    Block copy = sharedCopy;
+    if (copy != null) {
+      copy.release();
+    }
   }
 
   private int getMessagesOffset() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import org.baton.api.Peer;
 import org.baton.core.system.AdaptiveTimeout;
 import org.baton.core.system.RepairSources;
@@ -52,6 +53,7 @@ final class BlockRepair {
     }
   }
 
+  private final IntSupplier delayFactor;
   private final Clock clock;
   private final Randomness randomness;
   private final Transport transport;
@@ -63,7 +65,10 @@ final class BlockRepair {
   private @Nullable RepairSources sources;
   private long unansweredSinceNanos = Long.MIN_VALUE;
 
-  BlockRepair(ModuleContext context, BiConsumer<Peer, Request> requestHandler) {
+  /** {@code delayFactor} multiplies the timeout. */
+  BlockRepair(
+      ModuleContext context, IntSupplier delayFactor, BiConsumer<Peer, Request> requestHandler) {
+    this.delayFactor = delayFactor;
     this.clock = context.require(Clock.SERVICE);
     this.randomness = context.require(Randomness.SERVICE);
     this.transport = context.require(Transport.SERVICE);
@@ -97,7 +102,9 @@ final class BlockRepair {
   /** A route extended the lane's held prefix. */
   void recordPushProgress(Lane lane) {
     Gap gap = gaps.get(lane.getWriterId());
-    if (gap != null) {
+    if (lane.getHeldPosition() == lane.getKnownPosition()) {
+      gaps.remove(lane.getWriterId());
+    } else if (gap != null) {
       gap.attempt = 0;
       postpone(gap);
     }
@@ -125,7 +132,7 @@ final class BlockRepair {
   }
 
   private void postpone(Gap gap) {
-    long delayNanos = timeout.getNanos();
+    long delayNanos = timeout.getNanos() * delayFactor.getAsInt();
     if (gap.attempt > RepairSources.CYCLE_LENGTH) {
       delayNanos *= LATE_RETRY_FACTOR;
     }

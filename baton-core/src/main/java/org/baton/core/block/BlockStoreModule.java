@@ -1,6 +1,7 @@
 package org.baton.core.block;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -25,6 +26,7 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   /** Bounds the size of a slot. Lanes beyond it are cut by the next slot. */
   private static final int MAX_LANES_PER_CUT = 256;
 
+  private static final long TRIAL_POLL_NANOS = MILLISECONDS.toNanos(50);
+
   private final ModuleContext context;
   private final Peer self;
   private final ByteBufAllocator allocator;
@@ -43,6 +47,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Lanes.Events events;
   private final BulkChannel<BlockFrame> channel;
   private final LaneWriter writer;
+  private final SharedBlocks shared;
+  private final Timer trialPollTimer;
   private final BlockRepair repair;
   private final boolean repairEnabled;
   private final Counters.Counter repairedBlocks;
@@ -63,7 +69,15 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.events = context.getNotifier(Lanes.SERVICE);
     this.channel = new BulkChannel<>(context, BlockFrame.class, this::onFrame);
     this.writer = new LaneWriter(context, local, this::onWritten);
-    this.repair = new BlockRepair(context, this::onRepairRequest);
+    this.shared =
+        new SharedBlocks(
+            context,
+            local,
+            channel.getModuleId(),
+            this::onFound,
+            (source, cut) -> demand(cut, source.id()));
+    this.trialPollTimer = new Timer(context, this::pollAllLanes);
+    this.repair = new BlockRepair(context, shared::getRepairDelayFactor, this::onRepairRequest);
     this.repairEnabled = repairEnabled;
     this.repairedBlocks = local.counters().register("blocks_repaired");
     context.provide(BlockStore.SERVICE, this);
@@ -94,6 +108,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
+  public void share(BlockId id) {
+    Lane.Entry entry = findEntry(id);
+    if (entry != null && !shared.shareRouted(entry.block)) {
+      channel.send(shared.getReaders(), new BlockFrame.Unshared(), entry.block.getBytes());
+    }
+  }
+
+  @Override
   public boolean contains(BlockId id) {
     Lane lane = lanes.get(id.writerId());
     return lane != null && !lane.isMissing(id.sequence());
@@ -118,6 +140,20 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   @Override
   public void updateRoster(Roster roster) {
     repair.updateRoster(roster);
+    shared.updateRoster(roster);
+    if (!repairEnabled && !shared.getReaders().isEmpty()) {
+      trialPollTimer.schedule(TRIAL_POLL_NANOS);
+    }
+  }
+
+  @Override
+  public void recordProposer(Peer proposer) {
+    shared.recordProposer(
+        proposer,
+        new Cut(
+            getHeldCut().lastBlocks().stream()
+                .filter(id -> getBlock(id).getSharedCopy() != null)
+                .toList()));
   }
 
   @Override
@@ -126,6 +162,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       Lane lane = lanes.get(last.writerId());
       if (lane != null && last.sequence() > lane.getHeldPosition()) {
         lane.learn(last.sequence());
+        shared.fill(lane);
         watchGap(lane, holderId);
       }
     }
@@ -205,6 +242,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     switch (header) {
       case BlockFrame.Append _ -> writer.append(Block.parse(body));
       case BlockFrame.Push push -> onPush(source, push, body);
+      case BlockFrame.Unshared _ -> onUnshared(source, body);
       case BlockFrame.Repair _ -> onRepair(source, body);
     }
   }
@@ -218,7 +256,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     Lane.Entry entry = lane.find(id.sequence());
     if (lane.isMissing(id.sequence())) {
       long heldPosition = lane.getHeldPosition();
-      entry = store(lane, Block.parse(body), source);
+      entry = storeFrame(lane, body, source);
       if (lane.getHeldPosition() > heldPosition) {
         repair.recordPushProgress(lane);
       }
@@ -233,6 +271,28 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     context.getReplier(BlockStore.SERVICE, listener).onBlock(id, push.route(), source);
   }
 
+  private void onUnshared(Peer source, ByteBuf body) {
+    BlockId id = Block.peekId(body);
+    Lane lane = lanes.get(id.writerId());
+    if (lane != null && lane.isMissing(id.sequence())) {
+      storeFrame(lane, body, source);
+      pushedCount++;
+    }
+  }
+
+  private void onFound(Lane lane, Block block, boolean routed) {
+    store(lane, block);
+    receivedCount++;
+    pushedCount += routed ? 1 : 0;
+    repair.recordPushProgress(lane);
+  }
+
+  /** No slot names the blocks of a trial, so its readers have to search for them. */
+  private void pollAllLanes() {
+    lanes.values().forEach(lane -> shared.readUpTo(lane, Long.MAX_VALUE));
+    trialPollTimer.schedule(TRIAL_POLL_NANOS);
+  }
+
   private void onRepair(Peer source, ByteBuf body) {
     BlockId id = Block.peekId(body);
     Lane lane = lanes.get(id.writerId());
@@ -240,7 +300,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       return;
     }
     if (lane.isMissing(id.sequence())) {
-      store(lane, Block.parse(body), source);
+      shared.shareRepaired(storeFrame(lane, body, source).block);
       repairedBlocks.increment();
     }
     repair.recordRepair(lane, id.sequence());
@@ -261,20 +321,27 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   private void onWritten(Block block) {
-    store(requireNonNull(lanes.get(self.id())), block, self);
+    store(requireNonNull(lanes.get(self.id())), block);
     multicast.disseminate(block.getId());
   }
 
-  private Lane.Entry store(Lane lane, Block block, Peer source) {
+  private Lane.Entry storeFrame(Lane lane, ByteBuf body, Peer source) {
+    Lane.Entry entry = store(lane, Block.parse(body));
+    receivedCount++;
+    shared.fill(lane);
+    watchGap(lane, source.id());
+    return entry;
+  }
+
+  private Lane.Entry store(Lane lane, Block block) {
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
-    receivedCount += source.equals(self) ? 0 : 1;
+
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();
     if (lane.store(entry)) {
       lanesWithUnorderedBlocks.add(lane);
       events.onBlocksHeld();
     }
-    watchGap(lane, source.id());
     return entry;
   }
 

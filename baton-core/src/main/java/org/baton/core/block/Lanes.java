@@ -2,6 +2,7 @@ package org.baton.core.block;
 
 import java.util.List;
 import java.util.Map;
+import org.baton.api.Peer;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
 import org.baton.spi.service.BlockId;
@@ -24,6 +25,9 @@ public interface Lanes {
 
   /** Starts to repair the blocks of {@code cut}, unless their routes deliver them soon. */
   void demand(Cut cut, long holderId);
+
+  /** A member other than a coordinator has the turn, so it must learn of new shared blocks. */
+  void recordProposer(Peer proposer);
 
   /** The slot with this cut was executed. */
   void markOrdered(Cut cut);

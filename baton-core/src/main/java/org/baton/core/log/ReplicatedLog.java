@@ -408,6 +408,10 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     public void onAppended(Slot slot) {
       commands.removeAll(slot.commands());
       lanes.demand(slot.cut(), slot.proposerId());
+      Peer nextProposer = getMember(slot.nextProposerId());
+      if (!getReplica().getRoster().getCoordinators().contains(nextProposer)) {
+        lanes.recordProposer(nextProposer);
+      }
       expectDecision(null);
       if (slot.isOpening()) {
         // Only the grantee is known to hold the blocks of the slots that it adopted.

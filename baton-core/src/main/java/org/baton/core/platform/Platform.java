@@ -46,6 +46,11 @@ public interface Platform {
     return Optional.empty();
   }
 
+  /** Returns the memory that this member shares with others on its host, if any. */
+  default Optional<SharedMemory> getSharedMemory() {
+    return Optional.empty();
+  }
+
   /** Creates an empty temporary file that is deleted when it is closed. Blocks. */
   SeekableByteChannel createSpoolFile() throws IOException;
 

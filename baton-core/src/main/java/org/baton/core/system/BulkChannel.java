@@ -41,6 +41,11 @@ public final class BulkChannel<H> {
             });
   }
 
+  /** Returns the id of the owning module, which is equal on all members. */
+  public long getModuleId() {
+    return listener.moduleId();
+  }
+
   /** The caller keeps its reference to {@code body}. */
   public void send(List<Peer> destinations, H header, ByteBuf body) {
     if (!destinations.isEmpty()) {

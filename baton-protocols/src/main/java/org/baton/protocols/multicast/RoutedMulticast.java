@@ -15,12 +15,19 @@ import org.baton.spi.service.Run;
 /** A multicast module that forwards every block along static {@link Routes}. */
 final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
   private final Routes routes;
+  private final boolean sharesBlocks;
   private final WriterSelector writerSelector;
   private final Clock clock;
   private final BlockStore store;
   private final Listener<BlockStore.Relay> relay;
 
   RoutedMulticast(ModuleContext context, Routes routes) {
+    this(context, routes, false);
+  }
+
+  /** With {@code sharesBlocks}, the routes need to reach only one member of each host. */
+  RoutedMulticast(ModuleContext context, Routes routes, boolean sharesBlocks) {
+    this.sharesBlocks = sharesBlocks;
     this.routes = routes;
     this.writerSelector = new WriterSelector(routes.getWriters());
     this.clock = context.require(Clock.SERVICE);
@@ -49,6 +56,9 @@ final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
     List<Peer> destinations = routes.getDestinations(block, route);
     if (!destinations.isEmpty()) {
       store.forward(block, destinations, route, relay);
+    }
+    if (sharesBlocks) {
+      store.share(block);
     }
   }
 }

@@ -29,28 +29,48 @@ public final class StripedTreeRoutes implements Routes {
   private final List<Lane> lanes = new ArrayList<>();
   private final int preferredLane;
 
-  StripedTreeRoutes(Roster roster, int maxLaneCount) {
-    this.self = roster.getSelf();
-    int width = Math.clamp(roster.getVoters().size() / 2, 1, maxLaneCount);
+  StripedTreeRoutes(Roster members, Nodes nodes, int maxLaneCount) {
+    this.self = members.getSelf();
+    Roster roster = nodes.getRoster();
+    int width = getLaneCount(roster, maxLaneCount);
+    int laneCount = getLaneCount(members, maxLaneCount);
     List<List<Peer>> columns = splitIntoColumns(roster.getVoters(), width);
     Predicate<Peer> isRelay = createRelayFilter(roster);
     List<List<Peer>> relays =
         columns.stream().map(column -> column.stream().filter(isRelay).toList()).toList();
     int maxRelayCount = relays.stream().mapToInt(List::size).max().orElseThrow();
 
-    int ownRank = roster.getRank(self.id());
+    int ownRank = members.getRank(self.id());
     int ownLane = -1;
-    for (int index = 0; index < width; index++) {
+    // Few nodes with many members have more lanes than columns.
+    for (int index = 0; index < laneCount; index++) {
+      int column = index % width;
       // A column that lost most of its relays would overload the rest, so it has no lane.
-      if (2 * relays.get(index).size() >= maxRelayCount) {
-        if (index == ownRank % width) {
-          ownLane = lanes.size();
+      if (2 * relays.get(column).size() >= maxRelayCount) {
+
+        StripeTree tree = new StripeTree(roster, width, columns.get(column), relays.get(column));
+        lanes.add(createLane(tree, nodes, index));
+        boolean writesOwnLane = ownLane >= 0 && lanes.get(ownLane).root().equals(self);
+        if (!writesOwnLane
+            && (index == ownRank % laneCount || lanes.getLast().root().equals(self))) {
+          ownLane = lanes.size() - 1;
         }
-        StripeTree tree = new StripeTree(roster, width, columns.get(index), relays.get(index));
-        lanes.add(new Lane(tree.getRoot(), tree.getChildren(self)));
       }
     }
-    this.preferredLane = ownLane >= 0 ? ownLane : ownRank / width % lanes.size();
+    this.preferredLane = ownLane >= 0 ? ownLane : ownRank / laneCount % lanes.size();
+  }
+
+  private static int getLaneCount(Roster roster, int maxLaneCount) {
+    return Math.clamp(roster.getVoters().size() / 2, 1, maxLaneCount);
+  }
+
+  private Lane createLane(StripeTree tree, Nodes nodes, int index) {
+    Peer ownNode = nodes.getRoster().getSelf();
+    List<Peer> children =
+        nodes.getServer(ownNode, index).equals(self) ? tree.getChildren(ownNode) : List.of();
+    return new Lane(
+        nodes.getServer(tree.getRoot(), index),
+        children.stream().map(child -> nodes.getServer(child, index)).toList());
   }
 
   private static List<List<Peer>> splitIntoColumns(List<Peer> voters, int width) {
@@ -75,7 +95,7 @@ public final class StripedTreeRoutes implements Routes {
   public List<Peer> getWriters() {
     List<Peer> writers = new ArrayList<>(lanes.stream().map(Lane::root).toList());
     Collections.rotate(writers, -preferredLane);
-    return writers;
+    return writers.stream().distinct().toList();
   }
 
   @Override
@@ -105,7 +125,22 @@ public final class StripedTreeRoutes implements Routes {
     @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
       int maxLaneCount = RoutedMulticast.getMaxLaneCount(parameters);
-      return new RoutedMulticast(context, new StripedTreeRoutes(roster, maxLaneCount));
+      return new RoutedMulticast(
+          context, new StripedTreeRoutes(roster, Nodes.ofMembers(roster), maxLaneCount));
+    }
+  }
+
+  /** Creates the {@code host-shared} module, whose trees connect hosts. */
+  public static final class HostSharedFactory extends BuiltInFactory {
+    public HostSharedFactory() {
+      super(ModuleKind.RELIABLE_MULTICAST, "host-shared", MAX_GROUP_SIZE);
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      int maxLaneCount = RoutedMulticast.getMaxLaneCount(parameters);
+      return new RoutedMulticast(
+          context, new StripedTreeRoutes(roster, Nodes.ofHosts(roster), maxLaneCount), true);
     }
   }
 }

@@ -249,7 +249,10 @@ public final class Cluster {
             .toList();
     MemberConfig config = settings.createConfig(nodeIndex, seeds);
     long id = random.getGenerator().nextLong() | 1;
-    Peer self = new Peer(id, config.name(), config.host(), config.advertisedAddress());
+    // One member in seven shares no memory with its host, like one in a container of its own.
+    long sharedMemoryId = nodeIndex % 7 == 6 ? 0 : config.host().hashCode();
+    Peer self =
+        new Peer(id, config.name(), config.host(), config.advertisedAddress(), sharedMemoryId);
     SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config);
     print(member, "starts");
     incarnations.add(member);

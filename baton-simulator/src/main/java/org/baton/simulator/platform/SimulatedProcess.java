@@ -19,7 +19,9 @@ import org.baton.core.member.StackMember;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
+import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Platform;
+import org.baton.core.platform.SharedMemory;
 import org.baton.core.stack.AbandonedThreadError;
 import org.jspecify.annotations.Nullable;
 
@@ -327,6 +329,13 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public Optional<Disk> getDisk() {
     return Optional.ofNullable(disk).map(NodeDisk::getFiles);
+  }
+
+  @Override
+  public Optional<SharedMemory> getSharedMemory() {
+    return self.sharedMemoryId() == 0
+        ? Optional.empty()
+        : Optional.of(world.getHostMemory(self.sharedMemoryId()).attach(allocator));
   }
 
   @Override

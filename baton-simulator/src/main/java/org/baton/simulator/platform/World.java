@@ -2,6 +2,8 @@ package org.baton.simulator.platform;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.baton.core.stack.HandlerGuard;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ public final class World {
   private final SeededRandom random;
   private final Trace trace;
   private final SimulatedNetwork network;
+  private final Map<Long, HostMemory> hostMemories = new HashMap<>();
   private volatile @Nullable HandlerGuard activeGuard;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
 
@@ -40,6 +43,13 @@ public final class World {
 
   public SeededRandom splitRandom() {
     return random.split();
+  }
+
+  /** It loses entries as often as the network loses frames. */
+  HostMemory getHostMemory(long sharedMemoryId) {
+    return hostMemories.computeIfAbsent(
+        sharedMemoryId,
+        _ -> new HostMemory(splitRandom(), () -> network.getConditions().lossRate()));
   }
 
   long getMaxTaskDelayNanos() {

@@ -24,6 +24,13 @@ public interface BlockStore {
    */
   void forward(BlockId block, List<Peer> destinations, int route, Listener<Relay> listener);
 
+  /**
+   * Gives a block that this member holds to the other members with its {@link Peer#sharedMemoryId},
+   * decompressed and through shared memory. There is no reply, because they read it only when a
+   * slot orders it.
+   */
+  void share(BlockId block);
+
   /** Tells whether this member has received the block. */
   boolean contains(BlockId block);
 
