@@ -22,6 +22,7 @@
     <module>baton-core</module>
     <module>baton-transport</module>
     <module>baton-runtime</module>
+    <module>baton-socket</module>
     <module>baton-checker</module>
     <module>baton-simulator</module>
     <module>baton-scenario</module>
@@ -70,6 +71,11 @@
       <dependency>
         <groupId>org.baton</groupId>
         <artifactId>baton-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.baton</groupId>
+        <artifactId>baton-socket</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

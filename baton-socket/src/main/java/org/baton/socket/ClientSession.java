@@ -1,0 +1,167 @@
+package org.baton.socket;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.baton.api.Application;
+import org.baton.api.Member;
+import org.baton.api.Message;
+import org.baton.api.Restart;
+import org.baton.api.Snapshot;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection, as the application of exactly one incarnation of a member. The client must be
+ * that member's only sender, because it assigns the sequence numbers.
+ *
+ * <p>A slow client blocks the callbacks, so the group treats it like any slow application.
+ */
+public final class ClientSession implements Application {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
+  private static final int READ_BUFFER_BYTES = 64 << 10;
+  private static final int RESTORE_CHUNK_BYTES = 256 << 10;
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
+
+  private final SocketChannel channel;
+  private final boolean hasState;
+  private final int sendBufferBytes;
+  private final FrameWriter output = new FrameWriter();
+  private final SnapshotRequests snapshots = new SnapshotRequests(output);
+  private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
+  private final Thread writerThread =
+      Thread.ofPlatform().daemon().name("baton-socket-writer").unstarted(this::writeFrames);
+
+  /** Callbacks can run before {@link #attach}. They wait for this, so that WELCOME goes first. */
+  private final CompletableFuture<Member> attachedMember = new CompletableFuture<>();
+
+  ClientSession(SocketChannel channel, boolean hasState, int sendBufferBytes) {
+    this.channel = channel;
+    this.hasState = hasState;
+    this.sendBufferBytes = sendBufferBytes;
+  }
+
+  /** Starts to serve the client. {@code member} must have this session as its application. */
+  public void attach(Member member) {
+    output.addEvent(
+        new FrameBuilder(FrameType.WELCOME).putPeer(member.getSelf()).putInt(sendBufferBytes));
+    attachedMember.complete(member);
+    writerThread.start();
+    Thread.ofPlatform().daemon().name("baton-socket-reader").start(() -> readFrames(member));
+  }
+
+  /** Completes when the client can send no more requests. Its member should then leave. */
+  public CompletableFuture<?> whenInputEnded() {
+    return inputEnded.copy();
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    getOutput().addMessage(message);
+  }
+
+  @Override
+  public void onView(View view) {
+    var frame = new FrameBuilder(FrameType.VIEW);
+    frame.putLong(view.id()).putLong(view.index()).putInt(view.members().size());
+    view.members().forEach(frame::putPeer);
+    getOutput().addEvent(frame);
+  }
+
+  @Override
+  public void onRestart(Restart restart) {
+    var frame = new FrameBuilder(FrameType.RESTART).putLong(restart.generation());
+    getOutput().addEvent(frame.putLong(restart.recoveredIndex()).putBoolean(restart.forced()));
+  }
+
+  @Override
+  public Snapshot takeSnapshot() {
+    attachedMember.join();
+    return hasState ? snapshots.requestSnapshot() : Application.super.takeSnapshot();
+  }
+
+  @Override
+  public void restore(long index, InputStream snapshot) throws IOException {
+    if (hasState) {
+      forwardSnapshot(snapshot);
+    }
+    getOutput().addEvent(new FrameBuilder(FrameType.RESTORE_END).putLong(index));
+  }
+
+  @Override
+  public void onTerminated(Termination termination) {
+    output.reportAccepted(attachedMember.join().getAcceptedSequence());
+    output.endWith(
+        new FrameBuilder(FrameType.TERMINATED)
+            .putString(termination.cause().name())
+            .putString(termination.detail()));
+  }
+
+  /** Closes the connection, after a short wait for the queued frames. */
+  void close() throws IOException {
+    output.endOutput();
+    try (channel) {
+      writerThread.join(FLUSH_TIMEOUT.toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private FrameWriter getOutput() {
+    attachedMember.join();
+    return output;
+  }
+
+  private void forwardSnapshot(InputStream snapshot) throws IOException {
+    byte[] chunk = snapshot.readNBytes(RESTORE_CHUNK_BYTES);
+    if (chunk.length == 0) {
+      throw new IOException(
+          "the client has state, but the snapshot is empty: it came from a member without state");
+    }
+    for (; chunk.length > 0; chunk = snapshot.readNBytes(RESTORE_CHUNK_BYTES)) {
+      var frame = new FrameBuilder(FrameType.RESTORE_CHUNK);
+      getOutput().addEvent(frame.putBytes(ByteBuffer.wrap(chunk)));
+    }
+  }
+
+  private void readFrames(Member member) {
+    try {
+      handleRequests(new RequestHandler(member, output, snapshots));
+    } catch (IOException e) {
+      LOG.debug("Cannot read from the client of {}", member.getSelf(), e);
+    } finally {
+      snapshots.close();
+      inputEnded.complete(true);
+    }
+  }
+
+  private void handleRequests(RequestHandler handler) throws IOException {
+    var input = new BufferedInputStream(Channels.newInputStream(channel), READ_BUFFER_BYTES);
+    try {
+      Frame frame;
+      while ((frame = Frame.readFrom(input, Frame.MAX_CLIENT_BODY_BYTES)) != null) {
+        handler.onFrame(frame);
+      }
+    } catch (ProtocolException e) {
+      output.endWith(ErrorCode.PROTOCOL_VIOLATION.reportError(String.valueOf(e.getMessage())));
+      // Unblocks a client that is still writing, so that it reads the error.
+      channel.shutdownInput();
+    }
+  }
+
+  private void writeFrames() {
+    try (channel) {
+      output.writeTo(channel);
+    } catch (IOException e) {
+      LOG.debug("Cannot write to the client", e);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package org.baton.socket;
+
+import java.net.ProtocolException;
+
+/** The frame types of protocol version 1. A client sends the codes below 64. */
+enum FrameType {
+  HELLO(1),
+  SEND(2),
+  RESOLVE(3),
+  GET_STATUS(4),
+  SNAPSHOT_CHUNK(5),
+  SNAPSHOT_END(6),
+  SNAPSHOT_FAILED(7),
+
+  ERROR(64),
+  WELCOME(65),
+  MESSAGE(66),
+  VIEW(67),
+  ACCEPTED(68),
+  REFUSED(69),
+  RESOLVED(70),
+  STATUS(71),
+  SNAPSHOT_REQUEST(72),
+  RESTORE_CHUNK(73),
+  RESTORE_END(74),
+  RESTART(75),
+  TERMINATED(76);
+
+  private static final FrameType[] VALUES = values();
+
+  final byte code;
+
+  FrameType(int code) {
+    this.code = (byte) code;
+  }
+
+  static FrameType fromCode(int code) throws ProtocolException {
+    for (FrameType type : VALUES) {
+      if (type.code == code) {
+        return type;
+      }
+    }
+    throw new ProtocolException("frame type " + code + " is unknown");
+  }
+}

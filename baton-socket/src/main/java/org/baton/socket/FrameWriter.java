@@ -1,0 +1,164 @@
+package org.baton.socket;
+
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.baton.api.Message;
+
+/**
+ * The bounded output queue of a connection. Frames that are added during one write form the next,
+ * so a batch grows with the load and an idle connection adds no delay. Thread-safe.
+ *
+ * <p>An event waits while the queue is full. A reply never waits: the thread that reads requests
+ * would deadlock with a client that is blocked in a write. Once the output has ended, every frame
+ * is discarded, so the client always receives a prefix of the events.
+ */
+final class FrameWriter {
+  private static final int MAX_QUEUED_BYTES = 256 << 10;
+
+  /** Holds the 1,024 unanswered requests that a client may have. */
+  private static final int MAX_QUEUED_REPLY_BYTES = 64 << 10;
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition notEmpty = lock.newCondition();
+  private final Condition notFull = lock.newCondition();
+
+  private FrameBuilder queued = new FrameBuilder();
+  private FrameBuilder batch = new FrameBuilder();
+  private int queuedReplyBytes;
+  private volatile long acceptedSequence;
+  private long reportedSequence;
+  private boolean ended;
+
+  /** The allocation-free form of {@link #addEvent}. */
+  void addMessage(Message message) {
+    lock.lock();
+    try {
+      if (awaitCapacity()) {
+        queued
+            .startFrame(FrameType.MESSAGE)
+            .putLong(message.index())
+            .putLong(message.sender().id())
+            .putLong(message.sequence())
+            .putBytes(message.payload());
+        notEmpty.signal();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void addEvent(FrameBuilder event) {
+    updateQueue(
+        () -> {
+          if (awaitCapacity()) {
+            queued.addFrames(event);
+          }
+        });
+  }
+
+  void addReply(FrameBuilder reply) throws ProtocolException {
+    lock.lock();
+    try {
+      if (queuedReplyBytes > MAX_QUEUED_REPLY_BYTES) {
+        throw new ProtocolException(
+            "unread replies exceed the limit of " + MAX_QUEUED_REPLY_BYTES + " bytes");
+      }
+      if (!ended) {
+        queuedReplyBytes += reply.getByteCount();
+        queued.addFrames(reply);
+        notEmpty.signal();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** The next batch ends with one {@link FrameType#ACCEPTED} for the highest {@code sequence}. */
+  void reportAccepted(long sequence) {
+    if (sequence > acceptedSequence) {
+      updateQueue(() -> acceptedSequence = Math.max(acceptedSequence, sequence));
+    }
+  }
+
+  /** Adds {@code lastFrame} without waiting, and ends the output. */
+  void endWith(FrameBuilder lastFrame) {
+    updateQueue(
+        () -> {
+          if (!ended) {
+            queueAccepted();
+            queued.addFrames(lastFrame);
+            endOutput();
+          }
+        });
+  }
+
+  /** Writes batches until the last frame is written or {@code channel} fails. */
+  void writeTo(WritableByteChannel channel) throws IOException {
+    try {
+      for (ByteBuffer bytes = takeBatch(); bytes.hasRemaining(); bytes = takeBatch()) {
+        while (bytes.hasRemaining()) {
+          channel.write(bytes);
+        }
+      }
+    } finally {
+      endOutput();
+    }
+  }
+
+  void endOutput() {
+    updateQueue(
+        () -> {
+          ended = true;
+          notFull.signalAll();
+        });
+  }
+
+  /** Returns an empty buffer after the last frame. */
+  private ByteBuffer takeBatch() {
+    lock.lock();
+    try {
+      while (!ended && queued.getByteCount() == 0 && reportedSequence == acceptedSequence) {
+        notEmpty.awaitUninterruptibly();
+      }
+      queueAccepted();
+      FrameBuilder written = batch;
+      batch = queued;
+      queued = written;
+      queued.clear();
+      queuedReplyBytes = 0;
+      notFull.signalAll();
+      return batch.toBuffer();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void queueAccepted() {
+    if (!ended && reportedSequence < acceptedSequence) {
+      reportedSequence = acceptedSequence;
+      queued.startFrame(FrameType.ACCEPTED).putLong(reportedSequence);
+    }
+  }
+
+  /** Returns false if the output has ended. */
+  private boolean awaitCapacity() {
+    while (!ended && queued.getByteCount() >= MAX_QUEUED_BYTES) {
+      notFull.awaitUninterruptibly();
+    }
+    return !ended;
+  }
+
+  private void updateQueue(Runnable update) {
+    lock.lock();
+    try {
+      update.run();
+      notEmpty.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

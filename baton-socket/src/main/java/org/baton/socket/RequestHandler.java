@@ -1,0 +1,84 @@
+package org.baton.socket;
+
+import java.net.ProtocolException;
+import java.util.concurrent.CompletableFuture;
+import org.baton.api.Member;
+import org.baton.api.MemberStatus;
+import org.baton.api.MessageId;
+import org.baton.api.SendResult;
+
+/** Turns a client's frames into calls of its member. It never waits for the client or the group. */
+final class RequestHandler {
+  private final Member member;
+  private final FrameWriter output;
+  private final SnapshotRequests snapshots;
+  private final Runnable reportAccepted;
+  private long nextSequence = 1;
+
+  /** {@code nextSequence} was refused, and the client has not used it again. */
+  private boolean refused;
+
+  RequestHandler(Member member, FrameWriter output, SnapshotRequests snapshots) {
+    this.member = member;
+    this.output = output;
+    this.snapshots = snapshots;
+    reportAccepted = () -> output.reportAccepted(member.getAcceptedSequence());
+  }
+
+  void onFrame(Frame frame) throws ProtocolException {
+    switch (frame.type()) {
+      case SEND -> onSend(frame);
+      case RESOLVE -> onResolve(frame);
+      case GET_STATUS -> onGetStatus(frame);
+      case SNAPSHOT_CHUNK -> snapshots.onChunk(frame);
+      case SNAPSHOT_END -> snapshots.onEnd(frame);
+      case SNAPSHOT_FAILED -> snapshots.onFailed(frame);
+      default -> throw new ProtocolException(frame.type() + " is not a request");
+    }
+  }
+
+  /**
+   * A refusal also covers the sends that the client has pipelined behind it. Otherwise they could
+   * overtake the refused message, and would get other ids than the client has recorded.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void onSend(Frame frame) throws ProtocolException {
+    long sequence = frame.getLong();
+    if (refused && sequence > nextSequence) {
+      return;
+    }
+    if (sequence != nextSequence) {
+      throw new ProtocolException("SEND has sequence " + sequence + ", expected " + nextSequence);
+    }
+    CompletableFuture<SendResult> result = member.multicast(frame.body());
+    if (result.isDone() && result.join() instanceof SendResult.Refused(var reason)) {
+      refused = true;
+      output.addReply(
+          new FrameBuilder(FrameType.REFUSED).putLong(sequence).putString(reason.name()));
+    } else {
+      refused = false;
+      nextSequence++;
+      result.thenRun(reportAccepted);
+    }
+  }
+
+  private void onResolve(Frame frame) throws ProtocolException {
+    var id = new MessageId(frame.getLong(), frame.getLong());
+    frame.requireEnd();
+    output.addReply(
+        new FrameBuilder(FrameType.RESOLVED)
+            .putLong(id.senderId())
+            .putLong(id.sequence())
+            .putString(member.resolve(id).name()));
+  }
+
+  private void onGetStatus(Frame frame) throws ProtocolException {
+    frame.requireEnd();
+    MemberStatus status = member.getStatus();
+    output.addReply(
+        new FrameBuilder(FrameType.STATUS)
+            .putBoolean(status.hasMajority())
+            .putLong(status.orderedIndex())
+            .putLong(status.archive().durableIndex()));
+  }
+}

@@ -1,0 +1,80 @@
+package org.baton.socket;
+
+import java.net.ProtocolException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The snapshots that a client has been asked for and has not finished. Thread-safe. */
+final class SnapshotRequests {
+  private static final int MAX_PENDING_REQUESTS = 256;
+  private static final String DISCONNECTED = "the client has disconnected";
+
+  private final FrameWriter output;
+  private final Map<Long, SnapshotPipe> pipes = new HashMap<>();
+  private long lastRequestId;
+  private boolean closed;
+
+  SnapshotRequests(FrameWriter output) {
+    this.output = output;
+  }
+
+  /** Requests the client's state after the events that are queued so far. */
+  SnapshotPipe requestSnapshot() {
+    var pipe = new SnapshotPipe();
+    output.addEvent(new FrameBuilder(FrameType.SNAPSHOT_REQUEST).putLong(addPipe(pipe)));
+    return pipe;
+  }
+
+  void onChunk(Frame frame) throws ProtocolException {
+    SnapshotPipe pipe = getPipe(frame.getLong());
+    byte[] chunk = new byte[frame.body().remaining()];
+    frame.body().get(chunk);
+    pipe.addChunk(chunk);
+  }
+
+  synchronized void onEnd(Frame frame) throws ProtocolException {
+    long requestId = frame.getLong();
+    frame.requireEnd();
+    SnapshotPipe pipe = getPipe(requestId);
+    if (pipe.isEmpty()) {
+      throw new ProtocolException("snapshot " + requestId + " is empty; it needs at least 1 byte");
+    }
+    pipe.markComplete();
+    pipes.remove(requestId);
+  }
+
+  synchronized void onFailed(Frame frame) throws ProtocolException {
+    long requestId = frame.getLong();
+    String detail = frame.getString();
+    frame.requireEnd();
+    getPipe(requestId).markFailed("the client's snapshot failed: %.1000s".formatted(detail));
+    pipes.remove(requestId);
+  }
+
+  /** Fails the pending requests and all later ones. */
+  synchronized void close() {
+    closed = true;
+    pipes.values().forEach(pipe -> pipe.markFailed(DISCONNECTED));
+    pipes.clear();
+  }
+
+  private synchronized long addPipe(SnapshotPipe pipe) {
+    if (closed) {
+      throw new IllegalStateException(DISCONNECTED);
+    }
+    if (pipes.size() == MAX_PENDING_REQUESTS) {
+      throw new IllegalStateException(
+          "the client has not answered " + MAX_PENDING_REQUESTS + " snapshot requests");
+    }
+    pipes.put(++lastRequestId, pipe);
+    return lastRequestId;
+  }
+
+  private synchronized SnapshotPipe getPipe(long requestId) throws ProtocolException {
+    SnapshotPipe pipe = pipes.get(requestId);
+    if (pipe == null) {
+      throw new ProtocolException("snapshot request " + requestId + " is not pending");
+    }
+    return pipe;
+  }
+}
