@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.baton.api.Message;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
@@ -31,13 +32,14 @@ final class DeliveryRecorder {
   static final int RING_BYTES = CHUNK_SIZE * Integer.BYTES;
   private static final int MIN_COPIES_PER_CHUNK = 8;
   private static final int MAX_RECORDED_ANOMALIES = 100;
+  private static final int SENDER_CACHE_SIZE = 2048;
 
   /** The state of one sender. The cell in the history is updated with a single aligned store. */
   private static final class Sender {
     final long id;
     final ByteBuffer segment;
     final int offset;
-    final LatencyRecorder.SenderPeak peak;
+    final int index;
     long sequence;
     int digest;
 
@@ -46,7 +48,7 @@ final class DeliveryRecorder {
       offset = stream.reserve(20);
       segment = stream.getSegment().putLong(offset, id);
       stream.commit(20);
-      peak = latency.addSender(id);
+      index = latency.addSender();
     }
 
     void update(long newSequence, int newDigest) {
@@ -57,20 +59,27 @@ final class DeliveryRecorder {
   }
 
   private final Consumer<HistoryEvent> events;
+  private final LongSupplier clock;
   private final LatencyRecorder latency;
   private final RecordStream checkpoints;
   private final RecordStream senderCells;
   private final ByteBuffer tail;
   private final PayloadHasher hasher = new PayloadHasher();
   private final Map<Peer, Sender> senders = new LinkedHashMap<>();
-  private @Nullable Sender lastSender;
+  // A direct-mapped cache of the map. A hit touches two cache lines instead of four.
+  private final @Nullable Sender[] senderCache = new Sender[SENDER_CACHE_SIZE];
   private long lastIndex;
   private long runningHash;
   private int chunkStride = 1;
   private int rank;
   private int anomalyCount;
 
-  DeliveryRecorder(HistorySink sink, LatencyRecorder latency, Consumer<HistoryEvent> events) {
+  DeliveryRecorder(
+      HistorySink sink,
+      LongSupplier clock,
+      LatencyRecorder latency,
+      Consumer<HistoryEvent> events) {
+    this.clock = clock;
     this.events = events;
     this.latency = latency;
     checkpoints = new RecordStream(sink, RecordStream.Type.CHECKPOINTS);
@@ -90,21 +99,23 @@ final class DeliveryRecorder {
     return runningHash;
   }
 
-  void recordDelivery(Message message, long nowNanos) {
+  void recordDelivery(Message message) {
     long index = message.index();
     long sequence = message.sequence();
     Sender sender = findSender(message.sender());
     if (index != lastIndex + 1) {
-      recordAnomaly(new HistoryEvent.IndexSkipped(nowNanos, lastIndex + 1, index));
+      recordAnomaly(new HistoryEvent.IndexSkipped(clock.getAsLong(), lastIndex + 1, index));
     }
     if (sequence != sender.sequence + 1) {
       recordAnomaly(
           new HistoryEvent.SequenceSkipped(
-              nowNanos, index, new MessageId(sender.id, sequence), sender.sequence + 1));
+              clock.getAsLong(), index, new MessageId(sender.id, sequence), sender.sequence + 1));
     }
     ByteBuffer payload = message.payload();
-    latency.recordDelivery(
-        sender.peak, HistoryRecorder.getScheduledTime(payload, nowNanos), nowNanos);
+    latency.addDelivery(
+        sender.index,
+        HistoryRecorder.getScheduledTime(payload, Long.MAX_VALUE),
+        message.isEndOfBatch());
     int messageHash = Hashes.hashMessage(sequence, hasher.hashPayload(payload));
     runningHash = Hashes.extendRunningHash(runningHash, index, sender.id, messageHash);
     sender.update(sequence, sender.digest + messageHash);
@@ -139,14 +150,15 @@ final class DeliveryRecorder {
   }
 
   private Sender findSender(Peer peer) {
-    Sender sender = lastSender;
+    int cacheIndex = peer.hashCode() & (SENDER_CACHE_SIZE - 1);
+    Sender sender = senderCache[cacheIndex];
     if (sender == null || sender.id != peer.id()) {
       sender = senders.get(peer);
       if (sender == null) {
         sender = new Sender(peer.id(), senderCells, latency);
         senders.put(peer, sender);
       }
-      lastSender = sender;
+      senderCache[cacheIndex] = sender;
     }
     return sender;
   }

@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public final class FileHistorySink implements HistorySink {
   private static final int MAGIC = 0x42544e48;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int HEADER_BYTES = 16;
 
   private final Path file;

@@ -26,7 +26,7 @@ public final class History {
             segments,
             findFirst(HistoryEvent.Restored.class).map(HistoryEvent.Restored::index).orElse(0L));
     sends = new SendLog(segments);
-    latencies = new LatencyLog(segments);
+    latencies = new LatencyLog(segments, List.copyOf(deliveries.getSenders().keySet()));
   }
 
   static boolean hasStarted(List<ByteBuffer> segments) {

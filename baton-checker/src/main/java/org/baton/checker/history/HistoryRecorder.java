@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.HdrHistogram.Histogram;
 import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.Message;
@@ -56,8 +57,8 @@ public final class HistoryRecorder {
     events = new RecordStream(sink, RecordStream.Type.EVENTS);
     recordEvent(new HistoryEvent.Started(clock.getAsLong(), memberIndex));
     sends = new SendRecorder(sink, clock);
-    latency = new LatencyRecorder(sink);
-    deliveries = new DeliveryRecorder(sink, latency, this::recordEvent);
+    latency = new LatencyRecorder(sink, clock);
+    deliveries = new DeliveryRecorder(sink, clock, latency, this::recordEvent);
   }
 
   /** Overwrites the first 8 remaining bytes of {@code payload}. A shorter payload is unchanged. */
@@ -98,10 +99,15 @@ public final class HistoryRecorder {
     return result;
   }
 
-  /** Calls {@link Member#getAcceptedSequence}. Each send and each own delivery also does so. */
+  /** Calls {@link Member#getAcceptedSequence}. Each send and each delivery batch also does so. */
   public long recordAcceptedSequence() {
     Member sender = member;
     return sender == null ? 0 : sends.recordAcceptance(sender);
+  }
+
+  /** Returns a sample of the latencies since the last call, in nanoseconds, for a live display. */
+  public Histogram takeRecentLatencies() {
+    return latency.takeRecentLatencies();
   }
 
   /** Calls {@link Member#swap}. */
@@ -164,8 +170,8 @@ public final class HistoryRecorder {
 
     @Override
     public void onMessage(Message message) {
-      deliveries.recordDelivery(message, clock.getAsLong());
-      if (message.sender().id() == selfId) {
+      deliveries.recordDelivery(message);
+      if (message.isEndOfBatch()) {
         recordAcceptedSequence();
       }
       application.onMessage(message);
@@ -228,6 +234,7 @@ public final class HistoryRecorder {
 
     @Override
     public void onTerminated(Termination termination) {
+      latency.recordBatch();
       flushPendingRecords();
       recordEvent(new HistoryEvent.Terminated(clock.getAsLong(), termination));
       application.onTerminated(termination);

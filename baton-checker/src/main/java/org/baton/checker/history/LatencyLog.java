@@ -28,8 +28,10 @@ public final class LatencyLog {
   }
 
   private final List<ByteBuffer> segments;
+  private final List<Long> senderIds;
 
-  LatencyLog(List<ByteBuffer> segments) {
+  LatencyLog(List<ByteBuffer> segments, List<Long> senderIds) {
+    this.senderIds = senderIds;
     this.segments = segments;
   }
 
@@ -51,18 +53,25 @@ public final class LatencyLog {
                 () -> Histogram.decodeFromByteBuffer(segment.slice(offset + 16, length - 16), 0)));
   }
 
-  public void forEachInterval(IntervalVisitor visitor) {
-    forEachTriple(RecordStream.Type.INTERVALS, visitor);
-  }
-
   public void forEachOutlier(OutlierVisitor visitor) {
-    forEachTriple(RecordStream.Type.OUTLIERS, visitor::visit);
-  }
-
-  private void forEachTriple(RecordStream.Type type, IntervalVisitor visitor) {
     RecordStream.forEachRecord(
         segments,
-        type,
+        RecordStream.Type.OUTLIERS,
+        (segment, offset, length) -> {
+          long startNanos = segment.getLong(offset) * INTERVAL_NANOS;
+          for (int index = 0; index < (length - Long.BYTES) / Integer.BYTES; index++) {
+            long latencyNanos = 1000L * segment.getInt(offset + Long.BYTES + index * Integer.BYTES);
+            if (latencyNanos > OUTLIER_NANOS) {
+              visitor.visit(startNanos, senderIds.get(index), latencyNanos);
+            }
+          }
+        });
+  }
+
+  public void forEachInterval(IntervalVisitor visitor) {
+    RecordStream.forEachRecord(
+        segments,
+        RecordStream.Type.INTERVALS,
         (segment, offset, _) ->
             visitor.visit(
                 segment.getLong(offset) * INTERVAL_NANOS,

@@ -131,6 +131,6 @@ class HistoryFileTest {
     content[7]++;
     Path foreign = Files.write(directory.resolve("foreign"), content);
     assertThatThrownBy(() -> FileHistorySink.readHistory(foreign))
-        .hasMessageContaining("format version 1");
+        .hasMessageContaining("format version 2");
   }
 }

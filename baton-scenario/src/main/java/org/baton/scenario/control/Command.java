@@ -16,6 +16,7 @@ public sealed interface Command {
    * @param payloadFile empty for generated payloads
    * @param archiveMembers 0 for a memory-only group, which ignores {@code dataDirectory}
    * @param clockOffsetNanos converts a local time to the clock of histories and payloads
+   * @param sendIntervalNanos the minimum time between two wake-ups of a sender thread
    */
   record Configure(
       int memberIndex,
@@ -31,7 +32,8 @@ public sealed interface Command {
       int archiveMembers,
       String dataDirectory,
       long retentionBytes,
-      long clockOffsetNanos)
+      long clockOffsetNanos,
+      long sendIntervalNanos)
       implements Command {}
 
   /** Starts sending, once the member has joined. {@code startNanos} is the scenario's time 0. */

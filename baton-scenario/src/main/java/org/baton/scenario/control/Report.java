@@ -2,6 +2,7 @@ package org.baton.scenario.control;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
@@ -59,5 +60,5 @@ public sealed interface Report {
   record Resources(RunRecord.ResourceSample sample) implements Report {}
 
   /** {@code unsentCount} counts scheduled messages that backpressure held until the load ended. */
-  record Finished(long unsentCount) implements Report {}
+  record Finished(long unsentCount, Map<String, Long> counters) implements Report {}
 }

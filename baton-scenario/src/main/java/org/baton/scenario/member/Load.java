@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.baton.api.Member;
 import org.baton.checker.history.HistoryRecorder;
+import org.baton.scenario.control.Command;
 import org.baton.scenario.workload.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,7 @@ final class Load {
   private final @Nullable Sender callbackSender;
   private volatile BitSet view = new BitSet();
 
-  Load(
-      Workload workload,
-      int memberIndex,
-      int incarnation,
-      HistoryRecorder recorder,
-      long clockOffsetNanos)
-      throws IOException {
+  Load(Workload workload, Command.Configure settings, HistoryRecorder recorder) throws IOException {
     int threadCount = workload.scenario().application().senderThreadCount();
     double callbackFraction = workload.scenario().application().sendFromCallbackFraction();
     int streamCount = threadCount + (callbackFraction > 0 ? 1 : 0);
@@ -33,11 +28,12 @@ final class Load {
           stream < threadCount ? (1 - callbackFraction) / threadCount : callbackFraction;
       senders.add(
           new Sender(
-              workload.createArrivals(memberIndex, stream, fraction),
-              workload.createPayloads(memberIndex, stream, incarnation),
+              workload.createArrivals(settings.memberIndex(), stream, fraction),
+              workload.createPayloads(settings.memberIndex(), stream, settings.incarnation()),
               recorder,
               () -> view,
-              clockOffsetNanos));
+              settings.clockOffsetNanos(),
+              settings.sendIntervalNanos()));
     }
     callbackSender = callbackFraction > 0 ? senders.getLast() : null;
   }

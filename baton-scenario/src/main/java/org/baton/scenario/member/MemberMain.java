@@ -62,9 +62,9 @@ public final class MemberMain {
     var sink = new FileHistorySink(directory.getHistoryFile(index, settings.incarnation()));
     long offsetNanos = settings.clockOffsetNanos();
     recorder = new HistoryRecorder(index, sink, () -> System.nanoTime() + offsetNanos);
-    load = new Load(workload, index, settings.incarnation(), recorder, offsetNanos);
+    load = new Load(workload, settings, recorder);
     throttle = new DeliveryThrottle(workload);
-    application = new ScenarioApplication(scenario, load, throttle, reports, offsetNanos);
+    application = new ScenarioApplication(scenario, load, throttle, reports);
     unknownSends = new UnknownSends(directory.getHistoryFile(index, settings.incarnation() - 1));
     MemberConfig config = buildConfig(settings, scenario);
     member =
@@ -169,8 +169,9 @@ public final class MemberMain {
           reports.accept(new Report.Resources(ResourceSampler.takeSample(settings, swapCount)));
       case Command.Finish() -> {
         recorder.finish();
-        System.err.println("counters: " + new TreeMap<>(member.getStatus().counters()));
-        reports.accept(new Report.Finished(load.getUnsentCount()));
+        var counters = new TreeMap<>(member.getStatus().counters());
+        System.err.println("counters: " + counters);
+        reports.accept(new Report.Finished(load.getUnsentCount(), counters));
       }
     }
   }
@@ -183,13 +184,13 @@ public final class MemberMain {
             && pendingSwapCount.get() == 0
             && load.isIdle(recorder.recordAcceptedSequence())
             && application.getDeliveredIndex() >= member.getStatus().orderedIndex();
-    Histogram latency = application.takeLatencyMicros();
+    Histogram latency = recorder.takeRecentLatencies();
     return new Report.Progress(
         System.nanoTime(),
         application.getDeliveredIndex(),
         load.getRefusalCount(),
         idle,
-        latency.getValueAtPercentile(50),
-        latency.getValueAtPercentile(99));
+        latency.getValueAtPercentile(50) / 1000,
+        latency.getValueAtPercentile(99) / 1000);
   }
 }

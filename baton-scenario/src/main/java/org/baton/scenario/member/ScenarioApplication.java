@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.SingleWriterRecorder;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
@@ -18,42 +16,28 @@ import org.baton.api.Snapshot;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.api.View;
-import org.baton.checker.history.HistoryRecorder;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.format.Scenario;
 
 /** The callbacks of a member process. They run after those of the history recorder. */
 final class ScenarioApplication implements Application {
-  /** About how many deliveries per second the live latency display is computed from. */
-  private static final int SAMPLES_PER_SECOND = 4000;
-
   private final CompletableFuture<Peer> self = new CompletableFuture<>();
-  private final SingleWriterRecorder latencyMicros = new SingleWriterRecorder(2);
   private final AtomicLong deliveredIndex = new AtomicLong();
   private final Consumer<Report> reports;
   private final Load load;
   private final DeliveryThrottle throttle;
   private final SeededState state;
-  private final long sampleMask;
-  private final long clockOffsetNanos;
   private long generation = 1;
   private long rolesIndex = -1;
   private int rolesOrdinal;
 
   ScenarioApplication(
-      Scenario scenario,
-      Load load,
-      DeliveryThrottle throttle,
-      Consumer<Report> reports,
-      long clockOffsetNanos) {
+      Scenario scenario, Load load, DeliveryThrottle throttle, Consumer<Report> reports) {
     this.reports = reports;
     this.load = load;
     this.throttle = throttle;
-    this.clockOffsetNanos = clockOffsetNanos;
     state = new SeededState(scenario.seed(), scenario.application().stateBytes());
-    long rate = (long) scenario.rate().getLast().messagesPerSecond();
-    sampleMask = Long.highestOneBit(Math.max(1, rate / SAMPLES_PER_SECOND)) - 1;
   }
 
   /** Sets the identity, which is known only after the callbacks may have started. */
@@ -65,19 +49,9 @@ final class ScenarioApplication implements Application {
     return deliveredIndex.get();
   }
 
-  /** Returns the latencies that were sampled since the last call. */
-  Histogram takeLatencyMicros() {
-    return latencyMicros.getIntervalHistogram();
-  }
-
   @Override
   public void onMessage(Message message) {
     deliveredIndex.setRelease(message.index());
-    if ((message.index() & sampleMask) == 0) {
-      long nowNanos = System.nanoTime() + clockOffsetNanos;
-      long latencyNanos = nowNanos - HistoryRecorder.getScheduledTime(message.payload(), nowNanos);
-      latencyMicros.recordValue(Math.max(0, latencyNanos / 1000));
-    }
     throttle.acquirePermit();
     load.sendFromCallback();
   }

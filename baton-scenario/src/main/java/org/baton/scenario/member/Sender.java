@@ -26,6 +26,7 @@ final class Sender {
   private final HistoryRecorder recorder;
   private final Supplier<BitSet> view;
   private final long clockOffsetNanos;
+  private final long sendIntervalNanos;
   private final ReentrantLock lock = new ReentrantLock();
   private final AtomicLong refusalCount = new AtomicLong();
 
@@ -43,12 +44,14 @@ final class Sender {
       PayloadGenerator payloads,
       HistoryRecorder recorder,
       Supplier<BitSet> view,
-      long clockOffsetNanos) {
+      long clockOffsetNanos,
+      long sendIntervalNanos) {
     this.arrivals = arrivals;
     this.payloads = payloads;
     this.recorder = recorder;
     this.view = view;
     this.clockOffsetNanos = clockOffsetNanos;
+    this.sendIntervalNanos = sendIntervalNanos;
   }
 
   /**
@@ -62,12 +65,14 @@ final class Sender {
     arrivals.skipTo(System.nanoTime() - startNanos);
     advanceSchedule();
     while (dueNanos < endNanos && System.nanoTime() - BACKLOG_TIMEOUT_NANOS < endNanos) {
-      sendDueMessages(System.nanoTime() - lagNanos);
+      long wakeUpNanos = System.nanoTime();
+      sendDueMessages(wakeUpNanos - lagNanos);
       ByteBuffer refused = refusedPayload;
       if (refused != null) {
         member.awaitCapacity(refused.limit(), CAPACITY_TIMEOUT);
       } else {
-        LockSupport.parkNanos(dueNanos + lagNanos - System.nanoTime());
+        LockSupport.parkNanos(
+            Math.max(dueNanos + lagNanos, wakeUpNanos + sendIntervalNanos) - System.nanoTime());
       }
     }
     discardBacklog();

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.SwapRequest;
@@ -191,10 +192,8 @@ final class GroupRun {
     display.printEvent("%s", drained ? "the group has drained" : "the group did not drain in 30 s");
     long endNanos = System.nanoTime();
     double cpuSeconds = (double) (group.sumCpuNanos() - startCpuNanos) / 1e9;
-    Map<String, Double> metrics = new TreeMap<>();
-    metrics.put("unsent_message_count", (double) finishHistories(group));
+    Map<String, Double> metrics = computeMetrics(finishHistories(group));
     metrics.putAll(deployment.finishRun());
-    metrics.put("compression_ratio", workload.measureCompressionRatio());
     directory.writeRunRecord(
         deployment.getMachineIndex(),
         new RunRecord(
@@ -208,12 +207,29 @@ final class GroupRun {
     return timeline.getFiredEvents();
   }
 
-  /** Returns the number of scheduled messages that the members could not send. */
-  private static long finishHistories(Group group) throws InterruptedException {
+  private Map<String, Double> computeMetrics(List<Report.Finished> reports) throws IOException {
+    ToLongFunction<String> sumCounter =
+        name ->
+            reports.stream().mapToLong(report -> report.counters().getOrDefault(name, 0L)).sum();
+    Map<String, Double> metrics = new TreeMap<>();
+    metrics.put(
+        "unsent_message_count", reports.stream().mapToDouble(Report.Finished::unsentCount).sum());
+    metrics.put("payload_zlib_ratio", workload.measureCompressionRatio());
+    long writtenBytes = sumCounter.applyAsLong("block_bytes_written");
+    if (writtenBytes > 0) {
+      metrics.put(
+          "compression_ratio",
+          (double) sumCounter.applyAsLong("block_bytes_uncompressed") / writtenBytes);
+    }
+    return metrics;
+  }
+
+  /** Returns the replies of the members that finish in time. */
+  private static List<Report.Finished> finishHistories(Group group) throws InterruptedException {
     group.broadcastCommand(new Command.Finish());
     Supplier<Stream<Optional<Report.Finished>>> replies =
         () -> group.listLiveProcesses().stream().map(p -> p.findLastReport(Report.Finished.class));
     group.waitUntil(() -> replies.get().allMatch(Optional::isPresent), FINISH_TIMEOUT);
-    return replies.get().flatMap(Optional::stream).mapToLong(Report.Finished::unsentCount).sum();
+    return replies.get().flatMap(Optional::stream).toList();
   }
 }

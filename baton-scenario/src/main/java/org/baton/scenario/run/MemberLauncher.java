@@ -27,6 +27,8 @@ import org.baton.scenario.workload.Workload;
 final class MemberLauncher {
   private static final long MIB = 1 << 20;
   private static final int LIGHT_DELIVERIES_PER_CORE = 10_000;
+  private static final long SEND_INTERVAL_NANOS_PER_MEMBER = 500_000;
+  private static final long MAX_SEND_INTERVAL_NANOS = 5_000_000;
 
   private final Workload workload;
   private final double rateFactor;
@@ -115,8 +117,22 @@ final class MemberLauncher {
             workload.scenario().archiveMembers(),
             getDataDirectory(directory).resolve(MemberNames.formatName(index)).toString(),
             memoryBudgetBytes / 2,
-            deployment.getClockOffsetNanos()));
+            deployment.getClockOffsetNanos(),
+            computeSendIntervalNanos()));
     return process;
+  }
+
+  /**
+   * A wake-up costs as much as dozens of sends, so senders that share cores send in bursts. The
+   * wait counts as latency, which runs from the scheduled time (journal/harness-cost.md).
+   */
+  private long computeSendIntervalNanos() {
+    return Math.min(
+        MAX_SEND_INTERVAL_NANOS, Math.round(SEND_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore()));
+  }
+
+  private double getMembersPerCore() {
+    return (double) localMemberCount / Runtime.getRuntime().availableProcessors();
   }
 
   private List<String> listJvmOptions() {
@@ -174,7 +190,7 @@ final class MemberLauncher {
   }
 
   private boolean isLightLoadOnFewCores() {
-    double membersPerCore = (double) localMemberCount / Runtime.getRuntime().availableProcessors();
+    double membersPerCore = getMembersPerCore();
     return membersPerCore >= 0.5
         && workload.scenario().rate().stream()
             .allMatch(
