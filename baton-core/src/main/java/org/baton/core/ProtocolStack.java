@@ -23,6 +23,7 @@ import org.baton.core.replacement.ReplacementModule;
 import org.baton.core.replacement.SwappableServices;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.stack.HandlerGuard;
+import org.baton.core.stack.ModuleBindings;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Deployment;
@@ -158,6 +159,10 @@ public final class ProtocolStack implements Network.Receiver {
         state.membership().departures(),
         ArchiveStatus.NONE,
         counters);
+  }
+
+  public List<ModuleBindings> describeModules() {
+    return services.describeModules();
   }
 
   /** Returns the guard that a watchdog polls. Thread-safe. */

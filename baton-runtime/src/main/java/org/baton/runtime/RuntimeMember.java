@@ -15,17 +15,21 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiFunction;
-import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
+import org.baton.api.Refusal;
 import org.baton.api.Resolution;
 import org.baton.api.Restart;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.View;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.diagnostics.LatencyHistogram;
+import org.baton.core.diagnostics.MessageTap;
+import org.baton.core.member.ManagedMember;
 import org.baton.core.member.StackMember;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
@@ -37,7 +41,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A {@link StackMember} with its threads and its network. */
-final class RuntimeMember implements Member {
+final class RuntimeMember implements ManagedMember {
   private static final Logger LOG = LoggerFactory.getLogger(RuntimeMember.class);
   private static final SecureRandom ID_GENERATOR = new SecureRandom();
 
@@ -189,6 +193,36 @@ final class RuntimeMember implements Member {
   @Override
   public CompletableFuture<Restart> forceRestart() {
     return member.forceRestart();
+  }
+
+  @Override
+  public String getGroup() {
+    return member.getGroup();
+  }
+
+  @Override
+  public CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage) {
+    return member.collectDiagnostics(coverage);
+  }
+
+  @Override
+  public LatencyHistogram getSendLatencies() {
+    return member.getSendLatencies();
+  }
+
+  @Override
+  public long getRefusalCount(Refusal reason) {
+    return member.getRefusalCount(reason);
+  }
+
+  @Override
+  public MessageTap openTap() {
+    return member.openTap();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestEviction(long memberId, String reason) {
+    return member.requestEviction(memberId, reason);
   }
 
   @Override

@@ -5,13 +5,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses {@code host:port} and {@code [IPv6]:port}. */
-final class Addresses {
+public final class Addresses {
   private static final Pattern ADDRESS = Pattern.compile("\\[?([^\\s\\[\\]]+)]?:(\\d{1,5})");
 
   private Addresses() {}
 
   /** Returns an unresolved address. */
-  static InetSocketAddress parse(String address) {
+  public static InetSocketAddress parse(String address) {
     Matcher matcher = ADDRESS.matcher(address);
     if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > 65_535) {
       throw new IllegalArgumentException("address '" + address + "' is not host:port");

@@ -152,7 +152,6 @@ public final class DeliveryModule implements ProtocolModule, Group {
     }
     View view = epoch.epochStart().getView();
     Roles roles = epoch.state().membership().roles();
-    LOG.info("{}: view {} has {} members", self, view.id(), view.members().size());
     return List.of(app -> app.onView(view), app -> app.onRoles(roles));
   }
 
@@ -185,13 +184,6 @@ public final class DeliveryModule implements ProtocolModule, Group {
             before.state(), slot.commands(), filter.getOrderedIndex(), filter::getLastSequence);
     List<Consumer<Application>> applicationEvents = new ArrayList<>();
     for (SwapRecord swap : transition.swapEvents()) {
-      LOG.info(
-          "{}: swap {} to {} is {} {}",
-          self,
-          swap.id(),
-          swap.modules(),
-          swap.state(),
-          swap.reason());
       applicationEvents.add(app -> app.onSwap(swap));
     }
     GroupState state = transition.state();

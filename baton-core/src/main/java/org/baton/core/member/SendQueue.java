@@ -35,6 +35,7 @@ final class SendQueue {
   private final Runnable wakeConsumer;
   private final ArrayDeque<TakenRun> takenRuns = new ArrayDeque<>();
   private final ArrayDeque<PendingResult> pendingResults = new ArrayDeque<>();
+  private final long[] refusalCounts = new long[Refusal.values().length];
 
   /**
    * Holds the messages not taken yet, in the format of a run, from {@code head} to {@code tail}.
@@ -86,6 +87,7 @@ final class SendQueue {
     synchronized (this) {
       Refusal refusal = findRefusal(length);
       if (refusal != null) {
+        refusalCounts[refusal.ordinal()]++;
         return refusal.code();
       }
       int byteCount = SealedRun.LENGTH_BYTES + length;
@@ -234,6 +236,15 @@ final class SendQueue {
 
   synchronized boolean isFullyAccepted() {
     return acceptedSequence == lastSequence;
+  }
+
+  /** Takes no lock, so the value may be slightly out of date. */
+  long peekLastSequence() {
+    return lastSequence;
+  }
+
+  synchronized long getRefusalCount(Refusal reason) {
+    return refusalCounts[reason.ordinal()];
   }
 
   long getAcceptedSequence() {

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -14,11 +16,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Departure;
-import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
+import org.baton.api.Refusal;
 import org.baton.api.Resolution;
 import org.baton.api.Restart;
 import org.baton.api.SendResult;
@@ -31,6 +33,11 @@ import org.baton.core.archive.ArchiveModule;
 import org.baton.core.block.SealedRun;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.diagnostics.DiagnosticsModule;
+import org.baton.core.diagnostics.LatencyHistogram;
+import org.baton.core.diagnostics.MessageTap;
+import org.baton.core.diagnostics.SendLatencyRecorder;
 import org.baton.core.membership.MembershipModule;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
@@ -38,6 +45,7 @@ import org.baton.core.restart.RestartModule;
 import org.baton.core.restart.Startup;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
+import org.baton.core.state.Removal;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -56,10 +64,11 @@ import org.slf4j.Logger;
  * the futures and shuts the platform down, without waiting for the application. The delivery thread
  * releases the blocks, because only it knows when it has stopped reading them.
  */
-public final class StackMember implements Member {
+public final class StackMember implements ManagedMember {
   private static final Logger LOG = PlainTextLogger.getLogger(StackMember.class);
 
   private final Peer self;
+  private final String group;
   private final Platform platform;
   private final SendQueue sendQueue;
   private final DeliveryQueue deliveryQueue;
@@ -70,6 +79,10 @@ public final class StackMember implements Member {
   private final ArchiveModule archive;
   private final RestartModule restart;
   private final SwapRequests swapRequests;
+  private final DiagnosticsModule diagnostics;
+  private final SendLatencyRecorder sendLatencies;
+  private final PendingCalls pendingCalls;
+  private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final Network.Receiver receiver = new GuardedReceiver();
   private final CompletableFuture<View> joined = new CompletableFuture<>();
   private final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -85,6 +98,7 @@ public final class StackMember implements Member {
 
   private StackMember(LocalMember local, Application application) {
     self = local.self();
+    group = local.config().group();
     platform = local.platform();
     Executor protocolExecutor = this::executeOnProtocolThread;
     Runnable notifyStack = () -> runGuarded(this::notifySendQueued);
@@ -132,7 +146,15 @@ public final class StackMember implements Member {
                         context, local, protocolExecutor, deliveryQueue, membership, library),
                     membership,
                     archive));
+    diagnostics =
+        stack.install(
+            "diagnostics",
+            context ->
+                new DiagnosticsModule(
+                    context, local, membership.getInspector(), stack::describeModules));
     swapRequests = new SwapRequests(local, protocolExecutor, stack, library);
+    sendLatencies = new SendLatencyRecorder(platform::nanoTime);
+    pendingCalls = new PendingCalls(protocolExecutor);
   }
 
   /** Creates the first member of a new group. Its start is a task of the protocol executor. */
@@ -196,6 +218,7 @@ public final class StackMember implements Member {
   }
 
   private long runStack() {
+    sendLatencies.recordQueued(sendQueue.peekLastSequence());
     long delayNanos = stack.runOnce();
     if (leaveRequested && !leaveSubmitted && sendQueue.isFullyAccepted()) {
       leaveSubmitted = true;
@@ -253,6 +276,7 @@ public final class StackMember implements Member {
         new IllegalStateException(self + " terminated as " + cause.cause() + ": " + cause.detail());
     sendQueue.terminate();
     swapRequests.terminate(error);
+    pendingCalls.failCalls(error);
     stateTransfer.close();
     library.close();
     executedSlots.clear();
@@ -366,6 +390,40 @@ public final class StackMember implements Member {
   }
 
   @Override
+  public String getGroup() {
+    return group;
+  }
+
+  @Override
+  public CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage) {
+    return pendingCalls.submitCall(result -> diagnostics.collectDiagnostics(coverage, result));
+  }
+
+  @Override
+  public LatencyHistogram getSendLatencies() {
+    return sendLatencies.getHistogram();
+  }
+
+  @Override
+  public long getRefusalCount(Refusal reason) {
+    return sendQueue.getRefusalCount(reason);
+  }
+
+  @Override
+  public MessageTap openTap() {
+    MessageTap tap = new MessageTap(taps::remove);
+    taps.add(tap);
+    return tap;
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestEviction(long memberId, String reason) {
+    Removal removal = new Removal(memberId, false, reason);
+    return pendingCalls.submitCall(
+        result -> result.accept(stack.getMembership().requestEviction(removal)));
+  }
+
+  @Override
   public CompletableFuture<Void> leave() {
     sendQueue.close();
     executeOnProtocolThread(() -> leaveRequested = true);
@@ -387,6 +445,7 @@ public final class StackMember implements Member {
 
     @Override
     public void onAccepted(long sequence) {
+      sendLatencies.recordAccepted(sequence);
       sendQueue.acceptUpTo(sequence);
     }
 
@@ -398,6 +457,9 @@ public final class StackMember implements Member {
     @Override
     public void deliver(ExecutedSlot slot) {
       executedSlots.add(slot);
+      if (!taps.isEmpty()) {
+        taps.forEach(tap -> tap.offerSlot(slot));
+      }
       statusPublisher.setOrderedIndex(slot.getLastIndex());
     }
 

@@ -23,7 +23,7 @@ import org.baton.spi.Roster;
  */
 final class LagPolicy {
   /** Above the lag that a tolerated pause leaves behind. */
-  private static final long THROTTLE_LAG_NANOS = MILLISECONDS.toNanos(1300);
+  static final long THROTTLE_LAG_NANOS = MILLISECONDS.toNanos(1300);
 
   private static final long EVICTION_LAG_NANOS = SECONDS.toNanos(10);
   private static final long BUDGET_PERIOD_NANOS = SECONDS.toNanos(30);
@@ -134,7 +134,7 @@ final class LagPolicy {
     return evictionNanos.containsKey(removal.memberId());
   }
 
-  private long getLagNanos(long slotIndex, long reportNanos) {
+  long getLagNanos(long slotIndex, long reportNanos) {
     Map.Entry<Long, Sample> next = samples.higherEntry(slotIndex);
     return next == null ? 0 : reportNanos - next.getValue().nanos();
   }

@@ -35,6 +35,7 @@ final class Leadership {
   private final HealthTable health;
   private final LagPolicy lagPolicy;
   private final EvictionPolicy evictionPolicy;
+  private final OperatorEviction operatorEviction;
   private final Admission admission;
   private final ArchivePolicy archivePolicy;
   private final ViewChanger viewChanger;
@@ -56,6 +57,7 @@ final class Leadership {
     this.health = health;
     this.lagPolicy = lagPolicy;
     this.evictionPolicy = new EvictionPolicy(health, self);
+    this.operatorEviction = new OperatorEviction(health);
     this.admission = admission;
     this.archivePolicy = new ArchivePolicy(health);
     this.viewChanger = new ViewChanger(context, archivePolicy);
@@ -69,6 +71,10 @@ final class Leadership {
     if (epochChanged) {
       epochStartNanos = nowNanos;
     }
+  }
+
+  OperatorEviction getOperatorEviction() {
+    return operatorEviction;
   }
 
   /** Runs on the first responsive coordinator. A standby only demotes those ahead of it. */
@@ -123,6 +129,7 @@ final class Leadership {
   private void changeView(GroupState state, Roster roster, long nowNanos) {
     List<Removal> removals = new ArrayList<>(evictionPolicy.listFailedMembers(nowNanos));
     removals.addAll(lagRemovals);
+    operatorEviction.findRemoval(roster, nowNanos).ifPresent(removals::add);
     long batchNanos = roster.getMembers().size() * BATCH_NANOS_PER_MEMBER;
     if (removals.isEmpty() && nowNanos - epochStartNanos < batchNanos) {
       return;

@@ -3,6 +3,7 @@ package org.baton.core.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
@@ -14,7 +15,7 @@ import org.baton.core.log.GroupLog;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Membership;
+import org.baton.core.state.Removal;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -54,6 +55,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private final Leadership leadership;
   private final RecoveryTrigger recovery;
   private final ModuleAudit audit;
+  private final HealthInspector inspector;
   private final Timer tickTimer;
   private final Counters.Counter rosterChanges;
 
@@ -86,6 +88,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.leadership = new Leadership(context, self, health, lagPolicy, admission);
     this.recovery = new RecoveryTrigger(context, self, health);
     this.audit = new ModuleAudit(context, health);
+    this.inspector = new HealthInspector(local, clock, health, lagPolicy);
     this.rosterChanges = local.counters().register("roster_changes");
     this.tickTimer = new Timer(context, this::tick);
 
@@ -116,6 +119,17 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
 
   public boolean hasMajority() {
     return hasMajority && state != null && !terminated;
+  }
+
+  public HealthInspector getInspector() {
+    return inspector;
+  }
+
+  /** Returns the reason for a refusal. Only the leader acts on the request. */
+  public Optional<String> requestEviction(Removal removal) {
+    return roster == null || !roster.getLeader().equals(self)
+        ? Optional.empty()
+        : leadership.getOperatorEviction().submitRequest(removal, roster, clock.getNanos());
   }
 
   public void onHandshakeRefused(Peer peer, String reason) {
@@ -152,9 +166,6 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     leadership.onRosterChanged(
         previousState == null || previousState.getEpoch() != newState.getEpoch(), nowNanos);
     recovery.onRosterChanged(nowNanos);
-    if (previous != null) {
-      logDepartures(previous, newRoster, newState.membership());
-    }
     tickTimer.schedule(0);
   }
 
@@ -177,6 +188,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     long nowNanos = clock.getNanos();
     health.recordLeaderSilences(checkpoint.silenceMillis());
     lagPolicy.recordSample(executedSlot + 1, nowNanos, lanes.getStatistics().storedBytes());
+    inspector.recordCheckpoint(checkpoint);
     if (state != null && roster != null && roster.getLeader().equals(self)) {
       audit.run(state.deployment(), roster, nowNanos);
     }
@@ -251,6 +263,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     if (!isCoordinator(members) || ownDeparture != null) {
       return;
     }
+    inspector.recordSuspicions(source, status);
     status.suspectIds().forEach(suspectId -> health.recordSuspicion(suspectId, source));
     status.downIds().forEach(downId -> health.recordSuspicion(downId, source));
     if (status.writtenPosition() > 0) {
@@ -310,15 +323,6 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       hasMajority = value;
       LOG.warn("{} has {} contact with a majority", self, value ? "regained" : "lost");
       application.onMajorityChanged(value);
-    }
-  }
-
-  private void logDepartures(Roster previous, Roster next, Membership membership) {
-    for (Peer member : previous.getMembers()) {
-      if (next.getRank(member.id()) < 0) {
-        String reason = membership.findDeparture(member.id()).map(Departure::reason).orElse("");
-        LOG.info("{}: {} was removed: {}", self, member, reason);
-      }
     }
   }
 

@@ -206,6 +206,14 @@ final class InstalledModule implements FixedModuleContext {
     return budget;
   }
 
+  ModuleIdentity getIdentity() {
+    return identity;
+  }
+
+  Set<Route> getRequiredRoutes() {
+    return requiredRoutes;
+  }
+
   long getId() {
     return identity.id();
   }

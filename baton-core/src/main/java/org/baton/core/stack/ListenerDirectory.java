@@ -2,6 +2,7 @@ package org.baton.core.stack;
 
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import org.baton.spi.Listener;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ final class ListenerDirectory {
 
   @Nullable InstalledModule unregister(long moduleId) {
     return modules.remove(moduleId);
+  }
+
+  Collection<InstalledModule> getModules() {
+    return modules.values();
   }
 
   /** Returns the endpoint for replies of type {@code replyType} to {@code listener}. */

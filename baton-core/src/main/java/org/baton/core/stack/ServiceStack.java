@@ -2,6 +2,7 @@ package org.baton.core.stack;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +151,13 @@ public final class ServiceStack {
       call.discard();
     }
     listeners.discardWaitingReplies();
+  }
+
+  public List<ModuleBindings> describeModules() {
+    return listeners.getModules().stream()
+        .map(module -> ModuleBindings.of(module, routes.values()))
+        .sorted(Comparator.comparingLong(ModuleBindings::id))
+        .toList();
   }
 
   public HandlerGuard getGuard() {

@@ -1,22 +1,32 @@
 package org.baton.runtime.admin;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.baton.api.Credentials;
+import org.baton.api.Departure;
+import org.baton.api.MemberStatus;
 import org.baton.api.ModuleDescription;
+import org.baton.api.Peer;
 import org.baton.api.Restart;
+import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.diagnostics.MessageTap;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
 
@@ -25,6 +35,7 @@ public final class AdminClient {
   /** A member that is silent for this long is skipped. */
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration SEND_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final int MAX_REPORTED_CAUSES = 5;
 
@@ -33,6 +44,35 @@ public final class AdminClient {
 
   /** The configured addresses and those of every view seen, in the order to try them. */
   private final LinkedHashSet<String> addresses;
+
+  /** Where members have answered. Through a tunnel, that is not their advertised address. */
+  private final Map<Peer, String> workingAddresses = new HashMap<>();
+
+  /** A subscription to the messages that one member orders. */
+  public static final class MessageStream implements AutoCloseable {
+    private final AdminConnection connection;
+
+    private MessageStream(AdminConnection connection) {
+      this.connection = connection;
+    }
+
+    /** Blocks for the next reply, which may be empty. */
+    public List<MessageTap.Batch> receiveBatches() throws IOException {
+      return castReply(receiveReply(connection), AdminMessage.Messages.class).batches();
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
+  }
+
+  /** The group refused the request, and nothing changed. */
+  public static final class RefusedException extends Exception {
+    RefusedException(String reason) {
+      super(reason);
+    }
+  }
 
   /** No member gave the reply. The message names the causes and their addresses. */
   public static final class UnavailableException extends Exception {
@@ -80,7 +120,8 @@ public final class AdminClient {
     for (String address : List.copyOf(addresses)) {
       try (AdminConnection connection = sendRequest(address, new AdminMessage.GetStatus())) {
         MemberReport report =
-            castReply(receiveReply(connection), AdminMessage.Status.class).report();
+            awaitReply(connection, AdminMessage.Status.class, REPLY_TIMEOUT).report();
+        workingAddresses.put(report.member(), address);
         report.status().view().members().forEach(peer -> addresses.add(peer.address()));
         if (report.status().hasMajority()) {
           addresses.addFirst(address);
@@ -146,12 +187,101 @@ public final class AdminClient {
    */
   public Restart forceRestart(String address, long recoveredIndex) throws IOException {
     try (var connection = sendRequest(address, new AdminMessage.ForceRestart(recoveredIndex))) {
-      AdminMessage reply = receiveReply(connection);
-      while (reply instanceof AdminMessage.Heartbeat) {
-        reply = receiveReply(connection);
-      }
-      return castReply(reply, AdminMessage.Restarted.class).restart();
+      return awaitReply(connection, AdminMessage.Restarted.class, ChronoUnit.FOREVER.getDuration())
+          .restart();
     }
+  }
+
+  /**
+   * Multicasts {@code payload} as a message of {@code sender}. It is never retried.
+   *
+   * @throws UnavailableException if the connection failed before anything was sent
+   * @throws IOException if the result is unknown
+   */
+  public SendResult sendMessage(Peer sender, byte[] payload)
+      throws UnavailableException, IOException {
+    try (AdminConnection connection = connectToMember(sender)) {
+      new AdminMessage.Send(payload).sendTo(connection);
+      return awaitReply(connection, AdminMessage.Sent.class, SEND_TIMEOUT).result();
+    }
+  }
+
+  /** Returns the messages that {@code member} orders from now on. */
+  public MessageStream openMessageStream(Peer member) throws UnavailableException, IOException {
+    AdminConnection connection = connectToMember(member);
+    try {
+      new AdminMessage.Tail().sendTo(connection);
+      castReply(receiveReply(connection), AdminMessage.Heartbeat.class);
+      return new MessageStream(connection);
+    } catch (IOException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Asks the leader to evict {@code member}, through any change of leader, until it has departed.
+   *
+   * @throws TimeoutException naming the last failure; the eviction may still take effect
+   */
+  public Departure evictMember(Peer member, String reason, Duration timeout)
+      throws RefusedException, TimeoutException, InterruptedException {
+    var request = new AdminMessage.Evict(member.id(), reason);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    String failure = "it is still a member";
+    for (boolean isFirst = true; System.nanoTime() - deadlineNanos < 0; isFirst = false) {
+      try {
+        MemberStatus status = getStatus().status();
+        for (Departure departure : status.departures()) {
+          if (departure.member().equals(member)) {
+            return departure;
+          }
+        }
+        Optional<String> refusal = requestEviction(status, request);
+        // An earlier request may have been proposed already, so a later refusal is not final.
+        if (refusal.isPresent() && isFirst) {
+          throw new RefusedException(refusal.get());
+        }
+        failure = refusal.orElse(failure);
+      } catch (IOException | UnavailableException e) {
+        failure = describeFailure(e);
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+    throw new TimeoutException(failure);
+  }
+
+  private Optional<String> requestEviction(MemberStatus status, AdminMessage.Evict request)
+      throws IOException, UnavailableException {
+    if (!status.hasMajority()) {
+      return Optional.of("no contacted member has a majority");
+    }
+    try (AdminConnection connection = connectToMember(status.roles().leader())) {
+      request.sendTo(connection);
+      return awaitReply(connection, AdminMessage.EvictionRequested.class, REPLY_TIMEOUT).refusal();
+    }
+  }
+
+  private AdminConnection connectToMember(Peer member) throws UnavailableException {
+    String address = workingAddresses.getOrDefault(member, member.address());
+    try {
+      return AdminConnection.connect(address, group, credentials, REPLY_TIMEOUT);
+    } catch (IOException e) {
+      throw new UnavailableException(Map.of(address, describeFailure(e)));
+    }
+  }
+
+  private static <T> T awaitReply(
+      AdminConnection connection, Class<T> expectedType, Duration timeout) throws IOException {
+    long startNanos = System.nanoTime();
+    AdminMessage reply = receiveReply(connection);
+    while (reply instanceof AdminMessage.Heartbeat) {
+      if (System.nanoTime() - startNanos > NANOSECONDS.convert(timeout)) {
+        throw new IOException("no result within " + timeout.toSeconds() + " s");
+      }
+      reply = receiveReply(connection);
+    }
+    return castReply(reply, expectedType);
   }
 
   private static SwapRecord awaitOutcome(
@@ -197,7 +327,7 @@ public final class AdminClient {
     return expectedType.cast(reply);
   }
 
-  private static String describeFailure(IOException failure) {
+  private static String describeFailure(Exception failure) {
     return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 }

@@ -5,12 +5,15 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Restart;
+import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.diagnostics.MessageTap;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
@@ -20,9 +23,9 @@ import org.baton.transport.AdminConnection;
  * carries one request and its replies.
  */
 sealed interface AdminMessage {
-  byte VERSION = 1;
+  byte VERSION = 2;
 
-  /** Answered by {@link Status}. */
+  /** Answered by periodic {@link Heartbeat}, and then {@link Status}. */
   record GetStatus() implements AdminMessage {}
 
   /** Answered by {@link Modules}. */
@@ -55,6 +58,24 @@ sealed interface AdminMessage {
    */
   record ForceRestart(long recoveredIndex) implements AdminMessage {}
 
+  /** Answered by periodic {@link Heartbeat}, and then {@link Sent}. */
+  record Send(byte[] payload) implements AdminMessage {}
+
+  /** Answered by one {@link Heartbeat}, and then periodic {@link Messages}, which may be empty. */
+  record Tail() implements AdminMessage {}
+
+  /** Answered by {@link EvictionRequested}. Send it to the leader until the member has departed. */
+  record Evict(long memberId, String reason) implements AdminMessage {
+    private static final int MAX_REASON_LENGTH = 200;
+
+    public Evict {
+      if (reason.length() > MAX_REASON_LENGTH) {
+        throw new IllegalArgumentException(
+            "the reason has " + reason.length() + " characters; the limit is " + MAX_REASON_LENGTH);
+      }
+    }
+  }
+
   record Status(MemberReport report) implements AdminMessage {}
 
   record Modules(List<ModuleDescription> modules) implements AdminMessage {}
@@ -66,6 +87,12 @@ sealed interface AdminMessage {
   record Heartbeat() implements AdminMessage {}
 
   record Restarted(Restart restart) implements AdminMessage {}
+
+  record Sent(SendResult result) implements AdminMessage {}
+
+  record Messages(List<MessageTap.Batch> batches) implements AdminMessage {}
+
+  record EvictionRequested(Optional<String> refusal) implements AdminMessage {}
 
   /** Ends the replies to any request. Another member may be able to answer it. */
   record Failure(String reason) implements AdminMessage {}

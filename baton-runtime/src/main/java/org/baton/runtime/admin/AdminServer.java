@@ -10,22 +10,24 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.baton.api.Member;
 import org.baton.api.MemberStatus;
 import org.baton.api.PendingRestart;
-import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.diagnostics.MessageTap;
+import org.baton.core.member.ManagedMember;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
+import org.baton.transport.security.LoadedCredentials;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers an operator's request through the public {@link Member} API. The transport has already
+ * Answers an operator's request through a {@link ManagedMember}. The transport has already
  * authenticated the operator, and gives each connection its own thread, so this class may block.
  */
 public final class AdminServer implements Consumer<AdminConnection> {
@@ -35,9 +37,12 @@ public final class AdminServer implements Consumer<AdminConnection> {
   /** Progress is also the heartbeat by which the client detects a paused member. */
   private static final long PROGRESS_INTERVAL_MILLIS = 100;
 
-  private final Member member;
+  private static final AdminMessage NO_MAJORITY =
+      new AdminMessage.Failure("the member cannot reach a majority");
 
-  public AdminServer(Member member) {
+  private final ManagedMember member;
+
+  public AdminServer(ManagedMember member) {
     this.member = member;
   }
 
@@ -58,10 +63,17 @@ public final class AdminServer implements Consumer<AdminConnection> {
     try {
       return switch (AdminMessage.receiveFrom(connection, REQUEST_TIMEOUT)) {
         case AdminMessage.GetStatus() ->
-            new AdminMessage.Status(new MemberReport(member.getSelf(), member.getStatus()));
+            awaitReply(
+                MemberReport.collectFrom(member, Diagnostics.Coverage.GROUP),
+                AdminMessage.Status::new,
+                connection);
         case AdminMessage.ListModules() -> new AdminMessage.Modules(JarModuleLoader.listModules());
         case AdminMessage.Swap swap -> runSwap(swap.toRequest(), connection);
         case AdminMessage.ForceRestart(long index) -> forceRestart(index, connection);
+        case AdminMessage.Send(byte[] payload) ->
+            awaitReply(member.multicast(payload), AdminMessage.Sent::new, connection);
+        case AdminMessage.Tail() -> streamMessages(connection);
+        case AdminMessage.Evict request -> requestEviction(request, connection);
         case AdminMessage other ->
             new AdminMessage.Failure(other.getClass().getSimpleName() + " is not a request");
       };
@@ -85,7 +97,7 @@ public final class AdminServer implements Consumer<AdminConnection> {
       }
       status = member.getStatus();
     }
-    return new AdminMessage.Failure("the member cannot reach a majority");
+    return NO_MAJORITY;
   }
 
   /** Acts only on the state that the operator has seen. */
@@ -101,9 +113,45 @@ public final class AdminServer implements Consumer<AdminConnection> {
               .formatted(pending.longestIndex(), recoveredIndex));
     }
     LOGGER.warn("An operator forces a restart after index {}", recoveredIndex);
-    CompletableFuture<Restart> restart = member.forceRestart();
+    return awaitReply(member.forceRestart(), AdminMessage.Restarted::new, connection);
+  }
+
+  /** The interval and the tap's capacity bound the bytes per second that the member copies. */
+  private AdminMessage streamMessages(AdminConnection connection)
+      throws IOException, InterruptedException {
+    try (MessageTap tap = member.openTap()) {
+      new AdminMessage.Heartbeat().sendTo(connection);
+      while (member.getStatus().hasMajority()) {
+        new AdminMessage.Messages(tap.drainBatches()).sendTo(connection);
+        Thread.sleep(PROGRESS_INTERVAL_MILLIS);
+      }
+    }
+    return NO_MAJORITY;
+  }
+
+  private AdminMessage requestEviction(AdminMessage.Evict request, AdminConnection connection)
+      throws IOException, InterruptedException {
+    String operator =
+        connection.getPeerCertificates().stream()
+            .findFirst()
+            .map(LoadedCredentials::getCommonName)
+            .orElse("an operator");
+    String reason =
+        "requested by " + operator + (request.reason().isEmpty() ? "" : ": " + request.reason());
+    return awaitReply(
+        member.requestEviction(request.memberId(), reason),
+        AdminMessage.EvictionRequested::new,
+        connection);
+  }
+
+  /** Sends heartbeats until {@code result} is complete. */
+  private static <T> AdminMessage awaitReply(
+      CompletableFuture<T> result,
+      Function<T, AdminMessage> createReply,
+      AdminConnection connection)
+      throws IOException, InterruptedException {
     while (true) {
-      AdminMessage reply = pollReply(restart, AdminMessage.Restarted::new);
+      AdminMessage reply = pollReply(result, createReply);
       if (reply != null) {
         return reply;
       }

@@ -1,7 +1,25 @@
 package org.baton.runtime.admin;
 
+import java.util.concurrent.CompletableFuture;
+import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.member.ManagedMember;
 
-/** The status of the group as {@code member} knows it. */
-public record MemberReport(Peer member, MemberStatus status) {}
+/**
+ * The group as {@code member} knows it.
+ *
+ * @param version the member's version of Baton
+ */
+public record MemberReport(
+    Peer member, String version, MemberStatus status, Diagnostics diagnostics) {
+  /** See {@link ManagedMember#collectDiagnostics}. */
+  public static CompletableFuture<MemberReport> collectFrom(
+      ManagedMember member, Diagnostics.Coverage coverage) {
+    return member
+        .collectDiagnostics(coverage)
+        .thenApply(
+            it -> new MemberReport(member.getSelf(), Baton.getVersion(), member.getStatus(), it));
+  }
+}

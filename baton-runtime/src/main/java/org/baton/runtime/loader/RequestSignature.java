@@ -10,8 +10,6 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader.Refused;
@@ -79,8 +77,8 @@ final class RequestSignature {
       if (now.isAfter(expiry)) {
         throw new Refused("the request expired at " + expiry + "; the member's time is " + now);
       }
-      return getCommonName(chain.getFirst());
-    } catch (GeneralSecurityException | InvalidNameException e) {
+      return LoadedCredentials.getCommonName(chain.getFirst());
+    } catch (GeneralSecurityException e) {
       throw new Refused("the request is not signed by an operator: " + e.getMessage(), e);
     } catch (IllegalArgumentException | MalformedMessageException e) {
       throw new Refused("the request's authorization is malformed: " + e.getMessage(), e);
@@ -110,15 +108,5 @@ final class RequestSignature {
             PURPOSE, group, request.id(), request.mode(), request.modules(), expiryMillis);
     signature.update(Codec.of(Statement.class).encode(statement));
     signature.update(chain);
-  }
-
-  private static String getCommonName(X509Certificate certificate) throws InvalidNameException {
-    String subject = certificate.getSubjectX500Principal().getName();
-    return new LdapName(subject)
-        .getRdns().reversed().stream()
-            .filter(part -> part.getType().equalsIgnoreCase("CN"))
-            .map(part -> part.getValue().toString())
-            .findFirst()
-            .orElse(subject);
   }
 }

@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveStatus;
-import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
@@ -26,6 +25,8 @@ import org.baton.api.Roles;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.View;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.member.ManagedMember;
 import org.baton.core.platform.Network;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.admin.SwapProgress.Phase;
@@ -40,6 +41,9 @@ import org.junit.jupiter.api.Timeout;
 class AdminProtocolTest {
   private static final String GROUP = "orders";
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Diagnostics NO_DIAGNOSTICS =
+      new Diagnostics(
+          Optional.empty(), List.of(), List.of(), Optional.empty(), List.of(), List.of());
   private static final SwapRequest REQUEST = SwapRequest.rollback();
 
   private final List<Thread> pollers = new ArrayList<>();
@@ -121,10 +125,10 @@ class AdminProtocolTest {
   void answersAnotherVersionOrAMalformedRequestWithTheCause() throws IOException {
     Peer server = startServer(true, outcome);
 
-    assertThat(sendBytes(server, new byte[] {2, 0}))
+    assertThat(sendBytes(server, new byte[] {9, 0}))
         .isEqualTo(
-            new AdminMessage.Failure("admin protocol version 2 is not supported; expected 1"));
-    assertThat(sendBytes(server, new byte[] {1, 0}))
+            new AdminMessage.Failure("admin protocol version 9 is not supported; expected 2"));
+    assertThat(sendBytes(server, new byte[] {2, 0}))
         .isEqualTo(new AdminMessage.Failure("tag 0 is no AdminMessage"));
   }
 
@@ -152,13 +156,14 @@ class AdminProtocolTest {
             switch (method.getName()) {
               case "getSelf" -> self;
               case "getStatus" -> createStatus(hasMajority);
+              case "collectDiagnostics" -> CompletableFuture.completedFuture(NO_DIAGNOSTICS);
               case "swap" -> {
                 submissions.add(((SwapRequest) arguments[0]).id() + " at " + self);
                 yield swapOutcome;
               }
               default -> throw new AssertionError(method);
             };
-    network.setAdminHandler(new AdminServer(createProxy(Member.class, member)));
+    network.setAdminHandler(new AdminServer(createProxy(ManagedMember.class, member)));
     network.start(self, createProxy(Network.Receiver.class, (_, _, _) -> null));
     pollers.add(Thread.ofPlatform().start(() -> pollUntilStopped(network)));
     return self;

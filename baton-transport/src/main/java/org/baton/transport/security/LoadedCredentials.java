@@ -17,6 +17,8 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Collectors;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 import org.baton.api.Credentials;
 
 /**
@@ -68,6 +70,21 @@ public record LoadedCredentials(
           throw new IllegalArgumentException(
               "key algorithm " + key.getAlgorithm() + " is not supported; use EC or RSA");
     };
+  }
+
+  /** Returns the holder's common name, or the whole subject if it has none. */
+  public static String getCommonName(X509Certificate certificate) {
+    String subject = certificate.getSubjectX500Principal().getName();
+    try {
+      return new LdapName(subject)
+          .getRdns().reversed().stream()
+              .filter(part -> part.getType().equalsIgnoreCase("CN"))
+              .map(part -> part.getValue().toString())
+              .findFirst()
+              .orElse(subject);
+    } catch (InvalidNameException _) {
+      return subject;
+    }
   }
 
   public String signatureAlgorithm() {

@@ -1,0 +1,191 @@
+package org.baton.core.diagnostics;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.baton.api.Peer;
+import org.baton.api.SwapRecord;
+import org.baton.api.View;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.delivery.Group;
+import org.baton.core.diagnostics.Diagnostics.Coverage;
+import org.baton.core.diagnostics.Diagnostics.MemberSummary;
+import org.baton.core.diagnostics.Diagnostics.Role;
+import org.baton.core.diagnostics.Diagnostics.Swap;
+import org.baton.core.diagnostics.Diagnostics.SwapPhase;
+import org.baton.core.membership.GroupHealth;
+import org.baton.core.membership.HealthInspector;
+import org.baton.core.membership.MemberHealth;
+import org.baton.core.stack.ModuleBindings;
+import org.baton.core.state.Command;
+import org.baton.core.state.Deployment;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.PendingSwap;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the group's state for the {@link EventLog}, and assembles {@link Diagnostics}. */
+public final class DiagnosticsModule implements ProtocolModule, Group.Events {
+  /** How long a completed swap stays in the diagnostics. */
+  private static final long ACTIVATION_EXPIRY_NANOS = SECONDS.toNanos(5);
+
+  /** A member has activated {@code swap} once it has executed {@code slotIndex}. */
+  private record Activation(Swap swap, long slotIndex, long nanos) {}
+
+  private final Clock clock;
+  private final Supplier<List<ModuleBindings>> describeModules;
+  private final HealthQueries queries;
+  private final EventLog eventLog;
+  private final Counters.Counter checkpointCount;
+  private final Counters.Counter throttledCheckpointCount;
+  private @Nullable Deployment deployment;
+  private @Nullable Roster roster;
+  private @Nullable View unannouncedView;
+  private @Nullable SwapRecord swapCompletedInSlot;
+  private Optional<Activation> lastActivation = Optional.empty();
+
+  public DiagnosticsModule(
+      ModuleContext context,
+      LocalMember local,
+      HealthInspector inspector,
+      Supplier<List<ModuleBindings>> describeModules) {
+    this.clock = context.require(Clock.SERVICE);
+    this.describeModules = describeModules;
+    this.queries = new HealthQueries(context, local.self(), inspector);
+    this.eventLog = new EventLog(local);
+    this.checkpointCount = local.counters().register("checkpoints");
+    this.throttledCheckpointCount = local.counters().register("checkpoints_throttled");
+    context.subscribe(Group.SERVICE, this);
+  }
+
+  /** Calls {@code callback} once a coordinator has answered, or the query has timed out. */
+  public void collectDiagnostics(Coverage coverage, Consumer<Diagnostics> callback) {
+    queries.startQuery(coverage, health -> callback.accept(assembleDiagnostics(coverage, health)));
+  }
+
+  @Override
+  public void onEpoch(EpochStart start) {
+    unannouncedView = start.viewId() == start.state().getEpoch() ? start.getView() : null;
+  }
+
+  @Override
+  public void onEpochEstablished(long epoch) {
+    if (unannouncedView != null) {
+      eventLog.recordView(unannouncedView);
+      unannouncedView = null;
+    }
+  }
+
+  @Override
+  public void onState(GroupState state, Roster newRoster) {
+    if (roster != null && roster != newRoster) {
+      eventLog.recordMembership(roster, newRoster, state.membership());
+    }
+    if (deployment != null) {
+      recordSwaps(deployment, state.deployment());
+    }
+    roster = newRoster;
+    deployment = state.deployment();
+    queries.setCoordinators(newRoster.getCoordinators());
+  }
+
+  @Override
+  public void onExecuted(ExecutedSlot slot) {
+    if (swapCompletedInSlot != null) {
+      Swap swap =
+          new Swap(swapCompletedInSlot.id(), swapCompletedInSlot.modules(), SwapPhase.ACTIVATION);
+      lastActivation = Optional.of(new Activation(swap, slot.getSlotIndex(), clock.getNanos()));
+      swapCompletedInSlot = null;
+    }
+  }
+
+  @Override
+  public void onCheckpoint(Command.Checkpoint checkpoint) {
+    checkpointCount.increment();
+    throttledCheckpointCount.add(checkpoint.throttled() ? 1 : 0);
+  }
+
+  /** New and changed records are at the end of the history, which is usually unchanged. */
+  private void recordSwaps(Deployment before, Deployment after) {
+    List<SwapRecord> history = after.history();
+    int knownCount = history.size();
+    while (knownCount > 0 && before.history().lastIndexOf(history.get(knownCount - 1)) < 0) {
+      knownCount--;
+    }
+    for (SwapRecord swap : history.subList(knownCount, history.size())) {
+      eventLog.recordSwap(swap);
+      lastActivation = Optional.empty();
+      swapCompletedInSlot = swap.state() == SwapRecord.State.COMPLETED ? swap : null;
+    }
+    if (getTrialId(after) > getTrialId(before)) {
+      eventLog.recordTrial(after.pendingSwap().orElseThrow());
+    }
+  }
+
+  private static long getTrialId(Deployment deployment) {
+    return deployment.pendingSwap().map(PendingSwap::trialId).orElse(0L);
+  }
+
+  private Diagnostics assembleDiagnostics(Coverage coverage, Optional<GroupHealth> health) {
+    Map<Long, MemberHealth> healthById = health.map(GroupHealth::members).orElse(Map.of());
+    PendingSwap pending = deployment == null ? null : deployment.pendingSwap().orElse(null);
+    Activation activation =
+        lastActivation
+            .filter(it -> clock.getNanos() - it.nanos() < ACTIVATION_EXPIRY_NANOS)
+            .orElse(null);
+    Swap swap = null;
+    Set<Long> passedIds = new HashSet<>();
+    if (pending != null) {
+      SwapPhase phase = pending.isInTrial() ? SwapPhase.TRIAL : SwapPhase.LOADING;
+      swap = new Swap(pending.getId(), pending.modules(), phase);
+      passedIds.addAll(pending.approvals());
+    } else if (activation != null) {
+      swap = activation.swap();
+      healthById.entrySet().stream()
+          .filter(entry -> entry.getValue().executedSlot() >= activation.slotIndex())
+          .forEach(entry -> passedIds.add(entry.getKey()));
+    }
+    List<MemberSummary> summaries = new ArrayList<>();
+    if (roster != null) {
+      for (Peer member :
+          coverage == Coverage.GROUP ? roster.getMembers() : List.of(roster.getSelf())) {
+        summaries.add(
+            new MemberSummary(
+                member,
+                getRole(member, roster),
+                Optional.ofNullable(healthById.get(member.id())),
+                passedIds.contains(member.id())));
+      }
+    }
+    return new Diagnostics(
+        health.map(GroupHealth::observer),
+        summaries,
+        health.map(GroupHealth::suspicions).orElse(List.of()),
+        Optional.ofNullable(swap),
+        describeModules.get(),
+        eventLog.listEvents());
+  }
+
+  private static Role getRole(Peer member, Roster roster) {
+    if (roster.getCoordinators().contains(member)) {
+      return member.equals(roster.getLeader()) ? Role.LEADER : Role.STANDBY;
+    }
+    if (!roster.isVoter(member.id())) {
+      return Role.LEARNER;
+    }
+    return roster.isEligible(member) ? Role.VOTER : Role.DEMOTED;
+  }
+}

@@ -1,0 +1,39 @@
+package org.baton.core.member;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.baton.api.Member;
+import org.baton.api.Refusal;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.diagnostics.LatencyHistogram;
+import org.baton.core.diagnostics.MessageTap;
+
+/**
+ * A member with the operations that the admin protocol and the monitor need. Thread-safe.
+ *
+ * <p>The futures declared here complete on the protocol thread, so that a blocked application
+ * cannot delay them. Their dependent actions must not block.
+ */
+public interface ManagedMember extends Member {
+  String getGroup();
+
+  /** The future fails if the member terminates, and stays incomplete while its stack is stuck. */
+  CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage);
+
+  /** Returns the times from send to acceptance of all of this member's messages so far. */
+  LatencyHistogram getSendLatencies();
+
+  /** Returns how many sends this member has refused for {@code reason}. */
+  long getRefusalCount(Refusal reason);
+
+  /** Starts to copy the messages that are ordered from now on. The caller closes the tap. */
+  MessageTap openTap();
+
+  /**
+   * Asks this member to evict another, or itself. Only the leader acts on it, and only for a few
+   * seconds, so repeat the request until the departure appears in the status.
+   *
+   * @return the reason for a refusal, or empty
+   */
+  CompletableFuture<Optional<String>> requestEviction(long memberId, String reason);
+}
