@@ -23,6 +23,7 @@
     <module>baton-transport</module>
     <module>baton-runtime</module>
     <module>baton-socket</module>
+    <module>baton-monitor</module>
     <module>baton-checker</module>
     <module>baton-simulator</module>
     <module>baton-scenario</module>
@@ -76,6 +77,11 @@
       <dependency>
         <groupId>org.baton</groupId>
         <artifactId>baton-socket</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.baton</groupId>
+        <artifactId>baton-monitor</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,125 @@
+// The JSON of /state, as far as the page reads it. The Java records of the same names document it.
+
+interface PageState {
+  group: string;
+  time_millis: number;
+  unready_cause: string | null;
+  report: { member: Peer; version: string; status: MemberStatus; diagnostics: Diagnostics };
+  samples: Sample[];
+}
+
+interface MemberStatus {
+  view: { id: number; members: Peer[] };
+  modules: ModuleSpec[];
+  ordered_index: number;
+  swaps: SwapRecord[];
+  archive: { members: Peer[]; durable_index: number };
+}
+
+interface Diagnostics {
+  observer: Peer | null;
+  members: MemberSummary[];
+  suspicions: {
+    suspect: Peer;
+    first_accusers: Peer[];
+    accuser_count: number;
+    age_millis: number;
+  }[];
+  swap: { modules: ModuleSpec[]; phase: string } | null;
+  modules: ModuleBindings[];
+  events: GroupEvent[];
+}
+
+interface Peer {
+  id: string;
+  name: string;
+  host: string;
+  address: string;
+}
+
+interface MemberSummary {
+  member: Peer;
+  role: "LEADER" | "STANDBY" | "VOTER" | "DEMOTED" | "LEARNER";
+  health: {
+    state: "HEALTHY" | "LEAVING" | "SUSPECTED" | "LAGGING" | "UNRESPONSIVE";
+    lag_millis: number;
+    silence_millis: number;
+    throttle_cause: string | null;
+  } | null;
+  passed_swap_phase: boolean;
+}
+
+interface ModuleSpec {
+  kind: string;
+  name: string;
+  parameters: Record<string, string>;
+  artifact_hash: string;
+}
+
+interface ModuleBindings {
+  name: string;
+  state: "FIXED" | "ACTIVE" | "TRIAL" | "RETIRING";
+  provided_services: string[];
+  required_services: string[];
+}
+
+interface SwapRecord {
+  modules: ModuleSpec[];
+  state: string;
+  reason: string;
+}
+
+interface GroupEvent {
+  age_millis: number;
+  kind: string;
+  text: string;
+  swap: SwapRecord | null;
+}
+
+interface Sample {
+  time_millis: number;
+  messages_per_second: number;
+  p50_millis: number | null;
+  p99_millis: number | null;
+}
+
+// The page's own types.
+
+type Attributes = Record<string, string | number | boolean>;
+
+interface MemberItem extends MemberSummary {
+  category: string;
+  isMatch: boolean;
+}
+
+interface Chart {
+  id: string;
+  emptyText: string;
+  formatTick(value: number): string;
+  series: Series[];
+}
+
+interface Series {
+  key: keyof Sample;
+  tone: string;
+  formatValue(value: number): string;
+}
+
+interface Plot {
+  startMillis: number;
+  endMillis: number;
+  right: number;
+  bottom: number;
+  ticks: number[];
+  toX(millis: number): number;
+  toY(value: number): number;
+}
+
+interface GraphNode {
+  label: string;
+  className: string;
+  width: number;
+  x: number;
+  y: number;
+  edges: Element[];
+}

@@ -1,0 +1,199 @@
+package org.baton.monitor;
+
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.baton.api.MemberStatus;
+import org.baton.api.Peer;
+import org.baton.api.Refusal;
+import org.baton.core.diagnostics.LatencyHistogram;
+import org.baton.core.member.ManagedMember;
+import org.baton.core.membership.MemberHealth;
+import org.baton.runtime.admin.MemberReport;
+
+/**
+ * The metrics of one scrape. A member describes only itself, so the number of series is linear in
+ * the size of the group.
+ */
+final class MemberMetrics {
+  private static final String PREFIX = "baton_";
+
+  /** The entries of {@link MemberStatus#counters} that are not cumulative, with their help. */
+  private static final Map<String, String> GAUGE_HELP =
+      Map.of(
+          "executed_slot", "The last executed slot of the log.",
+          "open_connections", "The open connections to other members.",
+          "queued_bytes", "The bytes that wait for a socket.",
+          "retained_bytes", "The block bytes in memory.",
+          "swap_approvals", "The members that have passed the current swap phase.",
+          "swap_phase", "0 without a swap, 1 while modules are loaded, 2 during their trial.");
+
+  private final List<MetricSnapshot> snapshots = new ArrayList<>();
+  private final Labels groupLabels;
+
+  private MemberMetrics(String group) {
+    groupLabels = Labels.of("group", group);
+  }
+
+  static List<MetricSnapshot> collectMetrics(ManagedMember member, MemberReport report) {
+    var metrics = new MemberMetrics(member.getGroup());
+    metrics.addHealth(report);
+    metrics.addGroupState(report);
+    metrics.addSends(member);
+    report.status().counters().forEach(metrics::addStatusCounter);
+    return metrics.snapshots;
+  }
+
+  private void addHealth(MemberReport report) {
+    addFlag(
+        "ready",
+        "the member is in a majority and caught up",
+        Readiness.findUnreadyCause(report).isEmpty());
+    addFlag(
+        "has_majority", "the member reaches a majority of its view", report.status().hasMajority());
+    MemberHealth health = report.diagnostics().findHealth(report.member()).orElse(null);
+    if (health != null) {
+      addGauge(
+          "lag_seconds",
+          "How far the application is behind the group.",
+          (double) health.lagMillis() / 1e3);
+      addFlag(
+          "throttling",
+          "the member has made senders wait in the last 5 s",
+          health.throttleCause().isPresent());
+    }
+  }
+
+  private void addGroupState(MemberReport report) {
+    Peer self = report.member();
+    MemberStatus status = report.status();
+    addInfo(
+        "member_info",
+        "The member's name, host and version.",
+        Stream.of(
+            Labels.of("name", self.name(), "host", self.host(), "version", report.version())));
+    addInfo(
+        "module_info",
+        "The active modules.",
+        status.modules().stream()
+            .map(
+                it ->
+                    Labels.of(
+                        "kind",
+                        formatLabel(it.kind()),
+                        "name",
+                        it.name(),
+                        "jar",
+                        it.artifactHash())));
+    addFlag("leader", "the member is the leader", status.roles().coordinators().indexOf(self) == 0);
+    addFlag(
+        "demoted",
+        "the member has lost its duties for missing a ping",
+        status.roles().demoted().contains(self));
+    addGauge("view_id", "The id of the last view.", status.view().id());
+    addGauge("view_members", "The members of the last view.", status.view().members().size());
+    // Before admission the index is 0, which a rate would turn into a spike.
+    if (status.view().id() > 0) {
+      addGauge("ordered_index", "The index of the last ordered message.", status.orderedIndex());
+    }
+    if (!status.archive().members().isEmpty()) {
+      addFlag(
+          "archiving",
+          "the member is an archive member",
+          status.archive().members().contains(self));
+      addGauge(
+          "durable_index",
+          "The index of the last message on disk.",
+          status.archive().durableIndex());
+    }
+  }
+
+  private void addSends(ManagedMember member) {
+    Map<Labels, Long> refusalCounts = new HashMap<>();
+    for (Refusal reason : Refusal.values()) {
+      refusalCounts.put(
+          groupLabels.add("reason", formatLabel(reason)), member.getRefusalCount(reason));
+    }
+    addCounter("sends_refused", "The sends that this member refused.", refusalCounts);
+
+    LatencyHistogram latencies = member.getSendLatencies();
+    double[] upperBounds =
+        DoubleStream.concat(
+                LatencyHistogram.UPPER_BOUNDS_MILLIS.stream().mapToDouble(millis -> millis / 1e3),
+                DoubleStream.of(Double.POSITIVE_INFINITY))
+            .toArray();
+    snapshots.add(
+        HistogramSnapshot.builder()
+            .name(PREFIX + "send_latency_seconds")
+            .help("The time from a send on this member to its acceptance.")
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .labels(groupLabels)
+                    .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(upperBounds, latencies.counts()))
+                    .sum(latencies.sumSeconds())
+                    .build())
+            .build());
+  }
+
+  private void addStatusCounter(String name, long value) {
+    String gaugeHelp = GAUGE_HELP.get(name);
+    if (gaugeHelp != null) {
+      addGauge(name, gaugeHelp, value);
+    } else {
+      addCounter(
+          name,
+          "Since the member started: " + name.replace('_', ' ') + ".",
+          Map.of(groupLabels, value));
+    }
+  }
+
+  private void addCounter(String name, String help, Map<Labels, Long> values) {
+    var counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
+    values.forEach(
+        (labels, value) ->
+            counter.dataPoint(
+                CounterDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(value.doubleValue())
+                    .build()));
+    snapshots.add(counter.build());
+  }
+
+  private static String formatLabel(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private void addFlag(String name, String condition, boolean value) {
+    addGauge(name, "1 if " + condition + ".", value ? 1 : 0);
+  }
+
+  private void addInfo(String name, String help, Stream<Labels> series) {
+    addGauges(name, help, series.map(groupLabels::merge), 1);
+  }
+
+  private void addGauge(String name, String help, Number value) {
+    addGauges(name, help, Stream.of(groupLabels), value.doubleValue());
+  }
+
+  private void addGauges(String name, String help, Stream<Labels> series, double value) {
+    var gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    series.forEach(
+        labels ->
+            gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+    snapshots.add(gauge.build());
+  }
+}

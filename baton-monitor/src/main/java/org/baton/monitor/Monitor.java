@@ -1,0 +1,94 @@
+package org.baton.monitor;
+
+import org.baton.transport.Addresses;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.baton.api.Member;
+import org.baton.core.member.ManagedMember;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
+
+/**
+ * An HTTP server with a member's metrics, health probes and web page. It outlives the member's
+ * incarnations: {@link #attach} each new one. Thread-safe.
+ */
+public final class Monitor implements AutoCloseable {
+  private static final Logger LOG = PlainTextLogger.getLogger(Monitor.class);
+
+  private final HttpServer server;
+  private final TrafficHistory history = new TrafficHistory();
+  private final ExecutorService requestExecutor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ScheduledExecutorService sampler =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("baton-monitor-sampler").daemon().factory());
+  private volatile Optional<ManagedMember> attachedMember = Optional.empty();
+
+  private Monitor(HttpServer server) {
+    this.server = server;
+  }
+
+  /**
+   * Starts the server, which keeps the JVM alive until {@link #close}.
+   *
+   * @throws IllegalArgumentException see {@link MonitorConfig#validate}
+   * @throws IOException if the address is unavailable, or the token file is unreadable
+   */
+  public static Monitor start(MonitorConfig config) throws IOException {
+    InetSocketAddress address = Addresses.parse(config.bindAddress());
+    var accessPolicy = new AccessPolicy(config.bindAddress(), config.tokenFile());
+    Monitor monitor;
+    try {
+      monitor = new Monitor(HttpServer.create(new InetSocketAddress(address.getHostString(), address.getPort()), 0));
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot serve HTTP on " + config.bindAddress() + ": " + e.getMessage(), e);
+    }
+    monitor.startThreads(accessPolicy);
+    LOG.info(
+        "Serving metrics and the web page on {}, port {}",
+        address.getHostString(),
+        monitor.getPort());
+    return monitor;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startThreads(AccessPolicy accessPolicy) {
+    server.createContext("/", new Endpoints(accessPolicy, () -> attachedMember, history));
+    server.setExecutor(requestExecutor);
+    server.start();
+    sampler.scheduleWithFixedDelay(
+        () -> attachedMember.ifPresent(history::recordSample),
+        0,
+        TrafficHistory.SAMPLE_INTERVAL.toNanos(),
+        NANOSECONDS);
+  }
+
+  /** Reports on {@code member} from now on. It need not have joined yet. */
+  public void attach(Member member) {
+    if (!(member instanceof ManagedMember managed)) {
+      throw new IllegalArgumentException(
+          "member is a "
+              + member.getClass().getName()
+              + ", not the result of Baton.join or Baton.found");
+    }
+    attachedMember = Optional.of(managed);
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    sampler.shutdownNow();
+    requestExecutor.shutdownNow();
+  }
+}

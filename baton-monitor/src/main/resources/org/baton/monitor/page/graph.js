@@ -1,0 +1,141 @@
+// The service graph has three rows: swappable modules, services and fixed modules.
+
+import { createSvg, fillElement, getElement } from "./dom.js";
+import { formatEnum } from "./format.js";
+
+const NODE_HEIGHT = 26;
+const NODE_GAP = 8;
+const ROW_DISTANCE = 92;
+const CHARACTER_WIDTH = 6.2;
+const NODE_PADDING = 18;
+
+/** @type {Record<string, string>} */
+const MODULE_CLASSES = {
+  FIXED: "neutral",
+  ACTIVE: "accent",
+  TRIAL: "marker trial",
+  RETIRING: "neutral trial",
+};
+
+let renderedJson = "";
+
+/** @param {PageState} state */
+export function renderGraph(state) {
+  const { modules, swap } = state.report.diagnostics;
+  const json = JSON.stringify(modules);
+  if (json === renderedJson) {
+    return;
+  }
+  renderedJson = json;
+  // A trial's private copies of services and of fixed modules are merged with their originals.
+  const fixed = modules.filter((module) => module.state === "FIXED");
+  const swappable = modules
+    .filter(({ state, name }) =>
+      state === "TRIAL" ? swap?.modules.some((spec) => spec.name === name) : state !== "FIXED",
+    )
+    .sort((a, b) =>
+      listProvided([a])
+        .join()
+        .localeCompare(listProvided([b]).join()),
+    );
+  const fixedServices = listProvided(fixed);
+  const services = [
+    ...new Set(fixedServices.toSpliced(fixedServices.length / 2, 0, ...listProvided(swappable))),
+  ];
+
+  const serviceNodes = new Map(services.map((name) => [name, createNode(name, "service neutral")]));
+  const moduleNodes = [...swappable, ...fixed].map((module) => ({
+    ...createModuleNode(module),
+    module,
+  }));
+  const rows = [
+    moduleNodes.slice(0, swappable.length),
+    [...serviceNodes.values()],
+    moduleNodes.slice(swappable.length),
+  ];
+  const width = Math.max(...rows.map(positionRow));
+  const edges = moduleNodes.flatMap((node) =>
+    [...node.module.required_services, ...node.module.provided_services].flatMap((name) => {
+      const service = serviceNodes.get(removeScope(name));
+      return service ? [drawEdge(node, service, node.module.provided_services.includes(name))] : [];
+    }),
+  );
+  const viewBox = `${-width / 2} ${-NODE_HEIGHT} ${width} ${2 * (ROW_DISTANCE + NODE_HEIGHT)}`;
+  fillElement(getElement("graph"), { viewBox }, [...edges, ...rows.flat().map(drawNode)]);
+}
+
+/** @param {string} serviceName */
+function removeScope(serviceName) {
+  return serviceName.slice(serviceName.lastIndexOf("/") + 1);
+}
+
+/** @param {ModuleBindings[]} modules */
+function listProvided(modules) {
+  return modules.flatMap((module) => module.provided_services.map(removeScope));
+}
+
+/** @param {ModuleBindings} module */
+function createModuleNode({ name, state }) {
+  const isTransient = state === "TRIAL" || state === "RETIRING";
+  return createNode(isTransient ? `${name} (${formatEnum(state)})` : name, MODULE_CLASSES[state]);
+}
+
+/**
+ * @param {string} label
+ * @param {string} className
+ * @returns {GraphNode}
+ */
+function createNode(label, className) {
+  const width = label.length * CHARACTER_WIDTH + NODE_PADDING;
+  return { label, className, width, x: 0, y: 0, edges: [] };
+}
+
+/**
+ * Centers the row on x = 0, and returns its width.
+ * @param {GraphNode[]} nodes
+ * @param {number} rowIndex
+ */
+function positionRow(nodes, rowIndex) {
+  const rowWidth = nodes.reduce((sum, node) => sum + node.width + NODE_GAP, 0);
+  let startX = (NODE_GAP - rowWidth) / 2;
+  for (const node of nodes) {
+    node.x = startX + node.width / 2;
+    node.y = rowIndex * ROW_DISTANCE;
+    startX += node.width + NODE_GAP;
+  }
+  return rowWidth;
+}
+
+/**
+ * @param {GraphNode} module
+ * @param {GraphNode} service
+ * @param {boolean} isBinding
+ */
+function drawEdge(module, service, isBinding) {
+  const offset = (Math.sign(service.y - module.y) * NODE_HEIGHT) / 2;
+  const middleY = (module.y + service.y) / 2;
+  const edge = createSvg("path", {
+    class: `${module.className} ${isBinding ? "binding" : ""}`,
+    d: `M${module.x},${module.y + offset} C${module.x},${middleY} ${service.x},${middleY} ${service.x},${service.y - offset}`,
+  });
+  module.edges.push(edge);
+  service.edges.push(edge);
+  return edge;
+}
+
+/** @param {GraphNode} node */
+function drawNode({ label, className, width, x, y, edges }) {
+  const group = createSvg(
+    "g",
+    { class: className, transform: `translate(${x} ${y})`, tabindex: 0 },
+    createSvg("rect", { x: -width / 2, y: -NODE_HEIGHT / 2, width, height: NODE_HEIGHT, rx: 4 }),
+    createSvg("text", { y: 4, "text-anchor": "middle" }, label),
+  );
+  const highlightByEvent = { pointerenter: true, pointerleave: false, focus: true, blur: false };
+  for (const [type, isHighlighted] of Object.entries(highlightByEvent)) {
+    group.addEventListener(type, () =>
+      edges.forEach((edge) => edge.classList.toggle("highlighted", isHighlighted)),
+    );
+  }
+  return group;
+}

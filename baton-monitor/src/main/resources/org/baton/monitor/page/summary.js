@@ -1,0 +1,138 @@
+import { createHtml, fillElement, getElement, replaceRows } from "./dom.js";
+import {
+  formatCount,
+  formatEnum,
+  formatMillis,
+  formatNames,
+  formatPeer,
+  formatTime,
+} from "./format.js";
+
+const SWAP_PHASES = ["LOADING", "TRIAL", "ACTIVATION"];
+const FAILURE_EVENT_KINDS = ["EVICTION", "SWAP_FAILED", "ROLLBACK"];
+
+/** @param {PageState} state */
+export function renderSummary(state) {
+  const { member, version, status, diagnostics } = state.report;
+  const [tone, verdict] = assessGroup(state);
+  document.title = `${verdict} · ${state.group} · Baton`;
+  getElement("group").textContent = state.group;
+  fillElement(getElement("verdict"), { class: tone }, [verdict]);
+  getElement("source").textContent =
+    `${formatPeer(member)} at ${formatTime(state.time_millis)} · Baton ${version}`;
+
+  const slowest = diagnostics.members
+    .toSorted((a, b) => (b.health?.lag_millis ?? 0) - (a.health?.lag_millis ?? 0))
+    .at(0);
+  const maxLagMillis = slowest?.health?.lag_millis;
+  const durability = status.archive.members.length
+    ? `${formatCount(status.archive.durable_index)} on disk`
+    : "no archive";
+  getElement("summary").replaceChildren(
+    createTile("members", formatCount(status.view.members.length), `in view ${status.view.id}`),
+    createTile("ordered messages", formatCount(status.ordered_index), durability),
+    createTile("greatest lag", formatMillis(maxLagMillis), maxLagMillis ? slowest.member.name : ""),
+    ...status.modules.map((module) =>
+      createTile(formatEnum(module.kind), module.name, describeModule(module)),
+    ),
+  );
+}
+
+/** @param {PageState} state */
+export function renderSwap({ report: { status, diagnostics } }) {
+  const { swap } = diagnostics;
+  if (!swap) {
+    const last = status.swaps.at(-1);
+    const text = last
+      ? `Last swap: ${formatNames(last.modules)}, ${formatEnum(last.state)} ${last.reason}`
+      : "No swap so far";
+    getElement("swap").replaceChildren(createHtml("span", { class: "muted" }, text));
+    return;
+  }
+  const voters = diagnostics.members.filter(({ role }) => role !== "LEARNER");
+  const passedCount = voters.filter((voter) => voter.passed_swap_phase).length;
+  const currentIndex = SWAP_PHASES.indexOf(swap.phase);
+  const verb = swap.phase === "ACTIVATION" ? "Swapped" : "Swapping";
+  getElement("swap").replaceChildren(
+    createHtml("strong", {}, `${verb} to ${formatNames(swap.modules)}`),
+    ...SWAP_PHASES.map((phase, index) => {
+      const value = index < currentIndex ? voters.length : index === currentIndex ? passedCount : 0;
+      const bar = createHtml("progress", { value, max: voters.length });
+      return createHtml(
+        "label",
+        { class: "muted" },
+        `${formatEnum(phase)} ${value}/${voters.length}`,
+        bar,
+      );
+    }),
+  );
+}
+
+/** @param {PageState} state */
+export function renderEvents(state) {
+  const { events, suspicions } = state.report.diagnostics;
+  const suspicionEvents = suspicions.map(
+    ({ suspect, first_accusers, accuser_count, age_millis }) => {
+      const otherCount = accuser_count - first_accusers.length;
+      const accusers = formatNames(first_accusers) + (otherCount ? ` and ${otherCount} more` : "");
+      return {
+        age_millis,
+        kind: "SUSPICION",
+        text: `${formatPeer(suspect)} was suspected by ${accusers}`,
+      };
+    },
+  );
+  const rows = [...events.toReversed(), ...suspicionEvents]
+    .sort((a, b) => a.age_millis - b.age_millis)
+    .map(({ age_millis, kind, text }) =>
+      createHtml(
+        "tr",
+        {},
+        createHtml("td", { class: "muted" }, formatTime(state.time_millis - age_millis)),
+        createHtml("td", { class: FAILURE_EVENT_KINDS.includes(kind) ? "critical" : "" }, text),
+      ),
+    );
+  replaceRows(getElement("events"), rows);
+}
+
+/**
+ * Returns the tone and the text of the most severe condition.
+ * @param {PageState} state
+ */
+function assessGroup(state) {
+  if (state.unready_cause) {
+    return ["critical", state.unready_cause];
+  }
+  const { members } = state.report.diagnostics;
+  if (members.some(({ health }) => health?.throttle_cause)) {
+    return ["warning", "senders are throttled"];
+  }
+  for (const memberState of ["UNRESPONSIVE", "LAGGING"]) {
+    const count = members.filter(({ health }) => health?.state === memberState).length;
+    if (count > 0) {
+      return ["warning", `${count} ${formatEnum(memberState)}`];
+    }
+  }
+  return ["healthy", "healthy"];
+}
+
+/** @param {ModuleSpec} module */
+function describeModule({ artifact_hash, parameters }) {
+  const origin = artifact_hash ? `jar ${artifact_hash.slice(0, 12)}` : "class path";
+  return [origin, ...Object.entries(parameters).map((entry) => entry.join("="))].join(", ");
+}
+
+/**
+ * @param {string} label
+ * @param {string} value
+ * @param {string} detail
+ */
+function createTile(label, value, detail) {
+  return createHtml(
+    "div",
+    {},
+    createHtml("dt", {}, label),
+    createHtml("dd", {}, value),
+    createHtml("dd", { class: "muted" }, detail),
+  );
+}
