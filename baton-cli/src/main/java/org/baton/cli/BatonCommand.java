@@ -9,11 +9,15 @@ import java.util.Objects;
 import org.baton.cli.operator.ArchiveCommand;
 import org.baton.cli.operator.ClusterCommand;
 import org.baton.cli.operator.CredentialsCommand;
+import org.baton.cli.operator.EvictCommand;
 import org.baton.cli.operator.HistoryCommand;
 import org.baton.cli.operator.MemberCommand;
 import org.baton.cli.operator.RollbackCommand;
+import org.baton.cli.operator.SendCommand;
+import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StatusCommand;
 import org.baton.cli.operator.SwapCommand;
+import org.baton.cli.operator.TailCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -38,6 +42,10 @@ import picocli.CommandLine.ParseResult;
       RollbackCommand.class,
       HistoryCommand.class,
       StatusCommand.class,
+      StackCommand.class,
+      SendCommand.class,
+      TailCommand.class,
+      EvictCommand.class,
       ArchiveCommand.class,
       CredentialsCommand.class,
       MemberCommand.class,

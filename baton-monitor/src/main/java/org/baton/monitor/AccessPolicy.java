@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -29,9 +28,7 @@ final class AccessPolicy {
   AccessPolicy(String bindAddress, Optional<Path> tokenFile) throws IOException {
     if (tokenFile.isEmpty() && !LOOPBACK_HOST.matcher(bindAddress).matches()) {
       throw new IllegalArgumentException(
-          "a token file is required, because "
-              + bindAddress
-              + " is not a loopback address");
+          "a token file is required, because " + bindAddress + " is not a loopback address");
     }
     token = tokenFile.isEmpty() ? Optional.empty() : Optional.of(readToken(tokenFile.get()));
   }

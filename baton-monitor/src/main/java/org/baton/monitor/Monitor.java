@@ -1,6 +1,5 @@
 package org.baton.monitor;
 
-import org.baton.transport.Addresses;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.net.httpserver.HttpServer;
@@ -13,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.baton.api.Member;
 import org.baton.core.member.ManagedMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.transport.Addresses;
 import org.slf4j.Logger;
 
 /**
@@ -45,7 +45,10 @@ public final class Monitor implements AutoCloseable {
     var accessPolicy = new AccessPolicy(config.bindAddress(), config.tokenFile());
     Monitor monitor;
     try {
-      monitor = new Monitor(HttpServer.create(new InetSocketAddress(address.getHostString(), address.getPort()), 0));
+      monitor =
+          new Monitor(
+              HttpServer.create(
+                  new InetSocketAddress(address.getHostString(), address.getPort()), 0));
     } catch (IOException e) {
       throw new IOException(
           "cannot serve HTTP on " + config.bindAddress() + ": " + e.getMessage(), e);

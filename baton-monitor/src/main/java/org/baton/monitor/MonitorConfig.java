@@ -1,7 +1,6 @@
 package org.baton.monitor;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.baton.transport.Addresses;

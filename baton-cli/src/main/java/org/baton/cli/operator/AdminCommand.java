@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
 abstract class AdminCommand implements Callable<Integer> {
   static final int EXIT_FAILED = 1;
   static final int EXIT_UNREACHABLE = 3;
+  static final int EXIT_UNKNOWN = 4;
   static final String EXIT_BAD_INPUT_HELP = "2:Bad input.";
   static final String EXIT_UNREACHABLE_HELP = "3:No member accepted the connection.";
 
@@ -36,6 +37,9 @@ abstract class AdminCommand implements Callable<Integer> {
   @Mixin private SecurityOptions security;
   @Mixin private ClusterDirectory localCluster;
 
+  /** Validates and reads the input, before any connection is made. */
+  void prepareRequest() throws IOException {}
+
   /** {@code report} is from a member with a majority, if one answered. */
   abstract int run(AdminClient client, MemberReport report)
       throws IOException, InterruptedException, UnavailableException;
@@ -43,6 +47,7 @@ abstract class AdminCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     try {
+      prepareRequest();
       AdminClient client =
           new AdminClient(
               resolveAddresses(), security.getGroup(), security.getCredentials(Role.OPERATOR));

@@ -1,15 +1,11 @@
 package org.baton.cli.operator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import org.baton.api.Message;
-import org.baton.api.Peer;
 import org.baton.core.archive.ArchivedMessages;
 import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.runtime.disk.FileDisk;
@@ -35,7 +31,6 @@ import picocli.CommandLine.Parameters;
       "2:Bad input, or the archive no longer has --from."
     })
 final class ArchiveReadCommand implements Callable<Integer> {
-  private record ArchivedMessage(long index, Peer sender, long sequence, byte[] payload) {}
 
   @Parameters(paramLabel = "DIRECTORY", description = "An archive member's data directory.")
   private Path directory;
@@ -84,18 +79,7 @@ final class ArchiveReadCommand implements Callable<Integer> {
   }
 
   private void printMessage(Message message) {
-    byte[] payload = new byte[message.payload().remaining()];
-    message.payload().duplicate().get(payload);
-    String line =
-        "%d %s %d %s"
-            .formatted(
-                message.index(), message.sender(), message.sequence(), new String(payload, UTF_8));
-    console.printResult(
-        new ArchivedMessage(message.index(), message.sender(), message.sequence(), payload),
-        List.of(line));
-    if (console.hasOutputFailed()) {
-      throw new CancellationException("cannot write to standard output");
-    }
+    MessageLine.printMessage(message, console);
     nextIndex = message.index() + 1;
   }
 

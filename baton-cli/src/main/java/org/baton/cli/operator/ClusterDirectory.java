@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.monitor.OperatorJson;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
 
@@ -83,7 +84,7 @@ final class ClusterDirectory {
     }
     State state;
     try {
-      state = Console.JSON.readValue(Files.readAllBytes(getStateFile()), State.class);
+      state = OperatorJson.MAPPER.readValue(Files.readAllBytes(getStateFile()), State.class);
     } catch (JacksonException e) {
       throw new IOException(getStateFile() + " is corrupt: " + e.getOriginalMessage(), e);
     }
@@ -97,7 +98,8 @@ final class ClusterDirectory {
 
   void writeMembers(List<MemberProcess> members) throws IOException {
     Path temporaryFile = resolve("cluster.json.tmp");
-    Files.write(temporaryFile, Console.JSON.writeValueAsBytes(new State(FORMAT_VERSION, members)));
+    Files.write(
+        temporaryFile, OperatorJson.MAPPER.writeValueAsBytes(new State(FORMAT_VERSION, members)));
     Files.move(temporaryFile, getStateFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -117,7 +119,7 @@ final class ClusterDirectory {
         .lines()
         .filter(line -> line.startsWith("{") && line.endsWith("}"))
         .findFirst()
-        .map(line -> Console.JSON.readValue(line, Peer.class).address());
+        .map(line -> OperatorJson.MAPPER.readValue(line, Peer.class).address());
   }
 
   private Path getStateFile() {

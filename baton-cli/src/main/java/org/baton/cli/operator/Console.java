@@ -1,38 +1,21 @@
 package org.baton.cli.operator;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
 import java.io.PrintWriter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.baton.api.Peer;
 import org.baton.core.text.PlainText;
+import org.baton.monitor.OperatorJson;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tools.jackson.core.json.JsonWriteFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The output of a command, as text or JSON. Text is escaped, because members and jars supply it.
  */
 final class Console {
-  static final JsonMapper JSON =
-      JsonMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
-          .addMixIn(Peer.class, PeerFormat.class)
-          .build();
-
-  /** Many JSON parsers round a 64-bit integer. */
-  interface PeerFormat {
-    @JsonFormat(shape = JsonFormat.Shape.STRING)
-    long id();
-  }
-
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
@@ -43,7 +26,7 @@ final class Console {
   void printResult(Object result, List<String> lines) {
     PrintWriter output = command.commandLine().getOut();
     if (json) {
-      output.println(JSON.writeValueAsString(result));
+      output.println(OperatorJson.MAPPER.writeValueAsString(result));
     } else {
       lines.forEach(line -> output.println(PlainText.escape(line)));
     }

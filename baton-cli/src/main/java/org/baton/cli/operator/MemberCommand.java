@@ -57,6 +57,10 @@ public final class MemberCommand implements Callable<Integer> {
 
   @Mixin private MemberOptions options;
 
+  @SuppressWarnings("UnusedVariable") // listServiceFactories finds it.
+  @Mixin
+  private MonitorOptions monitorOptions;
+
   @Option(
       names = "--leave-timeout",
       paramLabel = "DURATION",

@@ -24,7 +24,6 @@ import picocli.CommandLine.Option;
       "4:The outcome is unknown. See 'baton history'."
     })
 abstract class ReplacementCommand extends AdminCommand {
-  private static final int EXIT_UNKNOWN = 4;
 
   /** Below the validity of a signed request, so that a resubmission is not refused as expired. */
   private static final int MAX_TIMEOUT_SECONDS = 600;

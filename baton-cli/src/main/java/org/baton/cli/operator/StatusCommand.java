@@ -1,23 +1,27 @@
 package org.baton.cli.operator;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.baton.api.ArchiveStatus;
-import org.baton.api.Departure;
 import org.baton.api.MemberStatus;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
-import org.baton.api.Roles;
-import org.baton.api.SwapRecord;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.membership.MemberHealth;
+import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 
 /** {@code baton status}. */
 @Command(
     name = "status",
-    description = "Show the group's view, roles, modules and departures, as one member knows them.",
+    description =
+        "Show the view, the modules, each member's role and lag, suspicions and departures.",
     exitCodeList = {
       "0:The member has a majority.",
       "1:The member has no majority.",
@@ -25,37 +29,41 @@ import picocli.CommandLine.ExitCode;
       AdminCommand.EXIT_UNREACHABLE_HELP
     })
 public final class StatusCommand extends AdminCommand {
+  private static final int MAX_ROW_COUNT = 12;
+
+  @Option(
+      names = "--all",
+      description =
+          "List every row, not only the " + MAX_ROW_COUNT + " most important of each table.")
+  private boolean showsAllRows;
+
   @Override
   int run(AdminClient client, MemberReport report) {
-    MemberStatus status = report.status();
     List<String> lines = new ArrayList<>(formatSummary(report));
-    lines.add("");
-    lines.addAll(formatMembers(status));
-    if (!status.departures().isEmpty()) {
-      lines.add("");
-      lines.addAll(formatDepartures(status.departures()));
-    }
+    lines.addAll(
+        new StatusTables(report, showsAllRows ? Integer.MAX_VALUE : MAX_ROW_COUNT).formatTables());
     console.printResult(report, lines);
     return checkMajority(report, "its status may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }
 
   private static List<String> formatSummary(MemberReport report) {
     MemberStatus status = report.status();
+    Diagnostics diagnostics = report.diagnostics();
     List<List<?>> rows = new ArrayList<>();
     rows.add(List.of("answered by", report.member() + " at " + report.member().address()));
+    rows.add(List.of("version", report.version()));
     rows.add(List.of("view", status.view().id()));
     rows.add(List.of("members", status.view().members().size()));
     rows.add(List.of("majority", status.hasMajority() ? "yes" : "no"));
+    rows.addAll(describeHealth(diagnostics));
     rows.add(List.of("ordered index", status.orderedIndex()));
     rows.addAll(describeArchive(status.archive()));
     for (ModuleSpec module : status.modules()) {
       rows.add(List.of(Console.formatEnum(module.kind()), module));
     }
-    for (SwapRecord swap : status.swaps()) {
-      if (swap.state() == SwapRecord.State.PREPARING) {
-        rows.add(List.of("swap in progress", Console.formatList(swap.modules())));
-      }
-    }
+    diagnostics
+        .swap()
+        .ifPresent(swap -> rows.add(List.of("swap", describeSwap(swap, diagnostics.members()))));
     return Console.formatTable(rows);
   }
 
@@ -77,30 +85,41 @@ public final class StatusCommand extends AdminCommand {
         List.of("generation", archive.generation() + origin));
   }
 
-  private static List<String> formatMembers(MemberStatus status) {
-    List<List<?>> rows = new ArrayList<>();
-    rows.add(List.of("MEMBER", "ADDRESS", "HOST", "ROLE"));
-    for (Peer peer : status.view().members()) {
-      rows.add(List.of(peer, peer.address(), peer.host(), describeRole(peer, status.roles())));
+  private static List<List<?>> describeHealth(Diagnostics diagnostics) {
+    if (diagnostics.observer().isEmpty()) {
+      return List.of(List.of("health", "unknown: no coordinator answered"));
     }
-    return Console.formatTable(rows);
+    Map<MemberHealth.State, Integer> countsByState = new EnumMap<>(MemberHealth.State.class);
+    List<Peer> throttlingMembers = new ArrayList<>();
+    for (Diagnostics.MemberSummary summary : diagnostics.members()) {
+      summary.health().ifPresent(health -> countsByState.merge(health.state(), 1, Integer::sum));
+      if (summary.health().flatMap(MemberHealth::throttleCause).isPresent()) {
+        throttlingMembers.add(summary.member());
+      }
+    }
+    List<String> counts = new ArrayList<>();
+    countsByState.forEach((state, count) -> counts.add(count + " " + Console.formatEnum(state)));
+    return List.of(
+        List.of(
+            "health",
+            Console.formatList(counts) + " (observed by " + diagnostics.observer().get() + ")"),
+        List.of(
+            "throttled",
+            throttlingMembers.isEmpty()
+                ? "no"
+                : "by " + PlainText.abbreviateList(throttlingMembers)));
   }
 
-  private static String describeRole(Peer peer, Roles roles) {
-    if (roles.coordinators().contains(peer)) {
-      return peer.equals(roles.leader()) ? "leader" : "standby";
-    }
-    return roles.demoted().contains(peer) ? "demoted" : "";
-  }
-
-  private static List<String> formatDepartures(List<Departure> departures) {
-    List<List<?>> rows = new ArrayList<>();
-    rows.add(List.of("DEPARTED", "TYPE", "REASON"));
-    for (Departure departure : departures) {
-      rows.add(
-          List.of(
-              departure.member(), departure.voluntary() ? "left" : "evicted", departure.reason()));
-    }
-    return Console.formatTable(rows);
+  private static String describeSwap(
+      Diagnostics.Swap swap, List<Diagnostics.MemberSummary> members) {
+    List<Peer> awaited =
+        members.stream()
+            .filter(it -> !it.passedSwapPhase() && it.role() != Diagnostics.Role.LEARNER)
+            .map(Diagnostics.MemberSummary::member)
+            .toList();
+    return Console.formatList(swap.modules())
+        + ": "
+        + Console.formatEnum(swap.phase())
+        + (awaited.isEmpty() ? " is complete" : " waits for " + PlainText.abbreviateList(awaited));
   }
 }

@@ -1,0 +1,94 @@
+package org.baton.cli.operator;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.diagnostics.Diagnostics.MemberSummary;
+import org.baton.core.membership.MemberHealth;
+import org.baton.core.membership.Suspicion;
+import org.baton.core.text.PlainText;
+import org.baton.runtime.admin.MemberReport;
+
+/** The tables of {@code baton status}. Each has the most important rows first, up to a limit. */
+record StatusTables(MemberReport report, int maxRowCount) {
+  private static final Comparator<MemberSummary> MOST_IMPORTANT_FIRST =
+      Comparator.comparing((MemberSummary it) -> it.role() == Diagnostics.Role.LEADER)
+          .thenComparing(it -> it.role() == Diagnostics.Role.STANDBY)
+          .thenComparing(it -> it.health().flatMap(MemberHealth::throttleCause).isPresent())
+          .thenComparing(
+              it -> it.health().map(MemberHealth::state).orElse(MemberHealth.State.HEALTHY))
+          .thenComparing(MemberSummary::role)
+          .thenComparing(it -> it.health().map(MemberHealth::lagMillis).orElse(0L))
+          .reversed()
+          .thenComparing(it -> it.member().name());
+
+  List<String> formatTables() {
+    Diagnostics diagnostics = report.diagnostics();
+    return Stream.of(
+            formatTable(
+                List.of("MEMBER", "ADDRESS", "HOST", "ROLE", "LAG", "RETAINED", "STATE"),
+                diagnostics.members().stream().sorted(MOST_IMPORTANT_FIRST).toList(),
+                StatusTables::describeMember),
+            formatTable(
+                List.of("SUSPECT", "LAST REPORT", "SUSPECTED BY"),
+                diagnostics.suspicions().reversed(),
+                StatusTables::describeSuspicion),
+            formatTable(
+                List.of("DEPARTED", "TYPE", "REASON"),
+                report.status().departures().reversed(),
+                it -> List.of(it.member(), it.voluntary() ? "left" : "evicted", it.reason())))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private <T> List<String> formatTable(
+      List<String> header, List<T> items, Function<T, List<?>> describeItem) {
+    if (items.isEmpty()) {
+      return List.of();
+    }
+    List<List<?>> rows = new ArrayList<>();
+    rows.add(header);
+    items.stream().limit(maxRowCount).map(describeItem).forEach(rows::add);
+    List<String> lines = new ArrayList<>(Console.formatTable(rows));
+    lines.addFirst("");
+    if (items.size() > maxRowCount) {
+      lines.add("and " + (items.size() - maxRowCount) + " more; --all lists them");
+    }
+    return lines;
+  }
+
+  private static List<?> describeMember(MemberSummary summary) {
+    Peer member = summary.member();
+    Optional<MemberHealth> health = summary.health();
+    return List.of(
+        member,
+        member.address(),
+        member.host(),
+        Console.formatEnum(summary.role()),
+        health.map(it -> it.lagMillis() + " ms").orElse("-"),
+        health.map(it -> (it.retainedBytes() >> 10) + " KiB").orElse("-"),
+        health.map(StatusTables::describeHealth).orElse("unknown"));
+  }
+
+  private static String describeHealth(MemberHealth health) {
+    boolean isSilent = health.state() == MemberHealth.State.UNRESPONSIVE;
+    return Console.formatEnum(health.state())
+        + (isSilent ? ", silent for " + health.silenceMillis() + " ms" : "")
+        + health
+            .throttleCause()
+            .map(cause -> ", throttles senders (" + Console.formatEnum(cause) + ")")
+            .orElse("");
+  }
+
+  private static List<?> describeSuspicion(Suspicion suspicion) {
+    return List.of(
+        suspicion.suspect(),
+        suspicion.ageMillis() / 1000 + " s ago",
+        PlainText.abbreviateList(suspicion.firstAccusers(), suspicion.accuserCount()));
+  }
+}
