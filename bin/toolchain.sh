@@ -37,7 +37,8 @@ select_jdk() {
     fi
   done
   [[ -n $newer_jdk ]] ||
-    fail "JDK $REQUIRED_JAVA_VERSION was not found. Install it, or set JAVA_HOME to its directory."
+    fail "JDK $REQUIRED_JAVA_VERSION was not found in JAVA_HOME, on PATH or in the usual directories." \
+      "Install it, or set JAVA_HOME to its directory."
   export JAVA_HOME=$newer_jdk
 }
 

@@ -3,6 +3,8 @@ package org.baton.cli.operator;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import org.baton.runtime.memory.HostDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,6 +166,7 @@ public final class ClusterCommand {
           console.printError("processes are still running after SIGKILL; see " + directory);
           return AdminCommand.EXIT_FAILED;
         }
+        deleteSharedMemory();
         List<String> names = processes.stream().map(MemberProcess::name).toList();
         String text =
             names.isEmpty()
@@ -172,6 +175,14 @@ public final class ClusterCommand {
         console.printResult(Map.of("stopped", names), List.of(text));
         return ExitCode.OK;
       }
+    }
+  }
+
+  /** A member that was killed has not deleted its files. */
+  private static void deleteSharedMemory() throws IOException {
+    Path parent = Path.of("/dev/shm");
+    if (Files.isDirectory(parent)) {
+      HostDirectory.deleteAbandoned(parent);
     }
   }
 

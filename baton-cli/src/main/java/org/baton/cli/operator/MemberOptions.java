@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.baton.api.Baton;
+import org.baton.api.Compression;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
 import org.baton.cli.config.Units.SizeConverter;
@@ -112,6 +113,21 @@ final class MemberOptions {
       description = "The archived bytes between two snapshots. Default: 256MiB.")
   private @Nullable Long snapshotIntervalBytes;
 
+  @Option(
+      names = "--compression",
+      paramLabel = "KIND",
+      description = "How this member compresses its blocks: zstd, lz4 or none. Default: zstd.")
+  private @Nullable Compression compression;
+
+  @Option(
+      names = "--shared-memory-directory",
+      paramLabel = "DIRECTORY",
+      description = "Where members of one host share blocks. Default: /dev/shm, if it exists.")
+  private @Nullable Path sharedMemoryDirectory;
+
+  @Option(names = "--disable-shared-memory", description = "Receive every block over the network.")
+  private boolean sharedMemoryDisabled;
+
   @Mixin private SecurityOptions security;
 
   boolean isFounder() {
@@ -175,6 +191,11 @@ final class MemberOptions {
     Optional.ofNullable(sendBufferBytes).map(Math::toIntExact).ifPresent(config::sendBufferBytes);
     Optional.ofNullable(retentionBytes).ifPresent(config::retentionBytes);
     Optional.ofNullable(snapshotIntervalBytes).ifPresent(config::snapshotIntervalBytes);
+    Optional.ofNullable(compression).ifPresent(config::compression);
+    Optional.ofNullable(sharedMemoryDirectory).ifPresent(config::sharedMemoryDirectory);
+    if (sharedMemoryDisabled) {
+      config.disableSharedMemory();
+    }
     runForOption(
         "--modules",
         () ->

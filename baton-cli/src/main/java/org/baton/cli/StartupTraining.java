@@ -1,0 +1,45 @@
+package org.baton.cli;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+
+/**
+ * The training run for the launcher's ahead-of-time cache. It runs operator commands against a
+ * member of its own on loopback. The argument is a directory with credentials of the group "training". Creating them here would make every start verify the generator's signed jars.
+ */
+public final class StartupTraining {
+  private static final String GROUP = "training";
+  private static final List<String> COMMANDS =
+      List.of("status", "status --json", "swap swim", "history");
+
+  private StartupTraining() {}
+
+  public static void main(String[] arguments) {
+    Path directory = Path.of(arguments[0]);
+    MemberConfig config =
+        MemberConfig.builder(GROUP, "127.0.0.1:0")
+            .credentials(Credentials.inDirectory(directory, "member"))
+            .memoryOnly()
+            .build();
+    try (Member member = Baton.found(config, _ -> {})) {
+      member.whenJoined().orTimeout(1, TimeUnit.MINUTES).join();
+      for (String command : COMMANDS) {
+        List<String> words = new ArrayList<>(List.of(command.split(" ")));
+        // Every connection option is explicit, so that the environment cannot select a real group.
+        words.add("--address=" + member.getSelf().address());
+        words.add("--group=" + GROUP);
+        words.add("--credentials=" + directory);
+        words.add("--identity=operator");
+        if (BatonCommand.createCommandLine().execute(words.toArray(String[]::new)) != 0) {
+          throw new IllegalStateException("the training command '" + command + "' failed");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>distribution</id>
+  <formats>
+    <format>tar.gz</format>
+  </formats>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+    </dependencySet>
+  </dependencySets>
+  <fileSets>
+    <fileSet>
+      <directory>${project.parent.basedir}</directory>
+      <outputDirectory/>
+      <includes>
+        <include>bin/baton</include>
+        <include>bin/toolchain.sh</include>
+        <include>bin/*.options</include>
+        <include>clients/**</include>
+        <include>docs/**</include>
+        <include>etc/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>scenarios/**</include>
+        <include>*.md</include>
+        <include>LICENSE</include>
+        <include>NOTICE</include>
+      </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/.*_cache/**</exclude>
+        <!-- etc/member.toml names this directory, so a checkout may have private keys in it. -->
+        <exclude>**/credentials/**</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/licenses</directory>
+      <outputDirectory/>
+    </fileSet>
+    <fileSet>
+      <!-- Only bin/package creates it. -->
+      <directory>${project.parent.basedir}/target/repository</directory>
+      <outputDirectory>repository</outputDirectory>
+    </fileSet>
+  </fileSets>
+</assembly>
