@@ -23,13 +23,15 @@ final class ChannelSetup implements AutoCloseable {
 
   final TransportSettings settings;
   final @Nullable TlsContexts tls;
+  final RecyclingAllocator allocator;
   private final ByteBuf sharedReadBuffer;
   private int handshakeCount;
 
   ChannelSetup(TransportSettings settings, @Nullable TlsContexts tls) {
     this.settings = settings;
     this.tls = tls;
-    sharedReadBuffer = settings.allocator().directBuffer(ReadBufferSelector.SHARED_BUFFER_BYTES);
+    allocator = new RecyclingAllocator(settings.allocator());
+    sharedReadBuffer = allocator.directBuffer(ReadBufferSelector.SHARED_BUFFER_BYTES);
   }
 
   /**
@@ -58,7 +60,7 @@ final class ChannelSetup implements AutoCloseable {
   }
 
   private void configureChannel(Channel channel) {
-    channel.config().setAllocator(settings.allocator()).setWriteBufferWaterMark(WATER_MARK);
+    channel.config().setAllocator(allocator).setWriteBufferWaterMark(WATER_MARK);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     SocketBackend.setStallTimeout(channel, STALL_TIMEOUT);
     SocketBackend.setKeepAlive(channel, true);
@@ -77,5 +79,6 @@ final class ChannelSetup implements AutoCloseable {
   @Override
   public void close() {
     sharedReadBuffer.release();
+    allocator.close();
   }
 }

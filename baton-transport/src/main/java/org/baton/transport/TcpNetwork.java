@@ -36,6 +36,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TcpNetwork.class);
 
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
+  private static final long IDLE_MEMORY_SECONDS = 2;
 
   private final String group;
   private final IoLoop loop;
@@ -126,6 +127,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
     long interval =
         Math.min(MAINTENANCE_INTERVAL_MILLIS, setup.settings.idleTimeout().toMillis() / 2);
     loop.scheduleWithFixedDelay(this::runMaintenance, interval, interval, TimeUnit.MILLISECONDS);
+    loop.scheduleWithFixedDelay(
+        setup.allocator::releaseIdleMemory, IDLE_MEMORY_SECONDS, IDLE_MEMORY_SECONDS, TimeUnit.SECONDS);
   }
 
   /**
@@ -196,7 +199,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   /** Thread-safe. */
   @Override
   public ByteBufAllocator getAllocator() {
-    return setup.settings.allocator();
+    return setup.allocator;
   }
 
   /** Returns the transport's statistics by name. Thread-safe. */
