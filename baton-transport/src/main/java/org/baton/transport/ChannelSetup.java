@@ -1,6 +1,5 @@
 package org.baton.transport;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -17,21 +16,23 @@ final class ChannelSetup implements AutoCloseable {
    */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Frames beyond this stay in their {@link SendQueue}, where they outlive the connection. */
-  private static final WriteBufferWaterMark WATER_MARK =
-      new WriteBufferWaterMark(256 << 10, 512 << 10);
+  /**
+   * A channel is writable only while Netty holds none of its bytes. Until then, frames stay in
+   * their {@link SendQueue}, where they outlive the connection.
+   */
+  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1, 1);
 
   final TransportSettings settings;
   final @Nullable TlsContexts tls;
   final RecyclingAllocator allocator;
-  private final ByteBuf sharedReadBuffer;
+  final SharedBuffers buffers;
   private int handshakeCount;
 
   ChannelSetup(TransportSettings settings, @Nullable TlsContexts tls) {
     this.settings = settings;
     this.tls = tls;
     allocator = new RecyclingAllocator(settings.allocator());
-    sharedReadBuffer = allocator.directBuffer(ReadBufferSelector.SHARED_BUFFER_BYTES);
+    buffers = new SharedBuffers(allocator);
   }
 
   /**
@@ -65,9 +66,8 @@ final class ChannelSetup implements AutoCloseable {
     SocketBackend.setStallTimeout(channel, STALL_TIMEOUT);
     SocketBackend.setKeepAlive(channel, true);
     var decoder = new FrameDecoder(Handshake.MAX_FRAME_BYTES);
-    if (tls == null) {
-      channel.config().setRecvByteBufAllocator(new ReadBufferSelector(decoder, sharedReadBuffer));
-    } else {
+    channel.config().setRecvByteBufAllocator(new ReadBufferSelector(decoder, buffers.socketInput));
+    if (tls != null) {
       boolean accepted = channel.parent() != null;
       channel
           .pipeline()
@@ -78,7 +78,7 @@ final class ChannelSetup implements AutoCloseable {
 
   @Override
   public void close() {
-    sharedReadBuffer.release();
+    buffers.close();
     allocator.close();
   }
 }

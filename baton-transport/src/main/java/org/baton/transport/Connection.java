@@ -7,12 +7,15 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.transport.Counters.Counter;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -32,10 +35,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The links that have sent on it: the peer's, and a seed address's if that opened it. */
   private final List<Link> links = new ArrayList<>(1);
 
+  private @Nullable FrameEncoder encoder;
   private long idleSinceNanos = establishedAtNanos;
   private boolean used;
   private boolean closing;
   private boolean aborted;
+
+  private interface StreamWrite {
+    void writeTo(FrameEncoder output) throws IOException;
+  }
 
   Connection(
       Channel channel, Peer remote, Priority priority, EventQueue events, Counters counters) {
@@ -52,9 +60,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
     links.add(link);
   }
 
+  /** Replaces the handshake's general I/O path with one that allocates and copies less. */
+  void takeOverStream(SharedBuffers buffers) {
+    if (!channel.isActive()) {
+      return;
+    }
+    boolean usesTls = channel.pipeline().get(SslHandler.class) != null;
+    ReadBufferSelector reads = channel.config().getRecvByteBufAllocator();
+    reads.setMode(usesTls ? ReadBufferSelector.Mode.CIPHERTEXT : ReadBufferSelector.Mode.PLAINTEXT);
+    ByteSink sink =
+        usesTls ? TlsStream.replaceHandshake(channel, buffers) : new SocketWriter(channel);
+    encoder = new FrameEncoder(sink, buffers.frameOutput);
+    links.forEach(Link::scheduleFlush);
+  }
+
   void writeFrames(SendQueue queue) {
     used = true;
-    queue.drainTo(channel);
+    writeStream(output -> queue.drainTo(output, channel));
+  }
+
+  private void writeStream(StreamWrite write) {
+    if (encoder != null && channel.isActive()) {
+      try {
+        write.writeTo(encoder);
+      } catch (IOException e) {
+        closeAfterFailure(e);
+      }
+    }
   }
 
   /**
@@ -79,6 +111,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Closes now. The notice spares the peer a check of whether this process has died. */
   void close() {
     sendCloseNotice();
+    writeStream(FrameEncoder::endStream);
     channel.close();
   }
 
@@ -95,7 +128,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void sendCloseNotice() {
     if (!closing) {
       detachLinks(false);
-      channel.writeAndFlush(Unpooled.copyInt(FrameDecoder.CLOSE_NOTICE));
+      writeStream(FrameEncoder::writeCloseNotice);
     }
   }
 
@@ -118,6 +151,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == FrameDecoder.Event.CLOSE_NOTICE_RECEIVED) {
       detachLinks(false);
+      writeStream(FrameEncoder::endStream);
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }
@@ -136,11 +170,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
       LOGGER.warn("Closing the {} connection to {}: {}", priority, remote, cause.getMessage());
       close();
     } else {
-      LOGGER
-          .atLevel(cause instanceof Error ? Level.ERROR : Level.DEBUG)
-          .log("The {} connection to {} failed: {}", priority, remote, cause.toString());
-      channel.close();
+      closeAfterFailure(cause);
     }
+  }
+
+  private void closeAfterFailure(Throwable cause) {
+    LOGGER
+        .atLevel(cause instanceof Error ? Level.ERROR : Level.DEBUG)
+        .log("The {} connection to {} failed: {}", priority, remote, cause.toString());
+    channel.close();
   }
 
   @Override

@@ -80,13 +80,18 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private void consumeByCopy(ChannelHandlerContext context, ByteBuf input) {
     while (input.isReadable() && !stopped) {
       ByteBuf frame = partialFrame;
-      if (frame == null) {
+      if (frame == null && prefixByteCount == 0 && input.isReadable(PREFIX_BYTES)) {
+        prefix = input.readInt();
+        startFrame(context);
+      } else if (frame == null) {
         appendPrefixByte(input.readUnsignedByte());
         if (prefixByteCount == PREFIX_BYTES) {
           startFrame(context);
         }
       } else {
-        frame.writeBytes(input, Math.min(input.readableBytes(), frameLength - frame.writerIndex()));
+        int byteCount = Math.min(input.readableBytes(), frameLength - frame.writerIndex());
+        frame.writeBytes(input.internalNioBuffer(input.readerIndex(), byteCount));
+        input.skipBytes(byteCount);
         if (frame.writerIndex() == frameLength) {
           emitFrame(context, frame);
         }

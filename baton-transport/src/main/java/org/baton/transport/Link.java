@@ -56,7 +56,7 @@ final class Link implements Connector.Listener {
     this.queue = queue;
   }
 
-  void send(byte[] header, ByteBuf body) {
+  void send(byte[] header, @Nullable ByteBuf body) {
     if (connection == null && queue.isEmpty()) {
       waitingSinceNanos = System.nanoTime();
     }

@@ -29,7 +29,7 @@ final class LinkTable {
   private final Peer self;
   private final String group;
   private final IoLoop loop;
-  private final TransportSettings settings;
+  private final ChannelSetup setup;
   private final Connector connector;
   private final EventQueue events;
   private final Counters counters;
@@ -85,10 +85,10 @@ final class LinkTable {
     this.loop = loop;
     this.events = events;
     this.counters = counters;
-    settings = setup.settings;
+    this.setup = setup;
     connector = new Connector(loop, setup, CONNECT_TIMEOUT);
-    control = new PriorityClass(settings.controlLimits());
-    bulk = new PriorityClass(settings.bulkLimits());
+    control = new PriorityClass(setup.settings.controlLimits());
+    bulk = new PriorityClass(setup.settings.bulkLimits());
   }
 
   /** Creates the link if necessary. */
@@ -106,7 +106,7 @@ final class LinkTable {
   }
 
   private Link createLink(Peer peer, Priority priority) {
-    var queue = new SendQueue(getPriorityClass(priority).budget, settings.allocator(), counters);
+    var queue = new SendQueue(getPriorityClass(priority).budget, counters);
     return new Link(peer, priority, this, queue);
   }
 
@@ -154,6 +154,8 @@ final class LinkTable {
   Connection addConnection(Channel channel, Peer remote, Priority priority) {
     var connection = new Connection(channel, remote, priority, events, counters);
     channel.pipeline().addLast(connection);
+    // Not now, because the TLS handler is still reading the handshake.
+    loop.execute(() -> connection.takeOverStream(setup.buffers));
     connections.add(connection);
     counters.add(Counter.CONNECTIONS_ESTABLISHED, 1);
     counters.add(Counter.OPEN_CONNECTIONS, 1);
@@ -180,7 +182,7 @@ final class LinkTable {
 
   void closeIdle() {
     long nowNanos = System.nanoTime();
-    long timeoutNanos = settings.idleTimeout().toNanos();
+    long timeoutNanos = setup.settings.idleTimeout().toNanos();
     List.copyOf(connections).forEach(connection -> connection.closeIfIdle(nowNanos, timeoutNanos));
     closeLinks(Link::isUnused);
   }

@@ -6,12 +6,19 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
 
 /**
- * Chooses where a plaintext connection reads. A large frame goes from the socket straight into its
+ * Chooses where a connection reads. A large plaintext frame goes from the socket straight into its
  * own buffer. Small frames arrive many to a system call in a shared buffer that stays in the CPU
  * cache, and are copied from there. Measurements: journal/transport-buffers.md.
  */
 final class ReadBufferSelector extends DefaultMaxMessagesRecvByteBufAllocator {
-  static final int SHARED_BUFFER_BYTES = 128 << 10;
+  enum Mode {
+    /** For Netty's TLS handler, which keeps a buffer that ends in an incomplete record. */
+    NEW_BUFFERS,
+    CIPHERTEXT,
+    PLAINTEXT
+  }
+
+  private static final int NEW_BUFFER_BYTES = 32 << 10;
 
   /** From this size on, a system call per frame costs less than a copy. */
   private static final int LARGE_FRAME_BYTES = 32 << 10;
@@ -26,6 +33,7 @@ final class ReadBufferSelector extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private final FrameDecoder decoder;
   private final ByteBuf sharedBuffer;
+  private Mode mode = Mode.NEW_BUFFERS;
 
   ReadBufferSelector(FrameDecoder decoder, ByteBuf sharedBuffer) {
     super(MAX_READS_PER_POLL);
@@ -33,17 +41,25 @@ final class ReadBufferSelector extends DefaultMaxMessagesRecvByteBufAllocator {
     this.sharedBuffer = sharedBuffer;
   }
 
+  void setMode(Mode value) {
+    mode = value;
+  }
+
   @Override
   public ExtendedHandle newHandle() {
     return new MaxMessageHandle() {
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
-        return selectBuffer().retain();
+        return switch (mode) {
+          case NEW_BUFFERS -> allocator.directBuffer(NEW_BUFFER_BYTES);
+          case CIPHERTEXT -> sharedBuffer.clear().retain();
+          case PLAINTEXT -> selectBuffer().retain();
+        };
       }
 
       @Override
       public int guess() {
-        return SHARED_BUFFER_BYTES;
+        return sharedBuffer.capacity();
       }
 
       @Override
@@ -58,7 +74,7 @@ final class ReadBufferSelector extends DefaultMaxMessagesRecvByteBufAllocator {
       return sharedBuffer.clear();
     }
     ByteBuf partialFrame = decoder.getPartialFrame();
-    int start = SHARED_BUFFER_BYTES - FIRST_READ_BYTES;
+    int start = sharedBuffer.capacity() - FIRST_READ_BYTES;
     return partialFrame != null ? partialFrame : sharedBuffer.setIndex(start, start);
   }
 }

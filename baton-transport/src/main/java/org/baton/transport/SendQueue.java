@@ -1,8 +1,9 @@
 package org.baton.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.baton.transport.Counters.Counter;
 import org.baton.transport.TransportSettings.QueueLimits;
@@ -10,14 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The bounded queue of frames to one peer at one priority. */
 final class SendQueue {
-  /** A smaller body is copied next to its header, which is cheaper than a buffer of its own. */
-  private static final int MIN_SHARED_BODY_BYTES = 1 << 10;
+  /** What a queued frame costs in memory, however short it is. */
+  private static final int MIN_CHARGED_BYTES = 64;
 
-  private static final int MAX_SEGMENT_BYTES = 16 << 10;
+  private static final ByteBuffer NO_BODY = ByteBuffer.allocateDirect(0);
 
-  private final ArrayDeque<Segment> segments = new ArrayDeque<>(2);
+  private final ArrayDeque<Frame> frames = new ArrayDeque<>(2);
   private final Budget budget;
-  private final ByteBufAllocator allocator;
   private final Counters counters;
   private long queuedBytes;
 
@@ -38,92 +38,61 @@ final class SendQueue {
     }
   }
 
-  /** Whole frames: copied bytes, then at most one shared body, which ends the last frame. */
-  private static final class Segment {
-    final ByteBuf copiedBytes;
-    @Nullable ByteBuf sharedBody;
-    int frameCount;
-    int byteCount;
-
-    Segment(ByteBuf copiedBytes) {
-      this.copiedBytes = copiedBytes;
-    }
-  }
-
-  SendQueue(Budget budget, ByteBufAllocator allocator, Counters counters) {
-    this.budget = budget;
-    this.allocator = allocator;
-    this.counters = counters;
-  }
-
-  boolean isEmpty() {
-    return segments.isEmpty();
-  }
-
-  /** Appends a frame, or drops and counts it if it would exceed a limit. */
-  void addFrame(byte[] header, ByteBuf body) {
-    int bodyLength = body.readableBytes();
-    int frameBytes = FrameDecoder.PREFIX_BYTES + header.length + bodyLength;
-    if (!budget.hasRoom(queuedBytes, frameBytes)) {
-      counters.add(Counter.FRAMES_DROPPED, 1);
-      return;
-    }
-    boolean shareBody = bodyLength >= MIN_SHARED_BODY_BYTES;
-    Segment segment = reserveSegment(shareBody ? frameBytes - bodyLength : frameBytes);
-    ByteBuf sharedBody = shareBody ? body.retainedSlice() : null;
-    segment.copiedBytes.writeInt(header.length + bodyLength).writeBytes(header);
-    if (sharedBody == null && bodyLength > 0) {
-      segment.copiedBytes.writeBytes(body, body.readerIndex(), bodyLength);
-    }
-    segment.sharedBody = sharedBody;
-    segment.frameCount++;
-    segment.byteCount += frameBytes;
-    addQueuedBytes(frameBytes);
-  }
-
-  private Segment reserveSegment(int byteCount) {
-    Segment last = segments.peekLast();
-    if (last != null
-        && last.sharedBody == null
-        && last.byteCount + byteCount <= MAX_SEGMENT_BYTES) {
-      last.copiedBytes.ensureWritable(byteCount);
-      return last;
-    }
-    Segment segment = new Segment(allocator.directBuffer(byteCount));
-    segments.addLast(segment);
-    return segment;
-  }
-
-  /** Writes frames until the socket's buffer is full, with one flush per water mark. */
-  void drainTo(Channel channel) {
-    while (!segments.isEmpty() && channel.isActive() && channel.isWritable()) {
-      do {
-        Segment segment = removeSegment(Counter.FRAMES_SENT);
-        counters.add(Counter.BYTES_SENT, segment.byteCount);
-        channel.write(segment.copiedBytes, channel.voidPromise());
-        if (segment.sharedBody != null) {
-          channel.write(segment.sharedBody, channel.voidPromise());
-        }
-      } while (!segments.isEmpty() && channel.isWritable());
-      channel.flush();
-    }
-  }
-
-  void discardAll() {
-    while (!segments.isEmpty()) {
-      Segment segment = removeSegment(Counter.FRAMES_DISCARDED);
-      segment.copiedBytes.release();
-      if (segment.sharedBody != null) {
-        segment.sharedBody.release();
+  /** {@code owner} keeps the memory of {@code body} allocated. */
+  private record Frame(byte[] header, ByteBuffer body, @Nullable ByteBuf owner, int byteCount) {
+    void release() {
+      if (owner != null) {
+        owner.release();
       }
     }
   }
 
-  private Segment removeSegment(Counter frameCounter) {
-    Segment segment = segments.removeFirst();
-    counters.add(frameCounter, segment.frameCount);
-    addQueuedBytes(-segment.byteCount);
-    return segment;
+  SendQueue(Budget budget, Counters counters) {
+    this.budget = budget;
+    this.counters = counters;
+  }
+
+  boolean isEmpty() {
+    return frames.isEmpty();
+  }
+
+  /** Appends a frame, or drops and counts it if it would exceed a limit. */
+  void addFrame(byte[] header, @Nullable ByteBuf body) {
+    ByteBuffer view = body == null ? NO_BODY : body.nioBuffer();
+    int byteCount = FrameDecoder.PREFIX_BYTES + header.length + view.remaining();
+    if (budget.hasRoom(queuedBytes, byteCount)) {
+      frames.addLast(new Frame(header, view, body == null ? null : body.retain(), byteCount));
+      addQueuedBytes(Math.max(byteCount, MIN_CHARGED_BYTES));
+    } else {
+      counters.add(Counter.FRAMES_DROPPED, 1);
+    }
+  }
+
+  /** Writes frames until the socket of {@code channel} is full. */
+  void drainTo(FrameEncoder encoder, Channel channel) throws IOException {
+    while (!frames.isEmpty() && channel.isWritable()) {
+      Frame frame = removeFrame(Counter.FRAMES_SENT);
+      counters.add(Counter.BYTES_SENT, frame.byteCount());
+      try {
+        encoder.writeFrame(frame.header(), frame.body());
+      } finally {
+        frame.release();
+      }
+    }
+    encoder.flushBatch();
+  }
+
+  void discardAll() {
+    while (!frames.isEmpty()) {
+      removeFrame(Counter.FRAMES_DISCARDED).release();
+    }
+  }
+
+  private Frame removeFrame(Counter frameCounter) {
+    Frame frame = frames.removeFirst();
+    counters.add(frameCounter, 1);
+    addQueuedBytes(-Math.max(frame.byteCount(), MIN_CHARGED_BYTES));
+    return frame;
   }
 
   private void addQueuedBytes(long amount) {

@@ -12,7 +12,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Socket;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The system interface for sockets. */
 enum SocketBackend {
@@ -37,6 +39,13 @@ enum SocketBackend {
 
   long getTimeoutResolutionNanos() {
     return this == EPOLL ? 1 : 1_000_000;
+  }
+
+  /** Returns null under NIO. */
+  static @Nullable Socket findNativeSocket(Channel channel) {
+    return channel instanceof EpollSocketChannel epoll && epoll.fd() instanceof Socket socket
+        ? socket
+        : null;
   }
 
   /**

@@ -3,7 +3,6 @@ package org.baton.transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -128,7 +127,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
         Math.min(MAINTENANCE_INTERVAL_MILLIS, setup.settings.idleTimeout().toMillis() / 2);
     loop.scheduleWithFixedDelay(this::runMaintenance, interval, interval, TimeUnit.MILLISECONDS);
     loop.scheduleWithFixedDelay(
-        setup.allocator::releaseIdleMemory, IDLE_MEMORY_SECONDS, IDLE_MEMORY_SECONDS, TimeUnit.SECONDS);
+        setup.allocator::releaseIdleMemory,
+        IDLE_MEMORY_SECONDS,
+        IDLE_MEMORY_SECONDS,
+        TimeUnit.SECONDS);
   }
 
   /**
@@ -180,14 +182,13 @@ public final class TcpNetwork implements Network, AutoCloseable {
   @Override
   public void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body) {
     LinkTable links = getLinks();
-    ByteBuf content = body == null ? Unpooled.EMPTY_BUFFER : body;
-    long frameLength = (long) header.length + content.readableBytes();
+    long frameLength = (long) header.length + (body == null ? 0 : body.readableBytes());
     if (frameLength > MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
           "frame length " + frameLength + " exceeds " + MAX_FRAME_BYTES);
     }
     if (!loop.isShutdown()) {
-      links.getLink(destination, priority).send(header, content);
+      links.getLink(destination, priority).send(header, body);
     }
   }
 

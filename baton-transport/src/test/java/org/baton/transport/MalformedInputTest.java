@@ -69,8 +69,10 @@ class MalformedInputTest {
     var decoder = new FrameDecoder(Network.MAX_FRAME_BYTES);
     var channel = new EmbeddedChannel(decoder);
     channel.config().setAllocator(allocator);
-    ByteBuf sharedBuffer = allocator.directBuffer(ReadBufferSelector.SHARED_BUFFER_BYTES);
-    RecvByteBufAllocator.Handle reads = new ReadBufferSelector(decoder, sharedBuffer).newHandle();
+    ByteBuf sharedBuffer = allocator.directBuffer(128 << 10);
+    var selector = new ReadBufferSelector(decoder, sharedBuffer);
+    selector.setMode(ReadBufferSelector.Mode.PLAINTEXT);
+    RecvByteBufAllocator.Handle reads = selector.newHandle();
 
     while (stream.isReadable()) {
       ByteBuf buffer = reads.allocate(allocator);

@@ -1,0 +1,77 @@
+package org.baton.transport;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Joins the frames of one connection into few writes. Small frames are copied into a buffer that
+ * stays in the CPU cache, and share a system call and a TLS record. A large body is not copied.
+ */
+final class FrameEncoder {
+  private static final int MAX_COPIED_BODY_BYTES = 12 << 10;
+
+  private final ByteSink sink;
+  private final ByteBuffer batch;
+
+  /** Other encoders may use {@code batch} after each {@link #flushBatch}. */
+  FrameEncoder(ByteSink sink, ByteBuffer batch) {
+    this.sink = sink;
+    this.batch = batch;
+  }
+
+  /** Consumes {@code body}. */
+  void writeFrame(byte[] header, ByteBuffer body) throws IOException {
+    writePrefix(header.length + body.remaining());
+    if (header.length <= batch.remaining()) {
+      batch.put(header);
+    } else {
+      copyBytes(ByteBuffer.wrap(header));
+    }
+    if (body.remaining() > MAX_COPIED_BODY_BYTES && body.isDirect()) {
+      writeBatch(batch.flip(), body);
+    } else {
+      copyBytes(body);
+    }
+  }
+
+  void writeCloseNotice() throws IOException {
+    writePrefix(FrameDecoder.CLOSE_NOTICE);
+    flushBatch();
+  }
+
+  void flushBatch() throws IOException {
+    if (batch.position() > 0) {
+      writeBatch(batch.flip());
+    }
+  }
+
+  void endStream() throws IOException {
+    sink.endStream();
+  }
+
+  private void writePrefix(int prefix) throws IOException {
+    if (batch.remaining() < FrameDecoder.PREFIX_BYTES) {
+      flushBatch();
+    }
+    batch.putInt(prefix);
+  }
+
+  private void copyBytes(ByteBuffer source) throws IOException {
+    while (source.hasRemaining()) {
+      if (!batch.hasRemaining()) {
+        flushBatch();
+      }
+      int limit = source.limit();
+      batch.put(source.limit(Math.min(limit, source.position() + batch.remaining())));
+      source.limit(limit);
+    }
+  }
+
+  private void writeBatch(ByteBuffer... parts) throws IOException {
+    try {
+      sink.writeBytes(parts);
+    } finally {
+      batch.clear();
+    }
+  }
+}
