@@ -140,8 +140,8 @@ final class Connector {
       }
 
       @Override
-      void onTlsEstablished(ChannelHandlerContext context) throws IOException {
-        TlsContexts.checkPeerRole(context.channel(), Role.MEMBER, hello.group());
+      void onTlsEstablished(ChannelHandlerContext context) {
+        // The role is checked with the reply, so that a member of another group counts the hello.
         sendHello(context.channel());
       }
 

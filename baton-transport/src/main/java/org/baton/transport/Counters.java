@@ -27,6 +27,8 @@ final class Counters {
     IDLE_TIMEOUTS,
     /** Inbound handshakes that this member refused. */
     HANDSHAKES_REFUSED,
+    /** Those of them that named another group. */
+    OTHER_GROUP_HANDSHAKES,
     MALFORMED_FRAMES,
     RECEIVER_FAILURES
   }

@@ -38,7 +38,7 @@ abstract class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
   /** Closes the channel. An incompatibility or a lack of trust is a {@link RefusedException}. */
   abstract void onFailure(Channel channel, Throwable cause);
 
-  void onTlsEstablished(ChannelHandlerContext context) throws IOException {}
+  void onTlsEstablished(ChannelHandlerContext context) {}
 
   /** Leaves the pipeline, whose next frame goes to a handler that the caller adds. */
   final void finish(ChannelHandlerContext context) throws ClosedChannelException {

@@ -17,12 +17,13 @@ final class ServerHandshake extends HandshakeHandler {
   private final String group;
   private final boolean tlsRequired;
   private final Listener listener;
+  private boolean isOtherGroup;
 
   interface Listener {
     /** The listener adds the handler for the following frames. */
     void onAccepted(Channel channel, Hello hello);
 
-    void onRefused(Channel channel, String reason);
+    void onRefused(Channel channel, String reason, boolean isOtherGroup);
   }
 
   ServerHandshake(Peer self, String group, boolean tlsRequired, Listener listener) {
@@ -35,10 +36,11 @@ final class ServerHandshake extends HandshakeHandler {
   @Override
   void onFrame(ChannelHandlerContext context, ByteBuf frame) throws IOException {
     Hello hello = Handshake.decodeHello(frame);
+    isOtherGroup = !hello.group().equals(group);
     if (tlsRequired) {
       TlsContexts.checkPeerRole(context.channel(), hello.purpose().getRequiredRole(), group);
     }
-    if (!hello.group().equals(group)) {
+    if (isOtherGroup) {
       throw new RefusedException(
           "group '" + hello.group() + "' differs from the member's group, '" + group + "'");
     }
@@ -53,7 +55,7 @@ final class ServerHandshake extends HandshakeHandler {
   @Override
   void onFailure(Channel channel, Throwable cause) {
     if (cause instanceof RefusedException) {
-      listener.onRefused(channel, String.valueOf(cause.getMessage()));
+      listener.onRefused(channel, String.valueOf(cause.getMessage()), isOtherGroup);
     }
     if (cause instanceof RefusedException || cause instanceof PeerAbsentException) {
       channel

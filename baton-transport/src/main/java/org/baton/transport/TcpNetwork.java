@@ -265,8 +265,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    public void onRefused(Channel channel, String reason) {
+    public void onRefused(Channel channel, String reason, boolean isOtherGroup) {
       counters.add(Counter.HANDSHAKES_REFUSED, 1);
+      counters.add(Counter.OTHER_GROUP_HANDSHAKES, isOtherGroup ? 1 : 0);
       if (!reason.equals(lastRefusalReason)) {
         lastRefusalReason = reason;
         LOGGER.warn("Refused a connection from {}: {}", channel.remoteAddress(), reason);

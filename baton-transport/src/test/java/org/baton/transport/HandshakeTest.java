@@ -38,6 +38,7 @@ class HandshakeTest {
     assertThat(client.downPeers).isEmpty();
     assertThat(server.frames).isEmpty();
     assertThat(server.getCounter("handshakes_refused")).isOne();
+    assertThat(server.getCounter("other_group_handshakes")).isOne();
   }
 
   @Test
@@ -88,7 +89,7 @@ class HandshakeTest {
           }
 
           @Override
-          public void onRefused(Channel channel, String reason) {
+          public void onRefused(Channel channel, String reason, boolean isOtherGroup) {
             outcomes.add(reason);
           }
         };

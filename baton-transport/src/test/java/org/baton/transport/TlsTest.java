@@ -75,9 +75,11 @@ class TlsTest {
   void refusesCertificateOfAnotherGroupFromSameAuthority() {
     Credentials other = CredentialGenerator.issue(directory, "b", Role.MEMBER, "quotes", VALIDITY);
     assertServerRefuses(other, "TLSv1.3", Purpose.CONTROL, "found [urn:baton:member:quotes]");
+    assertThat(server.getCounter("other_group_handshakes")).isZero();
 
     cluster.group = "quotes";
     assertThat(getRefusal(addNode(other), server)).contains("found [urn:baton:member:orders]");
+    assertThat(server.getCounter("other_group_handshakes")).isOne();
   }
 
   @Test
