@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.baton.api.Peer;
+import org.baton.core.block.Block;
 import org.baton.core.block.Lanes;
 import org.baton.core.block.SealedRun;
 import org.baton.core.log.GroupLog;
@@ -16,6 +17,7 @@ import org.baton.core.state.Command;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.ReliableMulticast;
@@ -109,10 +111,27 @@ sealed interface TrialDriver extends ProtocolModule {
     @Override
     public @Nullable String findShortfall() {
       Lanes.Statistics statistics = lanes.getStatistics();
-      long blockCount = statistics.receivedCount() + statistics.writtenPosition();
+      long writtenCount = statistics.writtenPosition();
+      long blockCount =
+          statistics.receivedCount() + (isCommonWriter(writtenCount) ? writtenCount : 0);
       return blockCount < REQUIRED_BLOCKS
           ? "delivered " + blockCount + " of " + REQUIRED_BLOCKS + " probe blocks"
           : null;
+    }
+
+    /**
+     * Tells whether this member's lane has the probes of most coordinators. Such a writer may have
+     * nothing to receive. Any other member's own blocks do not show that the module forwards.
+     */
+    private boolean isCommonWriter(long writtenCount) {
+      Set<Long> senderIds = new HashSet<>();
+      for (long sequence = 1; sequence <= writtenCount; sequence++) {
+        Block block = lanes.getBlock(new BlockId(roster.getSelf().id(), sequence));
+        for (int runIndex = 0; runIndex < block.getRunCount(); runIndex++) {
+          senderIds.add(block.getSenderId(runIndex));
+        }
+      }
+      return 2 * senderIds.size() > roster.getCoordinators().size();
     }
 
     private void sendProbe() {

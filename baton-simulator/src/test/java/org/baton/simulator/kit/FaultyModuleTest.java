@@ -71,6 +71,19 @@ final class FaultyModuleTest {
         });
   }
 
+  /** Every member of such a group is a coordinator, and writes its own probes. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void multicastThatForwardsNothingFailsItsTrialInASmallGroup(int memberCount) {
+    assertNoPromiseBreaks(
+        memberCount,
+        cluster -> {
+          SwapRecord result = swapTo(cluster, FaultyModule.FORWARDS_FORGED_BLOCKS, Duration.ZERO);
+          assertThat(result.state()).isEqualTo(SwapRecord.State.ABORTED);
+          assertThat(result.reason()).contains("delivered 0 of 5 probe blocks");
+        });
+  }
+
   private static void assertRolledBack(
       Cluster cluster, FaultyModule faulty, List<ModuleSpec> original) {
     Scripts.awaitCondition(cluster, () -> getModules(cluster).equals(original), ROLLBACK_TIMEOUT);
@@ -80,9 +93,13 @@ final class FaultyModuleTest {
   }
 
   private static void assertNoPromiseBreaks(Consumer<Cluster> script) {
+    assertNoPromiseBreaks(4, script);
+  }
+
+  private static void assertNoPromiseBreaks(int memberCount, Consumer<Cluster> script) {
     Outcome outcome =
         HandlerWatchdog.run(
-            new Simulation(1, ClusterSettings.of(4), null),
+            new Simulation(1, ClusterSettings.of(memberCount), null),
             Scripts.addLoad(script.andThen(cluster -> cluster.runFor(Duration.ofSeconds(1)))));
     assertThat(outcome.violations()).isEmpty();
     assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
