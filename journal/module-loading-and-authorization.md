@@ -62,11 +62,14 @@ member verifies it. A signature on the jar alone is not enough: it would let a m
 built-in modules, rollbacks, or any jar that was ever signed. The authorization is about 810 characters with a
 P-256 certificate.
 
-Jars use the JDK's format, so that a release pipeline can sign with `jarsigner`; such a jar was swapped into a
-five-member cluster with its hash unchanged. `JarInputStream` checks only the entries that are present and
-signed. We add that every entry has an operator's signature and that every entry of the manifest exists. The
-cost of the format is that ECDSA is randomized: a dry run and the swap that follows show different hashes for the
-same unsigned file. A detached signature would keep the hash, but would have to travel with every module spec.
+### Where a jar's signature is stored
+
+| Option | Result |
+| --- | --- |
+| Inside the jar, in the JDK's format (the first version) | A pipeline can sign with `jarsigner`. But ECDSA is randomized, so a dry run and the swap after it showed different hashes for one file, and neither was that of `sha256sum`. Every member inflated the jar twice and parsed PKCS #7. `JarInputStream` also needed two checks of ours, for added and for removed entries. |
+| The same, with a hash that omits the signature files (not built) | One hash would name several byte strings. After a change of authority, members would keep the old signature. |
+| A detached signature in every module spec (not built) | 810 characters in each of the 128 history entries, and a change of the public API. |
+| The signed request, which already covers the hash | Chosen. The group's state keeps the last completed request of each retained jar. It removed about 150 lines. |
 
 ### A jar outlives its signer's certificate
 
@@ -77,9 +80,9 @@ same unsigned file. A detached signature would keep the hash, but would have to 
 | Let joiners skip verification (not built) | The donor's member key could then run code on every joiner. |
 | Verify the chain at the start of its validity, against today's authorities | Chosen. |
 
-The jar's signature says who, and the request's says when. An expired key can still sign a jar, but cannot sign
-the request that names its hash. Removing an authority does invalidate its jars, which is the one means of
-revocation, so replacing an authority includes signing the active jars again.
+To start a swap, a request must be unexpired and its certificate valid now. To load a jar, it need only be
+authentic. Removing an authority does invalidate its jars, which is the one means of revocation, so replacing an
+authority includes swapping the active jars in again.
 
 ## The admin protocol
 

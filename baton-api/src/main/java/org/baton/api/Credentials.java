@@ -18,7 +18,7 @@ public record Credentials(Path authorities, Path certificateChain, Path privateK
         directory.resolve(name + ".key"));
   }
 
-  /** Returns {@code request} with its jars and its authorization signed by this operator. */
+  /** Returns {@code request} with this operator's signature, which covers its jars' hashes. */
   public SwapRequest sign(String group, SwapRequest request) {
     return Baton.loadImplementation().sign(this, group, request);
   }

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.jar.JarFile;
 import java.util.spi.ToolProvider;
 import org.baton.api.Application;
+import org.baton.api.Artifact;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.Member;
@@ -110,8 +111,9 @@ class AdminCommandsTest {
 
     JsonNode outcome =
         run("swap", "--jar", jar, "--module=sequencer", "--json").assertExitCode(0).parseJson();
-    String module =
-        "sequencer@" + outcome.at("/modules/0/artifact_hash").asString().substring(0, 12);
+    String fileHash = new Artifact(Files.readAllBytes(Path.of(jar))).getHash();
+    assertThat(outcome.at("/modules/0/artifact_hash").asString()).isEqualTo(fileHash);
+    String module = "sequencer@" + fileHash.substring(0, 12);
     Member joiner = startMember("d");
 
     assertModulesEverywhere(List.of(module));

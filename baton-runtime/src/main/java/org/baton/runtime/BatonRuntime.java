@@ -82,7 +82,7 @@ public final class BatonRuntime implements Baton.Implementation {
     Roster roster = GroupState.found(founder, config.modules()).membership().createRoster(founder);
     Parameters parameters = new Parameters(spec.parameters());
     try {
-      ModuleFactory factory = loader.load(spec, null);
+      ModuleFactory factory = loader.load(spec, null, List.of());
       new ServiceStack(() -> 0)
           .install(
               new ModuleIdentity(1, spec.name()),

@@ -1,5 +1,6 @@
 package org.baton.core.platform;
 
+import java.util.List;
 import java.util.Optional;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleSpec;
@@ -13,8 +14,11 @@ public interface ModuleLoader {
    * Returns the factory that {@code spec} names, with its classes loaded.
    *
    * @param artifact the jar with the spec's hash, or null for a module on the class path
+   * @param requests the requests that name the jar. Unless security is disabled, an operator must
+   *     have signed one of them
    */
-  ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused;
+  ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests)
+      throws Refused;
 
   /**
    * Verifies the authorization of {@code request}, whose artifacts may be absent.

@@ -6,9 +6,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
 
 /**
  * Which modules the group runs.
@@ -17,6 +19,8 @@ import org.baton.api.SwapRecord;
  * @param installations one per {@link ModuleKind}, in its order
  * @param foundingModules the last resort when a module and its predecessor have both failed
  * @param rollbackModules what the last completed swap replaced
+ * @param jarProposals the last completed request for each retained jar, oldest first. Its
+ *     authorization is the operator's signature on the jar, which a joiner verifies
  * @param history the most recent swaps, oldest first
  * @param stallCount recent recoveries that the order module caused
  * @param stallExpiry the checkpoints left until {@code stallCount} returns to 0
@@ -26,6 +30,7 @@ public record Deployment(
     List<Installation> installations,
     List<ModuleSpec> foundingModules,
     List<ModuleSpec> rollbackModules,
+    List<SwapProposal> jarProposals,
     Optional<PendingSwap> pendingSwap,
     List<SwapRecord> history,
     int stallCount,
@@ -48,7 +53,15 @@ public record Deployment(
       installations.add(new Installation(spec, spec, moduleId, moduleId));
     }
     return new Deployment(
-        moduleId, List.copyOf(installations), sorted, List.of(), Optional.empty(), List.of(), 0, 0);
+        moduleId,
+        List.copyOf(installations),
+        sorted,
+        List.of(),
+        List.of(),
+        Optional.empty(),
+        List.of(),
+        0,
+        0);
   }
 
   public Installation getInstallation(ModuleKind kind) {
@@ -80,6 +93,14 @@ public record Deployment(
         .filter(ModuleSpec::hasArtifact)
         .forEach(spec -> hashes.add(spec.artifactHash()));
     return hashes;
+  }
+
+  /** Returns the completed and the pending request that name the jar with this hash. */
+  public List<SwapRequest> listJarRequests(String hash) {
+    return Stream.concat(jarProposals.stream(), pendingSwap.map(PendingSwap::proposal).stream())
+        .filter(proposal -> proposal.listJarHashes().contains(hash))
+        .map(SwapProposal::toRequest)
+        .toList();
   }
 
   public Optional<SwapRecord> findSwap(String swapId) {

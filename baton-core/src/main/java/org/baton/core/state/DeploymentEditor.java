@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
@@ -28,6 +29,7 @@ final class DeploymentEditor {
   private final Map<ModuleKind, Installation> installations = new EnumMap<>(ModuleKind.class);
   private List<SwapRecord> history;
   private List<ModuleSpec> rollbackModules;
+  private List<SwapProposal> jarProposals;
   private @Nullable PendingSwap swap;
   private long lastModuleId;
   private int stallCount;
@@ -40,6 +42,7 @@ final class DeploymentEditor {
     current.installations().forEach(it -> installations.put(it.spec().kind(), it));
     history = current.history();
     rollbackModules = current.rollbackModules();
+    jarProposals = current.jarProposals();
     swap = current.pendingSwap().orElse(null);
     lastModuleId = current.lastModuleId();
     stallCount = current.stallCount();
@@ -52,6 +55,7 @@ final class DeploymentEditor {
         List.copyOf(installations.values()),
         foundingModules,
         rollbackModules,
+        jarProposals,
         Optional.ofNullable(swap),
         history,
         stallCount,
@@ -130,7 +134,21 @@ final class DeploymentEditor {
     rollbackModules =
         pending.modules().stream().map(m -> getInstallation(m.kind()).spec()).toList();
     pending.modules().forEach(module -> install(module, getInstallation(module.kind()).spec()));
+    updateJarProposals(pending.proposal());
     record(pending, SwapRecord.State.COMPLETED, "");
+  }
+
+  private void updateJarProposals(SwapProposal completed) {
+    Set<String> remainingHashes = build().getRetainedJarHashes();
+    List<SwapProposal> candidates = new ArrayList<>(jarProposals);
+    candidates.add(completed);
+    List<SwapProposal> retained = new ArrayList<>();
+    for (SwapProposal candidate : candidates.reversed()) {
+      if (remainingHashes.removeAll(candidate.listJarHashes())) {
+        retained.addFirst(candidate);
+      }
+    }
+    jarProposals = List.copyOf(retained);
   }
 
   /** Installs the fallback of a failed module. Reports about an earlier module are ignored. */

@@ -17,6 +17,10 @@ public record SwapProposal(
     String requester,
     long initiatorId) {
 
+  List<String> listJarHashes() {
+    return modules.stream().filter(ModuleSpec::hasArtifact).map(ModuleSpec::artifactHash).toList();
+  }
+
   public SwapRequest toRequest() {
     return new SwapRequest(id, mode, modules, List.of(), authorization);
   }

@@ -22,6 +22,7 @@ import org.baton.core.delivery.Group;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.core.replacement.ModuleLibrary;
+import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
@@ -61,6 +62,7 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
   private final Map<CodeKey, Code> codes = new LinkedHashMap<>();
   private final Map<String, List<ModuleSpec>> pinnedModules = new TreeMap<>();
   private Set<ModuleSpec> retainedModules = new LinkedHashSet<>();
+  private @Nullable Deployment deployment;
 
   public JarLibrary(ModuleContext context, LocalMember local, Executor protocolExecutor) {
     this.context = context;
@@ -169,11 +171,13 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
       return;
     }
     code.loading = true;
+    String hash = code.spec.artifactHash();
+    List<SwapRequest> requests = deployment == null ? List.of() : deployment.listJarRequests(hash);
     runInBackground(
         () ->
             platform
                 .getModuleLoader()
-                .load(code.spec, jar == null ? null : readJar(code.spec.artifactHash(), jar)),
+                .load(code.spec, jar == null ? null : readJar(hash, jar), requests),
         factory -> finishLoading(code, factory),
         failure -> {
           failLoading(code, describeFailure(failure));
@@ -228,8 +232,9 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
     /** Every member holds every retained jar, so that a rollback survives any minority's crash. */
     @Override
     public void onState(GroupState state, Roster roster) {
-      retainedModules = state.deployment().getRetainedModules();
-      jars.setGroup(roster, state.deployment().pendingSwap());
+      deployment = state.deployment();
+      retainedModules = deployment.getRetainedModules();
+      jars.setGroup(roster, deployment.pendingSwap());
       dropUnusedCode();
       retainedModules.stream()
           .filter(ModuleSpec::hasArtifact)

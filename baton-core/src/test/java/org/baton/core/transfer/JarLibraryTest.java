@@ -49,7 +49,8 @@ class JarLibraryTest {
     }
 
     @Override
-    public ModuleFactory load(ModuleSpec requested, Artifact artifact) throws Refused {
+    public ModuleFactory load(ModuleSpec requested, Artifact artifact, List<SwapRequest> requests)
+        throws Refused {
       loadCount++;
       if (refusing) {
         throw new Refused("wrong SPI version");
@@ -134,6 +135,7 @@ class JarLibraryTest {
             initial.installations(),
             initial.foundingModules(),
             rollbackModules,
+            List.of(),
             Optional.of(new PendingSwap(createProposal(), List.of(spec), List.of(), 0))
                 .filter(_ -> swapPending),
             List.of(),

@@ -50,18 +50,18 @@ public final class JarModuleLoader implements ModuleLoader {
   }
 
   @Override
-  public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
+  public ModuleFactory load(
+      ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests) throws Refused {
     if (!spec.hasArtifact()) {
       return Factories.loadFromClassPath().find(spec);
     }
     if (artifact == null || !artifact.getHash().equals(spec.artifactHash())) {
       throw new Refused("the jar with hash " + spec.artifactHash() + " is missing");
     }
-    byte[] bytes = artifact.copyBytes();
-    JarContents contents = JarContents.read(bytes);
     if (credentials.isPresent()) {
-      JarSignature.verify(bytes, contents, credentials.get().get(), group);
+      RequestSignature.verifyJar(artifact.getHash(), requests, credentials.get().get(), group);
     }
+    JarContents contents = JarContents.read(artifact.copyBytes());
     return Factories.loadFromJar(contents, artifact.getHash(), INITIALIZATION_TIMEOUT).find(spec);
   }
 

@@ -5,10 +5,12 @@ import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertPath;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
@@ -53,13 +55,18 @@ final class RequestSignature {
 
   /** Returns the name of the operator of {@code group} who signed {@code request}. */
   static String verify(SwapRequest request, LoadedCredentials trust, String group) throws Refused {
+    return verify(request, trust, group, /* checksExpiry= */ true);
+  }
+
+  private static String verify(
+      SwapRequest request, LoadedCredentials trust, String group, boolean checksExpiry)
+      throws Refused {
     try {
       Authorization authorization = decodeAuthorization(request.authorization());
-      List<X509Certificate> chain =
-          getCertificates(
-              CertificateFactory.getInstance("X.509")
-                  .generateCertPath(new ByteArrayInputStream(authorization.certificateChain())));
-      trust.verifyChain(chain, Role.OPERATOR, group);
+      List<X509Certificate> chain = decodeChain(authorization.certificateChain());
+      Instant now = Instant.now();
+      trust.verifyChain(chain, Role.OPERATOR, group, checksExpiry ? now : getValidityStart(chain));
+
       PublicKey key = chain.getFirst().getPublicKey();
       Signature signature = Signature.getInstance(LoadedCredentials.getSignatureAlgorithm(key));
       signature.initVerify(key);
@@ -73,8 +80,7 @@ final class RequestSignature {
         throw new Refused("the request was altered after signing, or signed for another group");
       }
       Instant expiry = Instant.ofEpochMilli(authorization.expiryMillis());
-      Instant now = Instant.now();
-      if (now.isAfter(expiry)) {
+      if (checksExpiry && now.isAfter(expiry)) {
         throw new Refused("the request expired at " + expiry + "; the member's time is " + now);
       }
       return LoadedCredentials.getCommonName(chain.getFirst());
@@ -85,7 +91,38 @@ final class RequestSignature {
     }
   }
 
-  static List<X509Certificate> getCertificates(CertPath path) {
+  /**
+   * Checks that an operator of {@code group} signed one of {@code requests}, and that it names the
+   * jar's {@code hash}. The request and its certificate may have expired, because joiners and
+   * rollbacks load a jar long after its swap. An expired key still cannot start a swap.
+   */
+  static void verifyJar(
+      String hash, List<SwapRequest> requests, LoadedCredentials trust, String group)
+      throws Refused {
+    String cause = "no request names its hash, " + hash;
+    for (SwapRequest request : requests) {
+      if (request.modules().stream().anyMatch(spec -> spec.artifactHash().equals(hash))) {
+        try {
+          verify(request, trust, group, /* checksExpiry= */ false);
+          return;
+        } catch (Refused e) {
+          cause = e.getMessage();
+        }
+      }
+    }
+    throw new Refused("the jar is not signed by an operator: " + cause);
+  }
+
+  private static Instant getValidityStart(List<X509Certificate> chain) {
+    return chain.stream()
+        .map(certificate -> certificate.getNotBefore().toInstant())
+        .max(Comparator.naturalOrder())
+        .orElse(Instant.EPOCH);
+  }
+
+  private static List<X509Certificate> decodeChain(byte[] encoded) throws CertificateException {
+    CertPath path =
+        CertificateFactory.getInstance("X.509").generateCertPath(new ByteArrayInputStream(encoded));
     return path.getCertificates().stream().map(X509Certificate.class::cast).toList();
   }
 

@@ -1,6 +1,5 @@
 package org.baton.runtime.loader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.runtime.loader.TestJars.FACTORY_CLASS_FILE;
@@ -17,7 +16,6 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.jar.JarFile;
 import org.baton.api.Artifact;
 import org.baton.api.Credentials;
 import org.baton.api.MemberConfig;
@@ -39,7 +37,7 @@ class AuthorizationTest {
   private static final String EXECUTED_PROPERTY = "baton.test.jar-executed";
 
   @TempDir static Path directory;
-  private static Artifact unsignedJar;
+  private static Artifact jar;
   private static Credentials member;
   private static Credentials operator;
   private static Credentials foreignOperator;
@@ -49,7 +47,7 @@ class AuthorizationTest {
 
   @BeforeAll
   static void createCredentials() throws IOException {
-    unsignedJar =
+    jar =
         compileJar(
             directory,
             "static { System.setProperty(\"%s\", \"true\"); }".formatted(EXECUTED_PROPERTY));
@@ -70,23 +68,19 @@ class AuthorizationTest {
   @Test
   void acceptsWhatAnOperatorSigned() throws Refused {
     SwapRequest signed = signAs(operator);
-    Artifact jar = signed.artifacts().getFirst();
 
-    assertThat(signed.modules())
-        .containsExactly(selectSample(jar).withParameters(Map.of("a", "1")));
     assertThat(loader.authorize(signed.withArtifacts())).contains("release");
-    assertThat(loader.load(selectSample(jar), jar).describe().name()).isEqualTo("sample");
+    assertThat(loader.load(selectSample(jar), jar, List.of(signed)).describe().name())
+        .isEqualTo("sample");
     assertThat(System.getProperty(EXECUTED_PROPERTY)).isEqualTo("true");
   }
 
   @Test
-  void keepsASignedJarUnchanged() throws Refused {
+  void signingKeepsTheJarAndItsHash() {
     SwapRequest signed = signAs(operator);
-    SwapRequest again =
-        SwapSigner.sign(Credentials.inDirectory(directory, "operator"), GROUP, signed);
 
-    assertThat(again.modules()).isEqualTo(signed.modules());
-    assertThat(loader.authorize(again)).contains("operator");
+    assertThat(signed.modules()).isEqualTo(createRequest().modules());
+    assertThat(signed.artifacts()).containsExactly(jar);
   }
 
   @Test
@@ -127,7 +121,7 @@ class AuthorizationTest {
         List.of(
             spec.withParameters(Map.of("a", "2")),
             new ModuleSpec(spec.kind(), "other", spec.parameters(), spec.artifactHash()),
-            new ModuleSpec(spec.kind(), spec.name(), spec.parameters(), unsignedJar.getHash()))) {
+            new ModuleSpec(spec.kind(), spec.name(), spec.parameters(), "0".repeat(64)))) {
       assertRequestRefused(
           new SwapRequest(
               signed.id(), signed.mode(), List.of(altered), List.of(), signed.authorization()),
@@ -157,36 +151,35 @@ class AuthorizationTest {
 
   @Test
   void refusesAnUnsignedJar() {
-    assertJarRefused(unsignedJar, "the jar is not signed by an operator");
+    assertJarRefused(jar, List.of(), "the jar is not signed by an operator");
+    assertJarRefused(jar, List.of(createRequest()), "the jar is not signed by an operator");
   }
 
   @Test
   void refusesAnAlteredJar() throws IOException {
-    Artifact jar = signAs(operator).artifacts().getFirst();
-    assertJarRefused(editJar(jar, files -> files.get(FACTORY_CLASS_FILE)[20] ^= 1), "digest error");
-    assertJarRefused(editJar(jar, files -> files.remove(SERVICE_FILE)), "was removed");
-    assertJarRefused(
-        editJar(jar, files -> editManifest(files, "Version: 1\r\n", "Version: 1\r\nAdded: 1\r\n")),
-        "altered");
-    assertJarRefused(
-        editJar(
-            jar,
-            files -> {
-              files.remove(SERVICE_FILE);
-              editManifest(files, "Name: " + SERVICE_FILE + "\r\n.*\r\n\r\n", "");
-            }),
-        "altered");
+    SwapRequest signed = signAs(operator);
+    for (Artifact altered :
+        List.of(
+            editJar(jar, files -> files.get(FACTORY_CLASS_FILE)[20] ^= 1),
+            editJar(jar, files -> files.remove(SERVICE_FILE)),
+            editJar(jar, files -> files.put("sample/Added.class", new byte[1])))) {
+      ModuleSpec spec = selectSample(altered).withParameters(Map.of("a", "1"));
+      var redirected =
+          new SwapRequest(
+              signed.id(), signed.mode(), List.of(spec), List.of(), signed.authorization());
+
+      assertThatThrownBy(() -> loader.load(selectSample(jar), altered, List.of(signed)))
+          .hasMessageContaining("is missing");
+      assertJarRefused(altered, List.of(signed), "no request names its hash");
+      assertJarRefused(altered, List.of(redirected), "altered after signing");
+    }
   }
 
   @Test
-  void refusesAnExtendedJar() throws IOException {
-    Artifact jar = signAs(operator).artifacts().getFirst();
-    for (String name :
-        List.of("sample/Added.class", "META-INF/services/added", "META-INF/a/B.SF")) {
-      assertJarRefused(
-          editJar(jar, files -> files.put(name, new byte[1])),
-          "entry " + name + " of the jar is not signed");
-    }
+  void oneValidSignatureSufficesForAJar() throws Refused {
+    List<SwapRequest> requests = List.of(signAs(foreignOperator), signAs(operator));
+
+    assertThat(loader.load(selectSample(jar), jar, requests).describe().name()).isEqualTo("sample");
   }
 
   @Test
@@ -194,10 +187,10 @@ class AuthorizationTest {
     Credentials expired =
         CredentialGenerator.issue(directory, "expired", Role.OPERATOR, GROUP, Duration.ofNanos(1));
     SwapRequest signed = signAs(expired);
-    Artifact jar = signed.artifacts().getFirst();
 
     assertRequestRefused(signed, "is valid only from");
-    assertThat(loader.load(selectSample(jar), jar).describe().name()).isEqualTo("sample");
+    assertThat(loader.load(selectSample(jar), jar, List.of(signed)).describe().name())
+        .isEqualTo("sample");
   }
 
   @Test
@@ -218,7 +211,7 @@ class AuthorizationTest {
   private void assertSignerRefused(Credentials signer, String expectedCause) {
     SwapRequest signed = signAs(signer);
     assertRequestRefused(signed, expectedCause);
-    assertJarRefused(signed.artifacts().getFirst(), expectedCause);
+    assertJarRefused(jar, List.of(signed), expectedCause);
   }
 
   private void assertRequestRefused(SwapRequest request, String expectedCause) {
@@ -227,16 +220,12 @@ class AuthorizationTest {
         .hasMessageContaining(expectedCause);
   }
 
-  private void assertJarRefused(Artifact jar, String expectedCause) {
-    assertThatThrownBy(() -> loader.load(selectSample(jar), jar))
+  private void assertJarRefused(
+      Artifact refusedJar, List<SwapRequest> requests, String expectedCause) {
+    assertThatThrownBy(() -> loader.load(selectSample(refusedJar), refusedJar, requests))
         .isInstanceOf(Refused.class)
         .hasMessageContaining(expectedCause);
     assertThat(System.getProperty(EXECUTED_PROPERTY)).isNull();
-  }
-
-  private static void editManifest(Map<String, byte[]> files, String regex, String replacement) {
-    String manifest = new String(files.get(JarFile.MANIFEST_NAME), UTF_8);
-    files.put(JarFile.MANIFEST_NAME, manifest.replaceFirst(regex, replacement).getBytes(UTF_8));
   }
 
   private static SwapRequest signAs(Credentials signer) {
@@ -244,8 +233,7 @@ class AuthorizationTest {
   }
 
   private static SwapRequest createRequest() {
-    return SwapRequest.of(selectSample(unsignedJar).withParameters(Map.of("a", "1")))
-        .withArtifacts(unsignedJar);
+    return SwapRequest.of(selectSample(jar).withParameters(Map.of("a", "1"))).withArtifacts(jar);
   }
 
   private static SwapRequest createRollback(String authorization) {

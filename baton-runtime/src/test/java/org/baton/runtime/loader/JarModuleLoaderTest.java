@@ -61,7 +61,8 @@ class JarModuleLoaderTest {
         .extracting(ModuleDescription::name)
         .contains("sequencer");
     for (ModuleDescription module : JarModuleLoader.listModules()) {
-      ModuleFactory factory = loader.load(ModuleSpec.of(module.kind(), module.name()), null);
+      ModuleFactory factory =
+          loader.load(ModuleSpec.of(module.kind(), module.name()), null, List.of());
       assertThat(factory.describe()).isEqualTo(module);
     }
   }
@@ -146,18 +147,23 @@ class JarModuleLoaderTest {
   @Test
   void refusesAnUnknownNameOrAWrongKindWithTheNamesThatExist() {
     assertThatThrownBy(
-            () -> loader.load(validJar.selectModule(ModuleKind.TOTAL_ORDER, "other"), validJar))
+            () ->
+                loader.load(
+                    validJar.selectModule(ModuleKind.TOTAL_ORDER, "other"), validJar, List.of()))
         .hasMessage(
             "the jar has no TOTAL_ORDER module named 'other'; it has [sample (TOTAL_ORDER)]");
     assertThatThrownBy(
-            () -> loader.load(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "sequencer"), null))
+            () ->
+                loader.load(
+                    ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "sequencer"), null, List.of()))
         .isInstanceOf(Refused.class)
         .hasMessageContainingAll("no FAILURE_DETECTOR module", "sequencer (TOTAL_ORDER)");
   }
 
   @Test
   void refusesAJarWithAnotherHash() {
-    assertThatThrownBy(() -> loader.load(selectSample(validJar), new Artifact(new byte[1])))
+    assertThatThrownBy(
+            () -> loader.load(selectSample(validJar), new Artifact(new byte[1]), List.of()))
         .hasMessage("the jar with hash " + validJar.getHash() + " is missing");
   }
 
@@ -242,7 +248,7 @@ class JarModuleLoaderTest {
   }
 
   private ModuleFactory load(Artifact jar) throws Refused {
-    return loader.load(selectSample(jar), jar);
+    return loader.load(selectSample(jar), jar, List.of());
   }
 
   private void assertRefused(Artifact jar, String... expectedParts) {

@@ -54,7 +54,8 @@ public final class ModuleCatalog implements ModuleLoader {
   }
 
   @Override
-  public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
+  public ModuleFactory load(
+      ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests) throws Refused {
     String hash = artifact == null ? CLASS_PATH : artifact.getHash();
     if (!hash.equals(spec.artifactHash())) {
       throw new IllegalStateException(spec + " was loaded from the jar '" + hash + "'");
