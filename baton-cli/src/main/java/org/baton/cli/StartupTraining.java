@@ -11,7 +11,8 @@ import org.baton.api.MemberConfig;
 
 /**
  * The training run for the launcher's ahead-of-time cache. It runs operator commands against a
- * member of its own on loopback. The argument is a directory with credentials of the group "training". Creating them here would make every start verify the generator's signed jars.
+ * member of its own on loopback. The argument is a directory with credentials of the group
+ * "training". Creating them here would make every start verify the generator's signed jars.
  */
 public final class StartupTraining {
   private static final String GROUP = "training";

@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.baton.api.Artifact;
 import org.baton.api.Snapshot;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveWriter;
 import org.baton.core.archive.storage.AtomicOutputStream;
+import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
+import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -24,27 +27,39 @@ final class ArchiveFiles {
   private static final Logger LOG = PlainTextLogger.getLogger(ArchiveFiles.class);
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
 
-  record Entry(ArchivePosition position, ArchivedSlot slot) {}
-
   /**
    * What one sync makes durable.
    *
    * @param jars reads the jars to add, which are durable before the entries that name them
+   * @param entries taken as a whole, by the commit or by the end of the session
    * @param retainedHashes if present, all other jars are deleted afterwards
    */
   record Batch(
-      List<Callable<Artifact>> jars, List<Entry> entries, Optional<Set<String>> retainedHashes) {}
+      List<Callable<Artifact>> jars,
+      AtomicReference<List<PendingEntry>> entries,
+      Optional<Set<String>> retainedHashes) {
+    /** The caller closes the result. */
+    List<PendingEntry> takeEntries() {
+      return entries.getAndSet(List.of());
+    }
+  }
 
   private final ArchiveCatalog catalog;
   private final Archive archive;
   private final ArchiveWriter writer;
+  private final CompressionPolicy compression;
 
   /** Creates an empty archive that starts at {@code start}. */
-  ArchiveFiles(Disk disk, long generation, ArchivePosition start, long snapshotIntervalBytes)
+  ArchiveFiles(Disk disk, long generation, ArchivePosition start, LocalMember local)
       throws IOException {
     catalog = new ArchiveCatalog(disk);
     archive = catalog.createArchive(generation);
-    writer = archive.createWriter(start, Math.min(snapshotIntervalBytes, MAX_SEGMENT_BYTES));
+    writer =
+        archive.createWriter(
+            start, Math.min(local.config().snapshotIntervalBytes(), MAX_SEGMENT_BYTES));
+    compression =
+        new CompressionPolicy(
+            local.config().compression(), local.platform().getNetwork().getAllocator());
   }
 
   /** Returns the position up to which the entries are now synced. */
@@ -55,8 +70,13 @@ final class ArchiveFiles {
         catalog.writeJar(jar.get());
       }
     }
-    for (Entry entry : batch.entries()) {
-      writer.append(entry.position(), entry.slot().encode());
+    List<PendingEntry> entries = batch.takeEntries();
+    try {
+      for (PendingEntry entry : entries) {
+        entry.writeTo(writer, compression);
+      }
+    } finally {
+      entries.forEach(PendingEntry::close);
     }
     ArchivePosition end = writer.sync();
     if (batch.retainedHashes().isPresent()) {

@@ -60,6 +60,11 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
     context.subscribe(Group.SERVICE, this);
   }
 
+  /** Releases the blocks that wait for the disk. Called when the member terminates. */
+  public void close() {
+    archiver.closeSession();
+  }
+
   public RecordKeeper getRecords() {
     return records;
   }

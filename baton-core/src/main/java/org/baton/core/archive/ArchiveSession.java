@@ -7,9 +7,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.baton.api.Artifact;
 import org.baton.api.Snapshot;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.block.Block;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.SyncPoint;
 import org.baton.core.system.LocalMember;
@@ -38,10 +40,11 @@ final class ArchiveSession {
   private final Runnable onProgress;
   private final DiskQueue entryQueue;
   private final DiskQueue snapshotQueue;
-  private final List<ArchiveFiles.Entry> entries = new ArrayList<>();
+  private final List<PendingEntry> entries = new ArrayList<>();
   private final List<Callable<Artifact>> jars = new ArrayList<>();
   private @Nullable Set<String> retainedHashes;
   private @Nullable ArchiveFiles files;
+  private ArchiveFiles.@Nullable Batch lastBatch;
   private @Nullable PendingSnapshot pendingSnapshot;
   private @Nullable String failure;
   private SyncPoint appendedPoint = SyncPoint.NONE;
@@ -72,7 +75,7 @@ final class ArchiveSession {
     appendedPoint = point;
     syncedPoint = point;
     entryQueue.run(
-        () -> new ArchiveFiles(disk, generation, start, local.config().snapshotIntervalBytes()),
+        () -> new ArchiveFiles(disk, generation, start, local),
         created -> {
           files = created;
           startTasks();
@@ -82,9 +85,10 @@ final class ArchiveSession {
 
   void append(ArchivePosition position, SyncPoint point, ArchivedSlot slot) {
     appendedPoint = point;
-    entries.add(new ArchiveFiles.Entry(position, slot));
-    backlogBytes += slot.countMessageBytes();
-    bytesUntilSnapshot -= slot.countMessageBytes();
+    PendingEntry entry = new PendingEntry(position, slot);
+    entries.add(entry);
+    backlogBytes += entry.sumBlocks(Block::getByteCount);
+    bytesUntilSnapshot -= entry.sumBlocks(Block::getUncompressedByteCount);
     startTasks();
   }
 
@@ -145,6 +149,11 @@ final class ArchiveSession {
   /** Drops what is not written yet. The files stay, because a restart may need them. */
   void close() {
     closed = true;
+    if (lastBatch != null) {
+      // Its task may have failed early, or may never run.
+      entries.addAll(lastBatch.takeEntries());
+    }
+    entries.forEach(PendingEntry::close);
     entries.clear();
     jars.clear();
     startTasks();
@@ -181,7 +190,9 @@ final class ArchiveSession {
       retainedHashes = null;
     }
     ArchiveFiles.Batch batch =
-        new ArchiveFiles.Batch(List.copyOf(jars), List.copyOf(entries), retained);
+        new ArchiveFiles.Batch(
+            List.copyOf(jars), new AtomicReference<>(List.copyOf(entries)), retained);
+    lastBatch = batch;
     long batchBytes = backlogBytes;
     SyncPoint point = appendedPoint;
     jars.clear();

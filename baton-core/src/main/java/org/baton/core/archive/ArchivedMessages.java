@@ -14,7 +14,7 @@ public final class ArchivedMessages {
 
   /**
    * Passes the archived messages from {@code firstIndex} to {@code lastIndex} to {@code consumer}.
-   * The last of them may not be accepted yet.
+   * Each is valid only during its call. The last of them may not be accepted yet.
    *
    * @throws IOException if there is no archive, it starts after {@code firstIndex}, or it is
    *     corrupt

@@ -156,7 +156,7 @@ final class Archiver {
     if (changed) {
       adoptState(open, state);
     }
-    ArchivedSlot entry = ArchivedSlot.copy(slot, changed ? Optional.of(state) : Optional.empty());
+    ArchivedSlot entry = ArchivedSlot.of(slot, changed ? Optional.of(state) : Optional.empty());
     addMissingJars(open);
     if (!entry.isEmpty()) {
       open.append(position, SyncPoint.of(position.lastIndex(), state), entry);

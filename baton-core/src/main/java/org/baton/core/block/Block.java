@@ -2,6 +2,7 @@ package org.baton.core.block;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -35,6 +36,7 @@ public final class Block {
   private static final int HEADER_BYTES = 28;
   private static final int RUN_HEADER_BYTES = 24;
   private static final Compression[] COMPRESSIONS = Compression.values();
+  private static final ByteBufAllocator HEAP_ALLOCATOR = new UnpooledByteBufAllocator(false);
 
   private final BlockId id;
   private final ByteBuf bytes;
@@ -122,6 +124,11 @@ public final class Block {
     return block;
   }
 
+  /** Verifies a copy of {@code bytes} on the heap. The block needs no release. */
+  public static Block parseCopy(ByteBuffer bytes) {
+    return parse(HEAP_ALLOCATOR.buffer(bytes.remaining()).writeBytes(bytes));
+  }
+
   /**
    * Takes ownership of what {@link #writeUncompressed} wrote on this host, without verifying it.
    */
@@ -140,14 +147,14 @@ public final class Block {
   }
 
   /** Returns a compressed copy of this uncompressed block. */
-  Block compress(Compression algorithm) {
+  Block compress(Compression algorithm, ByteBufAllocator allocator) {
     int capacity = Compressors.getMaxCompressedBytes(getMessageBytes());
-    ByteBuf scratch = bytes.alloc().buffer(capacity, capacity);
+    ByteBuf scratch = allocator.buffer(capacity, capacity);
     try {
       scratch.writerIndex(
           Compressors.compress(algorithm, sliceMessages(), scratch.nioBuffer(0, capacity)));
       int byteCount = getMessagesOffset() + scratch.readableBytes();
-      ByteBuf copy = bytes.alloc().buffer(byteCount, byteCount);
+      ByteBuf copy = allocator.buffer(byteCount, byteCount);
       copyRange(0, getMessagesOffset(), copy);
       return seal(copy.setInt(COMPRESSION_OFFSET, algorithm.ordinal()).writeBytes(scratch));
     } finally {
@@ -201,12 +208,17 @@ public final class Block {
     return view.slice(getMessagesOffset(), view.limit() - getMessagesOffset());
   }
 
-  int getUncompressedByteCount() {
+  public int getUncompressedByteCount() {
     return getMessagesOffset() + getMessageBytes();
   }
 
   public int getByteCount() {
     return view.limit();
+  }
+
+  /** Returns the whole block, for {@link #parseCopy}. Thread-safe. */
+  public ByteBuffer sliceBytes() {
+    return view.slice(0, view.limit());
   }
 
   ByteBuf getBytes() {
@@ -222,7 +234,12 @@ public final class Block {
     return sharedCopy;
   }
 
-  void release() {
+  /** Returns a block with the same bytes, which stays valid until any thread releases it. */
+  public Block retainDuplicate() {
+    return new Block(bytes.retain(), view);
+  }
+
+  public void release() {
     bytes.release();
     Block copy = sharedCopy;
     if (copy != null) {

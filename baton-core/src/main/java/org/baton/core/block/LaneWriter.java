@@ -36,7 +36,7 @@ final class LaneWriter {
     this.clock = context.require(Clock.SERVICE);
     this.timer = new Timer(context, this::writeBlock);
     this.output = output;
-    this.compression = new CompressionPolicy(local.config().compression());
+    this.compression = new CompressionPolicy(local.config().compression(), allocator);
     this.uncompressedBytes = local.counters().register("block_bytes_uncompressed");
     this.writtenBytes = local.counters().register("block_bytes_written");
   }

@@ -2,7 +2,6 @@ package org.baton.core.delivery;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Application;
@@ -16,7 +15,7 @@ import org.baton.core.state.Command;
 /** What one slot means to the application: a view if one starts here, messages, and then events. */
 public final class ExecutedSlot {
   /** A run that passed the delivery filter. */
-  record DeliveredRun(Peer sender, Block block, int runIndex) {}
+  public record DeliveredRun(Peer sender, Block block, int runIndex) {}
 
   private final long slotIndex;
   private final long firstIndex;
@@ -64,36 +63,30 @@ public final class ExecutedSlot {
     return eventsAfter;
   }
 
-  /** Called on the protocol thread, before the application has consumed this slot. */
-  public List<CopiedRun> copyRuns() {
-    List<CopiedRun> copies = new ArrayList<>(runs.size());
-    try (BlockReader reader = new BlockReader()) {
-      for (DeliveredRun run : runs) {
-        Block block = run.block();
-        ByteBuffer messages = reader.readRun(block, run.runIndex());
-        byte[] bytes = new byte[messages.remaining()];
-        messages.get(bytes);
-        copies.add(
-            new CopiedRun(
-                run.sender(),
-                block.getFirstSequence(run.runIndex()),
-                block.getMessageCount(run.runIndex()),
-                bytes));
-      }
-    }
-    return copies;
+  /** The blocks are valid until the application has consumed this slot. */
+  public List<DeliveredRun> getRuns() {
+    return runs;
   }
 
   /** Runs the callbacks. Called at most once, on the delivery thread. */
   public void deliverTo(Application application, BlockReader reader) {
     eventsBefore.forEach(event -> event.accept(application));
+    deliverRuns(runs, firstIndex, lastIndex, application, reader);
+    eventsAfter.forEach(event -> event.accept(application));
+  }
+
+  public static void deliverRuns(
+      List<DeliveredRun> runs,
+      long firstIndex,
+      long lastIndex,
+      Application application,
+      BlockReader reader) {
     if (!runs.isEmpty()) {
       Cursor cursor = new Cursor(firstIndex, lastIndex, runs.getFirst().sender());
       for (DeliveredRun run : runs) {
         cursor.deliverRun(run, reader.readRun(run.block(), run.runIndex()), application);
       }
     }
-    eventsAfter.forEach(event -> event.accept(application));
   }
 
   /** Presents each message in turn, without copying or allocating. */

@@ -1,13 +1,18 @@
 package org.baton.core.diagnostics;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.core.archive.ArchivedSlot;
-import org.baton.core.delivery.CopiedRun;
+import org.baton.core.block.Block;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 
 /**
  * Copies ordered messages for one reader. Slots that arrive while the buffer is full are skipped,
@@ -16,15 +21,21 @@ import org.baton.core.delivery.ExecutedSlot;
 public final class MessageTap implements AutoCloseable {
   private static final long CAPACITY_BYTES = 1 << 20;
 
-  /** The messages after {@code previousIndex}, up to {@code lastIndex}. */
-  public record Batch(long previousIndex, long lastIndex, List<CopiedRun> runs) {
+  /**
+   * The messages after {@code previousIndex}, up to {@code lastIndex}.
+   *
+   * @param slot an encoded {@link ArchivedSlot}, or empty if the messages were skipped
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Batch(long previousIndex, long lastIndex, byte[] slot) {
     public boolean isSkipped() {
-      return runs.isEmpty();
+      return slot.length == 0;
     }
 
     public void replayTo(Application application) {
-      new ArchivedSlot(List.of(), runs, List.of(), Optional.empty())
-          .replayTo(application, previousIndex);
+      if (!isSkipped()) {
+        ArchivedSlot.decode(ByteBuffer.wrap(slot)).replayTo(application, previousIndex);
+      }
     }
   }
 
@@ -40,19 +51,26 @@ public final class MessageTap implements AutoCloseable {
   public synchronized void offerSlot(ExecutedSlot slot) {
     long lastIndex = slot.getLastIndex();
     if (bufferedBytes < CAPACITY_BYTES) {
-      List<CopiedRun> runs = slot.copyRuns();
-      if (!runs.isEmpty()) {
-        long messageCount = runs.stream().mapToLong(CopiedRun::messageCount).sum();
-        batches.add(new Batch(lastIndex - messageCount, lastIndex, runs));
-        bufferedBytes += runs.stream().mapToLong(run -> run.messages().length).sum();
+      if (!slot.getRuns().isEmpty()) {
+        addBatch(slot.getRuns(), lastIndex);
       }
     } else if (lastIndex > batches.getLast().lastIndex()) {
       long previousIndex =
           batches.getLast().isSkipped()
               ? batches.removeLast().previousIndex()
               : batches.getLast().lastIndex();
-      batches.add(new Batch(previousIndex, lastIndex, List.of()));
+      batches.add(new Batch(previousIndex, lastIndex, new byte[0]));
     }
+  }
+
+  private void addBatch(List<DeliveredRun> runs, long lastIndex) {
+    var slot = new ArchivedSlot(List.of(), runs, List.of(), Optional.empty());
+    List<Block> blocks = slot.listBlocks();
+    var bytes = Unpooled.buffer();
+    Stream.of(slot.encode(blocks)).forEach(bytes::writeBytes);
+    batches.add(
+        new Batch(lastIndex - slot.countMessages(), lastIndex, ByteBufUtil.getBytes(bytes)));
+    bufferedBytes += blocks.stream().mapToLong(Block::getUncompressedByteCount).sum();
   }
 
   /** Removes and returns the buffered batches. */

@@ -279,6 +279,7 @@ public final class StackMember implements ManagedMember {
     pendingCalls.failCalls(error);
     stateTransfer.close();
     library.close();
+    archive.close();
     executedSlots.clear();
     try {
       // The address is free before onTerminated, which may rejoin on it.

@@ -21,8 +21,8 @@ import org.baton.core.archive.ArchivedSlot;
 import org.baton.core.archive.SnapshotHeader;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveReader;
-import org.baton.core.delivery.CopiedRun;
 import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
@@ -101,8 +101,10 @@ final class ArchiveReplay implements RecoveryPort.Replay {
         }
         ArchivedSlot slot = ArchivedSlot.decode(entry);
         slot.replayTo(application, position.lastIndex());
-        for (CopiedRun run : slot.runs()) {
-          senderSequences.put(run.sender().id(), run.firstSequence() + run.messageCount() - 1);
+        for (DeliveredRun run : slot.runs()) {
+          long firstSequence = run.block().getFirstSequence(run.runIndex());
+          senderSequences.put(
+              run.sender().id(), firstSequence + run.block().getMessageCount(run.runIndex()) - 1);
         }
         lastState = slot.state().orElse(lastState);
         position = entry.position();

@@ -47,7 +47,7 @@ class BlockTest {
       List<Block> runs =
           List.of(wrap(1, 1, ("a" + index).repeat(900)), wrap(2, 1, ("b" + index).repeat(900)));
       Block written =
-          new CompressionPolicy(compression)
+          new CompressionPolicy(compression, allocator)
               .compressIfSmaller(Block.merge(new BlockId(9, index), runs, allocator));
       assertThat(written.getByteCount()).isLessThan(200);
       blocks.add(Block.parse(written.getBytes()));
@@ -83,7 +83,7 @@ class BlockTest {
 
   @Test
   void compressionStopsForRandomBytesAndResumesAfterThem() {
-    var policy = new CompressionPolicy(Compression.ZSTD);
+    var policy = new CompressionPolicy(Compression.ZSTD, ALLOCATOR);
     byte[] randomBytes = new byte[4000];
     new Random(1).nextBytes(randomBytes);
     for (int count = 0; count < 300; count++) {

@@ -140,7 +140,7 @@ class ArchiveCorruptionTest {
       }
     }
     assertThatThrownBy(() -> RecordFiles.read(copyWithFlippedByte("view", 7).disk, "view"))
-        .hasMessage("view: it has format version 3, and this release reads version 1");
+        .hasMessage("view: it has format version 0, and this release reads version 2");
   }
 
   private String findNewestSnapshot() {

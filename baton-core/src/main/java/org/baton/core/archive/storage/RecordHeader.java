@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 record RecordHeader(
     RecordKind kind, int payloadLength, ArchivePosition position, int payloadChecksum) {
   static final int MAGIC = 0x4241_5441; // "BATA"
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int PREAMBLE_BYTES = 8;
   static final int BYTES = 32;
   static final int MAX_PAYLOAD_BYTES = 1 << 30;
