@@ -4,7 +4,7 @@ package org.baton.api;
 public record Termination(Cause cause, String detail) {
   /** Tells whether the application should join again as a new member. */
   public boolean shouldRejoin() {
-    return cause == Cause.EVICTED || cause == Cause.RESTARTED;
+    return cause == Cause.EVICTED || cause == Cause.RESTARTED || cause == Cause.JOIN_TIMED_OUT;
   }
 
   public enum Cause {
@@ -17,6 +17,8 @@ public record Termination(Cause cause, String detail) {
     /** The group is restarting from disk, or has restarted. Join again with the same directory. */
     RESTARTED,
     /** The join was refused, a callback threw, or an internal check failed. */
-    FAILED
+    FAILED,
+    /** No member answered the joiner for 30 s. Join again, with current seeds. */
+    JOIN_TIMED_OUT
   }
 }

@@ -13,11 +13,13 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.FaultInjector;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -91,6 +93,68 @@ final class EvictionTest {
                   cluster, ordinary.getFirst(), modules, Duration.ofSeconds(7));
             });
     assertThat(outcome.totals().get("swaps", "completed")).isGreaterThan(modules.size());
+  }
+
+  /** The checker demands the removal of each crashed member within 5 s. */
+  @ParameterizedTest
+  @CsvSource({"1, 450", "2, 700", "3, 1300", "3, 1900"})
+  void removesSilentCrashesWithin5SecondsDuringRepeatedFailovers(
+      int coordinatorCount, int intervalMillis) {
+    Scripts.assertPasses(
+        30,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getFaults().crash(Scripts.listOrdinary(cluster).getLast(), true);
+          for (int millis = intervalMillis; millis < 4200; millis += intervalMillis) {
+            cluster.runFor(Duration.ofMillis(intervalMillis));
+            cluster.listCoordinators().stream()
+                .limit(coordinatorCount)
+                .forEach(coordinator -> cluster.getFaults().crash(coordinator, true));
+          }
+        });
+  }
+
+  /** Nobody observes the member between its pauses, because all coordinators have crashed. */
+  @ParameterizedTest
+  @ValueSource(ints = {250, 500, 750, 900})
+  void twoPausesAroundAFailoverEvictNobody(int gapMillis) {
+    Scripts.assertPasses(
+        MEMBER_COUNT,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedMember paused = Scripts.listOrdinary(cluster).getLast();
+          cluster.getFaults().pause(paused, Duration.ofSeconds(1));
+          cluster.runFor(Duration.ofMillis(999));
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+          cluster.runFor(Duration.ofMillis(gapMillis));
+          cluster.getFaults().pause(paused, Duration.ofSeconds(1));
+          cluster.runFor(Duration.ofSeconds(2));
+        });
+  }
+
+  /** Starvation slows every member's running time, and the pauses move the coordinators. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void removesASilentCrashWithin5SecondsAmongStarvedAndPausingMembers(long seed) {
+    Scripts.assertPasses(
+        seed,
+        ClusterSettings.of(20),
+        cluster -> {
+          cluster.forbidEvictions();
+          SeededRandom random = cluster.getWorld().splitRandom();
+          FaultInjector faults = cluster.getFaults();
+          List<SimulatedMember> members = cluster.getMembers();
+          members.forEach(it -> faults.starve(it, Duration.ofMillis(70), Duration.ofSeconds(10)));
+          for (int second = 0; second < 9; second += 3) {
+            for (SimulatedMember member : random.sample(members, members.size() / 4)) {
+              cluster.schedule(
+                  SECONDS.toNanos(second) + random.nextNanos(1, 500),
+                  () -> faults.pause(member, Duration.ofSeconds(1)));
+            }
+          }
+          cluster.runFor(Duration.ofSeconds(3));
+          assertRemovedInTime(cluster, List.of(Scripts.listOrdinary(cluster).getLast()));
+        });
   }
 
   private static void assertRemovedInTime(Cluster cluster, List<SimulatedMember> targets) {

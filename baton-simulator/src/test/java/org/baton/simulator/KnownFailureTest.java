@@ -268,7 +268,8 @@ final class KnownFailureTest {
             SimulatedMember founder = cluster.getMembers().getFirst();
             cluster.getFaults().crash(founder, false);
             cluster.schedule(
-                random.nextNanos(0.01, 50), () -> cluster.getFaults().restart(founder));
+                random.nextNanos(0.01, 50),
+                () -> cluster.getFaults().restartAsFounder(founder, cluster.getMembers()));
             cluster.schedule(random.nextNanos(0.01, 50), cluster.getFaults()::join);
             cluster.schedule(random.nextNanos(0.01, 50), cluster.getFaults()::join);
             cluster.runFor(Duration.ofMillis(50));

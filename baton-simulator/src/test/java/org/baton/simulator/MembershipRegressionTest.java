@@ -16,8 +16,6 @@ import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
-import org.baton.simulator.platform.NetworkConditions;
-import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 
 /** Schedules in which no member crashes, and which random faults rarely produce. */
@@ -54,7 +52,7 @@ class MembershipRegressionTest {
         1,
         3,
         cluster -> {
-          disableRetransmission(cluster.getWorld().getNetwork());
+          Scripts.disableRetransmission(cluster);
           List<SimulatedMember> leavers = List.copyOf(cluster.getMembers().subList(0, 2));
           SimulatedMember successor = cluster.getMembers().getLast();
           cluster.runFor(Duration.ofMillis(500));
@@ -90,7 +88,7 @@ class MembershipRegressionTest {
         1,
         5,
         cluster -> {
-          disableRetransmission(cluster.getWorld().getNetwork());
+          Scripts.disableRetransmission(cluster);
           SimulatedMember requester = cluster.getMembers().get(1);
           List<SimulatedMember> isolated = List.of(cluster.getMembers().getLast());
 
@@ -117,13 +115,5 @@ class MembershipRegressionTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(joiner.isRunning()).isFalse();
-  }
-
-  /** Retransmission would deliver the frames of a partition after it heals, and hide a loss. */
-  private static void disableRetransmission(SimulatedNetwork network) {
-    NetworkConditions clean = NetworkConditions.CLEAN;
-    network.setConditions(
-        new NetworkConditions(
-            clean.delayNanos(), clean.jitterNanos(), clean.bytesPerSecond(), 0, 0, 0, false));
   }
 }

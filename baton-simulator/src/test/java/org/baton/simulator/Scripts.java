@@ -16,6 +16,7 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.NetworkConditions;
 
 /** Runs scripted simulations under a light load, and asserts that every check passes. */
 public final class Scripts {
@@ -29,7 +30,10 @@ public final class Scripts {
 
   public static Outcome assertPasses(
       long seed, ClusterSettings settings, Consumer<Cluster> script) {
-    Outcome outcome = new Simulation(seed, settings, null).run(addLoad(script));
+    Outcome outcome =
+        new Simulation(
+                seed, settings, Boolean.getBoolean("baton.trace") ? System.out::println : null)
+            .run(addLoad(script));
     assertThat(outcome.violations()).as("violations with seed %d", seed).isEmpty();
     assertThat(outcome.totals().get("runs", "converged")).as("converged runs").isEqualTo(1);
     return outcome;
@@ -70,6 +74,17 @@ public final class Scripts {
 
   public static void awaitCondition(Cluster cluster, BooleanSupplier condition, Duration timeout) {
     assertThat(cluster.runUntil(condition, timeout)).as("condition within %s", timeout).isTrue();
+  }
+
+  /** Retransmission would deliver the frames of a partition after it heals, and hide a loss. */
+  public static void disableRetransmission(Cluster cluster) {
+    NetworkConditions clean = NetworkConditions.CLEAN;
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setConditions(
+            new NetworkConditions(
+                clean.delayNanos(), clean.jitterNanos(), clean.bytesPerSecond(), 0, 0, 0, false));
   }
 
   /** Tells whether no active member has {@code member} in its view. */

@@ -50,6 +50,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final SharedBlocks shared;
   private final Timer trialPollTimer;
   private final BlockRepair repair;
+  private final RepairLimiter repairLimiter = new RepairLimiter();
   private final boolean repairEnabled;
   private final Counters.Counter repairedBlocks;
   private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
@@ -310,7 +311,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     boolean answered = request.sequences().isEmpty();
     for (long sequence : request.sequences()) {
       Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
-      if (entry != null) {
+      if (entry != null && repairLimiter.tryRecordCopy(source, entry.block, clock.getNanos())) {
         channel.send(List.of(source), new BlockFrame.Repair(), entry.block.getBytes());
         answered = true;
       }

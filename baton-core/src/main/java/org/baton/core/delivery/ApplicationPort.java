@@ -31,6 +31,9 @@ public interface ApplicationPort {
    */
   long getConsumedSlot();
 
+  /** Returns a count that advances with each message, even in the middle of a slot. */
+  long getConsumedMessageCount();
+
   /** Tells whether the application has its state: it founded the group or restored a snapshot. */
   boolean isRestored();
 

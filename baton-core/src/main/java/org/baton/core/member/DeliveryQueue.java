@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -52,6 +53,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private final Observer observer;
   private final Application filter = new CallbackFilter();
   private final Runnable drainTask = this::drain;
+  private final AtomicLong consumedMessageCount = new AtomicLong();
 
   private final ArrayDeque<ExecutedSlot> slots = new ArrayDeque<>();
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
@@ -86,6 +88,10 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   long getConsumedSlot() {
     return consumedSlot;
+  }
+
+  long getConsumedMessageCount() {
+    return consumedMessageCount.getOpaque();
   }
 
   @Override
@@ -230,6 +236,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
       if (!stopped) {
         deliverRestart();
         application.onMessage(message);
+        consumedMessageCount.setOpaque(consumedMessageCount.getPlain() + 1);
       }
     }
 

@@ -470,6 +470,11 @@ public final class StackMember implements ManagedMember {
     }
 
     @Override
+    public long getConsumedMessageCount() {
+      return deliveryQueue.getConsumedMessageCount();
+    }
+
+    @Override
     public boolean isRestored() {
       return deliveryQueue.isRestored();
     }

@@ -40,7 +40,7 @@ final class EvictionPolicy {
       if (entry.down && isConfirmed(nowNanos, status -> status.downIds().contains(memberId))) {
         removals.add(new Removal(memberId, false, "its address refuses connections"));
         anyIsDue = true;
-      } else if (silenceNanos >= COMPANION_SILENCE_NANOS) {
+      } else if (silenceNanos >= COMPANION_SILENCE_NANOS && health.hasObservedLongEnough()) {
         String reason = "silent to " + self + " for " + NANOSECONDS.toMillis(silenceNanos) + " ms";
         removals.add(new Removal(memberId, false, reason));
         anyIsDue |=
@@ -60,6 +60,7 @@ final class EvictionPolicy {
     List<Long> silentIds =
         health.listIds(entry -> entry.getSilenceNanos(nowNanos) >= CONFIRMED_SILENCE_NANOS);
     return silentIds.size() > 1
+        && health.hasObservedLongEnough()
         && isConfirmed(
             nowNanos,
             status ->

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
+import org.baton.core.platform.Platform;
 import org.baton.core.system.AdaptiveTimeout;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
@@ -40,10 +41,7 @@ final class HealthTable {
   private static final long LATE_ANSWER_NANOS = MILLISECONDS.toNanos(700);
 
   /** Longer than a tolerated pause, and shorter than any silence that evicts. */
-  private static final long CONTACT_NANOS = MILLISECONDS.toNanos(1500);
-
-  /** Below any silence that evicts, so a new coordinator also observes for itself. */
-  private static final long MAX_INHERITED_NANOS = MILLISECONDS.toNanos(1800);
+  static final long CONTACT_NANOS = MILLISECONDS.toNanos(1500);
 
   private static final long CONGESTED_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
   private static final int CONGESTED_PINGS_PER_REFRESH = 4;
@@ -56,6 +54,14 @@ final class HealthTable {
     long statusNanos;
     long lastHeardNanos;
     long observedSinceNanos;
+
+    /** The part of the current silence that other members observed, or that running time omits. */
+    long unobservedNanos;
+
+    /** When the member's application last made progress. */
+    long consumedNanos;
+
+    long readySinceNanos;
     long responsiveSinceNanos;
     long firstUnansweredPingNanos = NONE;
     long lastPingNanos = NONE;
@@ -70,6 +76,10 @@ final class HealthTable {
     }
 
     long getSilenceNanos(long nowNanos) {
+      return getObservedSilenceNanos(nowNanos) + unobservedNanos;
+    }
+
+    private long getObservedSilenceNanos(long nowNanos) {
       return nowNanos - Math.max(lastHeardNanos, observedSinceNanos);
     }
 
@@ -80,12 +90,13 @@ final class HealthTable {
   }
 
   private final Clock clock;
+  private final Platform platform;
   private final Transport transport;
   private final Channel<HealthMessage> channel;
+  private final InheritedSilences inheritedSilences;
   private final AdaptiveTimeout pingTimeout;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
-  private Map<Long, Long> leaderSilenceMillis = Map.of();
-  private long leaderSilencesNanos;
+  private long clockOffsetNanos;
   private long overdueNanos;
   private long lastSampleNanos;
   private int sampledRank;
@@ -94,7 +105,13 @@ final class HealthTable {
   private long observingSinceNanos;
   private boolean hasMajorityContact;
 
-  HealthTable(ModuleContext context, Channel<HealthMessage> channel) {
+  HealthTable(
+      ModuleContext context,
+      Platform platform,
+      Channel<HealthMessage> channel,
+      InheritedSilences inheritedSilences) {
+    this.platform = platform;
+    this.inheritedSilences = inheritedSilences;
     this.clock = context.require(Clock.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.channel = channel;
@@ -114,8 +131,11 @@ final class HealthTable {
   void startObserving() {
     restartSilences();
     startNanos = clock.getNanos();
+    clockOffsetNanos = platform.nanoTime() - startNanos;
     for (Entry entry : entries.values()) {
       entry.firstUnansweredPingNanos = NONE;
+      entry.down &= transport.getLastHeardNanos(entry.peer) <= entry.lastHeardNanos;
+      entry.lastHeardNanos = transport.getLastHeardNanos(entry.peer);
       entry.unresponsive = entry.down;
       entry.responsiveSinceNanos = clock.getNanos();
     }
@@ -159,10 +179,16 @@ final class HealthTable {
     return hasMajorityContact;
   }
 
+  /** Tells whether every running member has had time to answer since the observation started. */
+  boolean hasObservedLongEnough() {
+    long answerNanos = PING_INTERVAL_NANOS + 2 * pingTimeout.getNanos();
+    return clock.getNanos() - observingSinceNanos >= Math.min(answerNanos, CONTACT_NANOS);
+  }
+
   /** Returns the members that are silent, if this member has observed for long enough to tell. */
   Optional<List<Long>> listSilentIds() {
     long nowNanos = clock.getNanos();
-    if (nowNanos - observingSinceNanos < CONTACT_NANOS) {
+    if (!hasObservedLongEnough()) {
       return Optional.empty();
     }
     return Optional.of(listIds(entry -> entry.getSilenceNanos(nowNanos) >= CONTACT_NANOS));
@@ -173,26 +199,39 @@ final class HealthTable {
    * ordered until most of them return, and demoting them then would only do harm.
    */
   List<Long> listDemotionCandidates(Roster roster) {
-    int unresponsiveCount = listIds(e -> e.unresponsive && roster.isVoter(e.peer.id())).size();
-    boolean lacksMajority = roster.getVoters().size() - unresponsiveCount < roster.getMajority();
-    return lacksMajority ? List.of() : listIds(e -> e.unresponsive && roster.isEligible(e.peer));
+    return lacksMajorityWithout(e -> e.unresponsive, roster)
+        ? List.of()
+        : listIds(e -> e.unresponsive && roster.isEligible(e.peer));
   }
 
-  /** Returns the silences that are longer than usual, in milliseconds by member id. */
-  Map<Long, Long> listSilences() {
+  /**
+   * Returns the silences that are longer than usual, in milliseconds by member id. A checkpoint
+   * that lacks a majority is decided after the partition, so it adds no member.
+   */
+  Map<Long, Long> listSilences(Roster roster) {
+    long nowNanos = clock.getNanos();
+    Predicate<Entry> isSilent = e -> e.unresponsive || e.getSilenceNanos(nowNanos) > overdueNanos;
+    boolean lacksMajority = lacksMajorityWithout(isSilent, roster);
     Map<Long, Long> silenceMillis = new LinkedHashMap<>();
     for (Entry entry : entries.values()) {
-      long silenceNanos = entry.getSilenceNanos(clock.getNanos());
-      if (silenceNanos > overdueNanos) {
-        silenceMillis.put(entry.peer.id(), NANOSECONDS.toMillis(silenceNanos));
+      if (isSilent.test(entry) && (!lacksMajority || inheritedSilences.contains(entry.peer.id()))) {
+        silenceMillis.put(entry.peer.id(), NANOSECONDS.toMillis(entry.getSilenceNanos(nowNanos)));
       }
     }
     return silenceMillis;
   }
 
-  void recordLeaderSilences(Map<Long, Long> silenceMillis) {
-    leaderSilenceMillis = silenceMillis;
-    leaderSilencesNanos = clock.getNanos();
+  /** Extends each silence to its length in the last checkpoint. */
+  void adoptInheritedSilences() {
+    for (Entry entry : entries.values()) {
+      long observedNanos = entry.getObservedSilenceNanos(clock.getNanos());
+      entry.unobservedNanos = Math.max(inheritedSilences.getNanos(entry.peer) - observedNanos, 0);
+    }
+  }
+
+  private boolean lacksMajorityWithout(Predicate<Entry> condition, Roster roster) {
+    int excludedCount = listIds(condition.and(entry -> roster.isVoter(entry.peer.id()))).size();
+    return roster.getVoters().size() - excludedCount < roster.getMajority();
   }
 
   /** Returns the members that refused a connection, and have not been heard from since. */
@@ -215,6 +254,15 @@ final class HealthTable {
     Entry entry = entries.get(source.id());
     if (entry != null
         && (entry.status == null || entry.status.executedSlot() <= status.executedSlot())) {
+      if (entry.status == null
+          || entry.status.consumedSlot() < status.consumedSlot()
+          || entry.status.consumedMessageCount() < status.consumedMessageCount()
+          || status.consumedSlot() == status.executedSlot()) {
+        entry.consumedNanos = clock.getNanos();
+      }
+      if (entry.status == null || !entry.status.ready()) {
+        entry.readySinceNanos = clock.getNanos();
+      }
       entry.status = status;
       entry.statusNanos = clock.getNanos();
     }
@@ -248,8 +296,14 @@ final class HealthTable {
         pingTimeout.getNanos() < CONGESTED_TIMEOUT_NANOS
             ? Integer.MAX_VALUE
             : CONGESTED_PINGS_PER_REFRESH;
+    long omittedNanos = platform.nanoTime() - nowNanos - clockOffsetNanos;
+    clockOffsetNanos += omittedNanos;
     int contactCount = 0;
     for (Entry entry : entries.values()) {
+      if (entry.unresponsive && entry.getSilenceNanos(nowNanos) >= CONTACT_NANOS) {
+        // This is no tolerated pause, so this member's own stalls no longer extend the timeout.
+        entry.unobservedNanos += omittedNanos;
+      }
       refresh(entry, nowNanos);
       if (nowNanos - entry.lastHeardNanos < CONTACT_NANOS && roster.isVoter(entry.peer.id())) {
         contactCount++;
@@ -265,6 +319,9 @@ final class HealthTable {
 
   private void refresh(Entry entry, long nowNanos) {
     long lastHeardNanos = transport.getLastHeardNanos(entry.peer);
+    if (lastHeardNanos > entry.lastHeardNanos) {
+      entry.unobservedNanos = 0;
+    }
     boolean pinged = entry.firstUnansweredPingNanos != NONE;
     if (lastHeardNanos > entry.lastHeardNanos && lastHeardNanos > entry.firstUnansweredPingNanos) {
       recordAnswer(entry, lastHeardNanos);
@@ -330,19 +387,9 @@ final class HealthTable {
     }
   }
 
-  /**
-   * A silence in the last checkpoint was observed while a majority was connected, and continues.
-   * Otherwise repeated failovers or outages could postpone an eviction forever.
-   */
   private void restartSilences() {
     observingSinceNanos = clock.getNanos();
-    for (Entry entry : entries.values()) {
-      Long millis = leaderSilenceMillis.get(entry.peer.id());
-      boolean continues =
-          millis != null && transport.getLastHeardNanos(entry.peer) < leaderSilencesNanos;
-      long inheritedNanos = continues ? MILLISECONDS.toNanos(requireNonNull(millis)) : 0;
-      entry.observedSinceNanos =
-          observingSinceNanos - Math.min(inheritedNanos, MAX_INHERITED_NANOS);
-    }
+    entries.values().forEach(entry -> entry.observedSinceNanos = observingSinceNanos);
+    adoptInheritedSilences();
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.membership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -19,7 +20,8 @@ import org.baton.spi.Roster;
  *
  * <p>The slowest tenth of the voters may lag without slowing anyone, up to the retention limit.
  * When more members lag, the group is overloaded, and evicting them would only shrink it: senders
- * are throttled instead.
+ * are throttled instead. Overload lasts until they have not been throttled for 10 s. Meanwhile, a
+ * member is evicted only if it consumes nothing, or if a minority blocks the senders for 10 s.
  */
 final class LagPolicy {
   /** Above the lag that a tolerated pause leaves behind. */
@@ -28,7 +30,9 @@ final class LagPolicy {
   private static final long EVICTION_LAG_NANOS = SECONDS.toNanos(10);
   private static final long BUDGET_PERIOD_NANOS = SECONDS.toNanos(30);
   private static final long CAUGHT_UP_LAG_NANOS = MILLISECONDS.toNanos(500);
+  private static final long CATCH_UP_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final int TOLERATED_FRACTION = 10;
+  private static final int TOLERATED_SLOWDOWN = 3;
 
   /** A laggard is evicted before the retention limit is reached, where senders are throttled. */
   private static final double EVICTION_RETENTION_FRACTION = 0.75;
@@ -42,6 +46,11 @@ final class LagPolicy {
   private final long retentionBytes;
   private final TreeMap<Long, Sample> samples = new TreeMap<>();
   private final Map<Long, Long> evictionNanos = new HashMap<>();
+  private long throttledNanos = Long.MIN_VALUE / 2;
+  private long assessedNanos = Long.MIN_VALUE / 2;
+  private long overloadEndNanos;
+  private long unthrottledNanos;
+  private long unblockedNanos;
 
   LagPolicy(HealthTable health, long retentionBytes) {
     this.health = health;
@@ -49,7 +58,10 @@ final class LagPolicy {
   }
 
   /** Every member records samples, because any member may have to lead. */
-  void recordSample(long executedSlot, long nowNanos, long storedBytes) {
+  void recordSample(long executedSlot, long nowNanos, long storedBytes, boolean throttled) {
+    if (throttled) {
+      throttledNanos = nowNanos;
+    }
     samples.putIfAbsent(executedSlot, new Sample(nowNanos, storedBytes));
     while (nowNanos - samples.firstEntry().getValue().nanos() > 2 * EVICTION_LAG_NANOS
         && samples.size() > 1) {
@@ -57,40 +69,83 @@ final class LagPolicy {
     }
   }
 
-  boolean isCaughtUp(HealthTable.Entry entry) {
-    Status status = entry.status;
-    return status != null
-        && getLagNanos(status.consumedSlot(), entry.statusNanos) < CAUGHT_UP_LAG_NANOS;
+  /** Under overload every application may lag, and the roles need only the log. */
+  boolean canTakeRoles(HealthTable.Entry entry, long nowNanos) {
+    Status status = requireNonNull(entry.status);
+    long slotIndex = nowNanos < overloadEndNanos ? status.executedSlot() : status.consumedSlot();
+    return getLagNanos(slotIndex, entry.statusNanos) < CAUGHT_UP_LAG_NANOS;
+  }
+
+  /** A learner cannot catch up with a group that runs at its capacity, so it waits only briefly. */
+  boolean isPromotable(HealthTable.Entry entry, long nowNanos) {
+    long lagNanos = getLagNanos(requireNonNull(entry.status).consumedSlot(), entry.statusNanos);
+    return lagNanos < CAUGHT_UP_LAG_NANOS
+        || (nowNanos - entry.readySinceNanos > CATCH_UP_TIMEOUT_NANOS
+            && (nowNanos < overloadEndNanos || lagNanos < EVICTION_LAG_NANOS / 2));
   }
 
   Assessment assess(Roster roster, long nowNanos, Lanes.Statistics own) {
     long stableSlot = Long.MAX_VALUE;
-    int laggingCount = 0;
+    int reportingCount = 0;
+    List<HealthTable.Entry> laggards = new ArrayList<>();
     boolean retentionExceeded = own.retainedBytes() > retentionBytes;
     List<Removal> removals = new ArrayList<>();
-    List<Removal> voterRemovals = new ArrayList<>();
+
     for (HealthTable.Entry entry : health.getEntries()) {
       stableSlot = Math.min(stableSlot, entry.status == null ? 0 : entry.status.executedSlot());
       Status status = entry.getFreshStatus(nowNanos);
       if (!roster.isVoter(entry.peer.id())) {
         findLearnerRemoval(entry, nowNanos, own).ifPresent(removals::add);
       } else if (status != null) {
+        reportingCount++;
         retentionExceeded |= status.retainedBytes() > retentionBytes;
         if (getLagNanos(status.consumedSlot(), entry.statusNanos) > THROTTLE_LAG_NANOS) {
-          laggingCount++;
-          findLagRemoval(entry, status.consumedSlot(), own).ifPresent(voterRemovals::add);
+          laggards.add(entry);
         }
       }
     }
     int voterCount = roster.getVoters().size();
     int toleratedCount = Math.max(voterCount / TOLERATED_FRACTION, 1);
-    if (2 * laggingCount <= voterCount) {
-      voterRemovals.stream()
-          .filter(removal -> spendBudget(removal, toleratedCount, nowNanos))
-          .forEach(removals::add);
+    boolean overloaded = laggards.size() > toleratedCount || laggards.size() == voterCount;
+    boolean throttled = overloaded || retentionExceeded;
+    boolean majorityKeepsUp = 2 * (reportingCount - laggards.size()) >= voterCount;
+    updateOverload(overloaded, throttled, majorityKeepsUp, nowNanos);
+
+    if (!majorityKeepsUp || (nowNanos < overloadEndNanos && !isBlockedByMinority(nowNanos))) {
+      laggards.removeIf(entry -> entry.statusNanos - entry.consumedNanos < EVICTION_LAG_NANOS);
     }
-    boolean overloaded = laggingCount > toleratedCount || laggingCount == voterCount;
-    return new Assessment(stableSlot, overloaded || retentionExceeded, removals);
+    if (2 * (reportingCount - laggards.size()) >= voterCount) {
+      for (HealthTable.Entry entry : laggards) {
+        findLagRemoval(entry, requireNonNull(entry.status).consumedSlot(), own)
+            .filter(removal -> spendBudget(removal, toleratedCount, nowNanos))
+            .ifPresent(removals::add);
+      }
+    }
+    return new Assessment(stableSlot, throttled, removals);
+  }
+
+  private void updateOverload(
+      boolean overloaded, boolean throttled, boolean majorityKeepsUp, long nowNanos) {
+    boolean isNewLeader = nowNanos - assessedNanos > CAUGHT_UP_LAG_NANOS;
+    assessedNanos = nowNanos;
+    if (isNewLeader) {
+      overloadEndNanos = throttledNanos + EVICTION_LAG_NANOS;
+    }
+    if (overloaded || (throttled && nowNanos < overloadEndNanos)) {
+      overloadEndNanos = nowNanos + EVICTION_LAG_NANOS;
+    }
+    if (isNewLeader || !throttled) {
+      unthrottledNanos = nowNanos;
+    }
+    if (isNewLeader || !throttled || !majorityKeepsUp) {
+      unblockedNanos = nowNanos;
+    }
+  }
+
+  /** The limit grows with the time that the majority itself needed for the backlog. */
+  private boolean isBlockedByMinority(long nowNanos) {
+    long majorityNanos = unblockedNanos - unthrottledNanos;
+    return nowNanos - unblockedNanos > EVICTION_LAG_NANOS + TOLERATED_SLOWDOWN * majorityNanos;
   }
 
   /** A learner consumes nothing until its snapshot arrives, so that wait is limited by size. */
@@ -113,7 +168,8 @@ final class LagPolicy {
   private Optional<Removal> findLagRemoval(
       HealthTable.Entry entry, long slotIndex, Lanes.Statistics own) {
     long lagNanos = getLagNanos(slotIndex, entry.statusNanos);
-    if (lagNanos <= THROTTLE_LAG_NANOS) {
+    // Until then, the member may only be the first of many to lag.
+    if (lagNanos <= 2 * THROTTLE_LAG_NANOS) {
       return Optional.empty();
     }
     long lagBytes = own.storedBytes() - samples.higherEntry(slotIndex).getValue().storedBytes();

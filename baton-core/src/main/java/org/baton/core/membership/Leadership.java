@@ -93,7 +93,7 @@ final class Leadership {
                   .durability()
                   .filter(it -> archivePolicy.throttlesSenders(it, nowNanos))
                   .isPresent();
-      log.submit(new Command.Checkpoint(lag.stableSlot(), throttled, health.listSilences()));
+      log.submit(new Command.Checkpoint(lag.stableSlot(), throttled, health.listSilences(roster)));
     }
     if (health.hasMajorityContact() && !evictionPolicy.isOwnLinkFaulty(nowNanos)) {
       changeView(state, roster, nowNanos);
@@ -116,7 +116,7 @@ final class Leadership {
       HealthTable.Entry entry = requireNonNull(health.find(member.id()));
       if (entry.getFreshStatus(nowNanos) != null
           && nowNanos - entry.responsiveSinceNanos > delayNanos
-          && lagPolicy.isCaughtUp(entry)) {
+          && lagPolicy.canTakeRoles(entry, nowNanos)) {
         restored.add(member.id());
       }
     }
@@ -135,7 +135,7 @@ final class Leadership {
       return;
     }
     Set<Long> removedIds = removals.stream().map(Removal::memberId).collect(Collectors.toSet());
-    List<Long> promoted = new ArrayList<>();
+    List<Long> readyLearnerIds = new ArrayList<>();
     List<Peer> leavers = new ArrayList<>();
     int responsiveCount = 0;
     int voterCount = 0;
@@ -153,8 +153,8 @@ final class Leadership {
         }
       } else if (status != null && status.leaving()) {
         removals.add(new Removal(memberId, true, "it left"));
-      } else if (status != null && status.ready() && lagPolicy.isCaughtUp(entry)) {
-        promoted.add(memberId);
+      } else if (status != null && status.ready() && lagPolicy.isPromotable(entry, nowNanos)) {
+        readyLearnerIds.add(memberId);
       }
     }
     if (2 * responsiveCount <= voterCount) {
@@ -169,11 +169,44 @@ final class Leadership {
         removals.add(new Removal(leaver.id(), true, "it left"));
       }
     }
+    List<Long> promoted = selectPromotions(readyLearnerIds, removedIds, roster);
     List<Peer> admitted = admission.listApplicants(roster);
     viewChanger.run(
         new Command.ChangeView(state.getEpoch(), admitted, promoted, removals),
         state,
         roster,
         nowNanos);
+  }
+
+  /**
+   * Keeps every voter able to catch up from any other: all have reached the epoch that admitted the
+   * newest. Otherwise a majority could survive in which nobody holds the slots that one of them
+   * lacks.
+   */
+  private List<Long> selectPromotions(List<Long> learnerIds, Set<Long> removedIds, Roster roster) {
+    if (learnerIds.isEmpty()) {
+      return List.of();
+    }
+    long minEpoch = Long.MAX_VALUE;
+    long maxEntryEpoch = 0;
+    List<Long> memberIds =
+        health.listIds(e -> roster.isVoter(e.peer.id()) && !removedIds.contains(e.peer.id()));
+    memberIds.addAll(learnerIds);
+    List<Long> promoted = new ArrayList<>();
+    for (long memberId : memberIds) {
+      Status status = requireNonNull(health.find(memberId)).status;
+      if (status == null) {
+        return List.of();
+      }
+      if (!roster.isVoter(memberId)) {
+        if (status.entryEpoch() > minEpoch || status.epoch() < maxEntryEpoch) {
+          continue;
+        }
+        promoted.add(memberId);
+      }
+      minEpoch = Math.min(minEpoch, status.epoch());
+      maxEntryEpoch = Math.max(maxEntryEpoch, status.entryEpoch());
+    }
+    return promoted;
   }
 }

@@ -38,7 +38,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private static final long COORDINATOR_TICK_NANOS = MILLISECONDS.toNanos(20);
 
   /** A slot needs a majority, and the leader proposes one every 100 ms. */
-  private static final long MAJORITY_TIMEOUT_NANOS = MILLISECONDS.toNanos(3500);
+  static final long MAJORITY_TIMEOUT_NANOS = MILLISECONDS.toNanos(3500);
 
   private final Peer self;
   private final Platform platform;
@@ -48,6 +48,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private final GroupLog log;
   private final FailureDetector detector;
   private final Channel<HealthMessage> channel;
+  private final InheritedSilences inheritedSilences;
   private final HealthTable health;
   private final StatusReporter reporter;
   private final Admission admission;
@@ -81,7 +82,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.log = context.require(GroupLog.SERVICE);
     this.detector = context.require(FailureDetector.SERVICE);
     this.channel = new Channel<>(context, HealthMessage.class, this::onMessage);
-    this.health = new HealthTable(context, channel);
+    this.inheritedSilences = new InheritedSilences(context, platform, channel);
+    this.health = new HealthTable(context, platform, channel, inheritedSilences);
     this.reporter = new StatusReporter(context, application, channel, health);
     this.admission = new Admission(context, local, this::terminate);
     this.lagPolicy = new LagPolicy(health, local.config().retentionBytes());
@@ -96,19 +98,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     context.subscribe(Transport.SERVICE, this::onPeerDown);
   }
 
-  /** Asks the seeds for admission, if there are any or {@code requiresSeeds} is set. */
-  public void join(boolean requiresSeeds) {
-    admission.start(requiresSeeds);
-  }
-
-  /** Also asks {@code member}, once. */
-  public void joinThrough(Peer member) {
-    admission.applyTo(member);
-  }
-
-  /** Ignores any admission from now on, because this member starts a generation itself. */
-  public void stopJoining() {
-    admission.stop();
+  public Applicant getApplicant() {
+    return admission.getLocalApplicant();
   }
 
   public void leave() {
@@ -133,7 +124,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   }
 
   public void onHandshakeRefused(Peer peer, String reason) {
-    admission.onHandshakeRefused(peer, reason);
+    getApplicant().onHandshakeRefused(peer, reason);
   }
 
   /** Ends this member's life. Only the first call has an effect. */
@@ -162,6 +153,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     if (isCoordinator(newRoster) && (previous == null || !isCoordinator(previous))) {
       health.startObserving();
     }
+    inheritedSilences.stopWatching();
     admission.updateMembership(newState.membership());
     leadership.onRosterChanged(
         previousState == null || previousState.getEpoch() != newState.getEpoch(), nowNanos);
@@ -186,11 +178,15 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     long nowNanos = clock.getNanos();
-    health.recordLeaderSilences(checkpoint.silenceMillis());
-    lagPolicy.recordSample(executedSlot + 1, nowNanos, lanes.getStatistics().storedBytes());
+
+    inheritedSilences.recordCheckpoint(checkpoint.silenceMillis());
+    lagPolicy.recordSample(
+        executedSlot + 1, nowNanos, lanes.getStatistics().storedBytes(), checkpoint.throttled());
     inspector.recordCheckpoint(checkpoint);
     if (state != null && roster != null && roster.getLeader().equals(self)) {
       audit.run(state.deployment(), roster, nowNanos);
+    } else if (roster != null && isCoordinator(roster)) {
+      health.adoptInheritedSilences();
     }
   }
 
@@ -222,6 +218,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       tickTimer.schedule(COORDINATOR_TICK_NANOS);
     } else {
       if (roster.isVoter(self.id()) && ownDeparture == null) {
+        inheritedSilences.watchIfOrphaned(roster);
         recovery.runAsVoter(roster, nowNanos);
       }
       tickTimer.schedule(reporter.getNanosUntilReport());
@@ -277,6 +274,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   }
 
   private void onPeerDown(Peer peer) {
+    getApplicant().onPeerDown(peer);
     if (health.recordDown(peer.id())) {
       reporter.reportSoon();
       tickTimer.schedule(0);

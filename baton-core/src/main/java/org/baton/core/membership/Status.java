@@ -8,6 +8,7 @@ import org.baton.spi.service.Round;
 /**
  * What each member tells the coordinators several times a second.
  *
+ * @param entryEpoch the epoch that admitted the member; it holds no slot of an earlier one
  * @param writtenPosition the last block of the member's own lane
  * @param ready the member has its application state and its modules
  * @param multicastFailing the member's blocks or runs have lately moved by repair alone
@@ -16,10 +17,12 @@ import org.baton.spi.service.Round;
  * @param silentIds from a coordinator that has observed long enough: the members silent to it
  */
 record Status(
+    long entryEpoch,
     long epoch,
     Round promisedRound,
     long executedSlot,
     long consumedSlot,
+    long consumedMessageCount,
     long writtenPosition,
     long retainedBytes,
     boolean ready,

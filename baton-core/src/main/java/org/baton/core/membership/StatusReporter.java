@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.archive.LocalDisk;
@@ -37,7 +38,7 @@ final class StatusReporter implements FailureDetector.Events {
   private static final long NEWS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
   /** Without a decision for this long, the member asks its coordinators for a sign of life. */
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(300);
+  static final long STALL_NANOS = MILLISECONDS.toNanos(300);
 
   private static final long SEARCH_DELAY_NANOS = MILLISECONDS.toNanos(1200);
 
@@ -62,6 +63,7 @@ final class StatusReporter implements FailureDetector.Events {
   private List<Peer> recipients = List.of();
   private List<Peer> searchCandidates = List.of();
   private long intervalNanos = MIN_INTERVAL_NANOS;
+  private long entryEpoch;
   private long epoch;
   private long multicastModuleId;
   private long lastReportNanos;
@@ -99,6 +101,9 @@ final class StatusReporter implements FailureDetector.Events {
   }
 
   void update(GroupState state, Roster newRoster) {
+    if (roster == null) {
+      entryEpoch = state.getEpoch();
+    }
     roster = newRoster;
     intervalNanos = getIntervalNanos(newRoster);
     epoch = state.getEpoch();
@@ -112,7 +117,8 @@ final class StatusReporter implements FailureDetector.Events {
 
   /** Reports to the coordinators of {@code membership}, which need not contain this member. */
   void redirect(Membership membership) {
-    searchCandidates = membership.voters();
+    searchCandidates =
+        Stream.concat(membership.voters().stream(), membership.learners().stream()).toList();
     if (!recipients.equals(membership.roles().coordinators())) {
       recipients = membership.roles().coordinators();
       reportSoon();
@@ -189,10 +195,12 @@ final class StatusReporter implements FailureDetector.Events {
     Lanes.Statistics statistics = lanes.getStatistics();
     multicastGauge.update(statistics, nowNanos);
     return new Status(
+        entryEpoch,
         epoch,
         progress.promisedRound(),
         group.getExecutedSlot(),
         application.getConsumedSlot(),
+        application.getConsumedMessageCount(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
         application.isRestored() && replacement.isRunningCurrentModules(),

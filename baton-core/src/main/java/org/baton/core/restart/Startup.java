@@ -68,7 +68,7 @@ public final class Startup {
             startAfresh(founder);
           } else {
             onUsedDirectory.accept(contents);
-            membership.join(false);
+            membership.getApplicant().joinFromUsedDirectory();
           }
         },
         cause -> {
@@ -81,7 +81,7 @@ public final class Startup {
   /** Replays {@code archive} to the application, and then enters the provisional generation. */
   void restartGroup(ArchiveCatalog.Restorable archive, Restart restart, ViewRecord fenced) {
     LOG.info("{} restarts the group from its archive: {}", local.self(), restart);
-    membership.stopJoining();
+    membership.getApplicant().stopApplying();
     ArchiveReplay replay = new ArchiveReplay(local.platform().getDisk().orElseThrow(), archive);
     Runnable enterGeneration =
         () -> {
@@ -96,10 +96,14 @@ public final class Startup {
   }
 
   private void startAfresh(boolean founder) {
-    if (!founder) {
-      membership.join(true);
-      return;
+    if (founder) {
+      membership.getApplicant().joinOrFound(this::foundGroup);
+    } else {
+      membership.getApplicant().join();
     }
+  }
+
+  private void foundGroup() {
     application.skipRestore();
     Peer self = local.self();
     EpochStart start = EpochStart.found(self, local.config().modules());

@@ -58,7 +58,7 @@ public final class RepairSources {
         switch (attempt % CYCLE_LENGTH) {
           case 1 -> holdersAreLinked || mayConnect ? holder : null;
           case 3 -> holdersAreLinked || mayConnect ? roster.findMember(originId) : null;
-          case 4 -> mayConnect ? pickRandom(roster.getVoters()) : null;
+          case 4 -> mayConnect ? pickRandom(roster.getMembers()) : null;
           default -> null;
         };
     if (source == null || source.equals(roster.getSelf())) {
@@ -72,9 +72,9 @@ public final class RepairSources {
     return neighbors.stream().mapToLong(transport::getLastHeardNanos).max().orElse(Long.MIN_VALUE);
   }
 
-  /** Returns any voter, for a member whose neighbors have all failed. */
+  /** For a member whose neighbors have all failed. Its learners may be the only voters by now. */
   public Peer selectAnyVoter() {
-    return pickRandom(roster.getVoters());
+    return pickRandom(roster.getMembers());
   }
 
   private boolean isUsable(Peer neighbor) {

@@ -2,9 +2,11 @@ package org.baton.core.transfer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.baton.core.system.Checksums.computeChecksum;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.zip.CRC32C;
 import org.baton.api.Peer;
 import org.baton.core.platform.Platform;
 import org.baton.core.system.BulkChannel;
@@ -66,6 +67,10 @@ final class ChunkTransfer {
   private final Counters.Counter corruptChunks;
   private final Map<Content, Set<WaitingRequest>> waitingRequests = new LinkedHashMap<>();
   private final Map<Long, Download> downloads = new TreeMap<>();
+
+  /** Includes failed content, whose background deletion a shutdown can cancel. */
+  private final List<Content> openContents = new ArrayList<>();
+
   private long lastDownloadId;
 
   ChunkTransfer(ModuleContext context, LocalMember local, Executor protocolExecutor, Owner owner) {
@@ -85,6 +90,8 @@ final class ChunkTransfer {
   Content createContent(ContentKey key) {
     Content content = new Content(key, platform, protocolExecutor, this::onContentChanged);
     waitingRequests.put(content, new LinkedHashSet<>());
+    openContents.removeIf(Content::isClosed);
+    openContents.add(content);
     return content;
   }
 
@@ -106,7 +113,7 @@ final class ChunkTransfer {
 
   /** Deletes all content, on the calling thread. */
   void close() {
-    waitingRequests.keySet().forEach(Content::close);
+    openContents.forEach(Content::close);
     waitingRequests.clear();
     downloads.clear();
   }
@@ -228,11 +235,5 @@ final class ChunkTransfer {
   private @Nullable Download findDownload(Peer source, long downloadId) {
     Download download = downloads.get(downloadId);
     return download != null && download.getSource().equals(source) ? download : null;
-  }
-
-  private static int computeChecksum(byte[] chunk) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(chunk);
-    return (int) checksum.getValue();
   }
 }

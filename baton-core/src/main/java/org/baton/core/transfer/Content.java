@@ -169,6 +169,11 @@ final class Content {
     return new SpoolInputStream(spool, onClose);
   }
 
+  /** Tells whether the bytes are deleted, which after a failure happens in the background. */
+  boolean isClosed() {
+    return spool.isClosed();
+  }
+
   /** Deletes the bytes on the calling thread, which may block. */
   void close() {
     spool.close();

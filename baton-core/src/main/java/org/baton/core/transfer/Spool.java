@@ -86,6 +86,10 @@ final class Spool {
     }
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   /** Deletes the content. Blocks if it has a file. */
   synchronized void close() {
     closed = true;

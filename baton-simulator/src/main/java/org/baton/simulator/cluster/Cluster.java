@@ -27,6 +27,7 @@ import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.NodeDisk;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedNetwork;
+import org.baton.simulator.platform.SimulatedProcess;
 import org.baton.simulator.platform.Trace;
 import org.baton.simulator.platform.World;
 
@@ -239,6 +240,19 @@ public final class Cluster {
     }
   }
 
+  /** Starts every member as a founder that has all the others as seeds, within milliseconds. */
+  public void startAllAsFounders() {
+    world.getNetwork().addNodes(settings.memberCount());
+    List<String> seeds =
+        IntStream.range(0, settings.memberCount()).mapToObj(SimulatedNetwork::getAddress).toList();
+    for (int index = 0; index < settings.memberCount(); index++) {
+      SimulatedProcess process = startMember(index, seeds, true).getProcess();
+      process.pause();
+      schedule(random.nextNanos(0.01, 5), process::resume);
+      runFor(Duration.ofNanos(random.nextNanos(0.01, 2)));
+    }
+  }
+
   /** Starts a new incarnation at an existing node, or at the next unused one. */
   SimulatedMember startMember(int nodeIndex) {
     List<String> seeds =
@@ -247,13 +261,18 @@ public final class Cluster {
             .limit(32)
             .mapToObj(SimulatedNetwork::getAddress)
             .toList();
+    return startMember(nodeIndex, seeds, seeds.isEmpty());
+  }
+
+  SimulatedMember startMember(int nodeIndex, List<String> seeds, boolean founder) {
     MemberConfig config = settings.createConfig(nodeIndex, seeds);
     long id = random.getGenerator().nextLong() | 1;
+
     // One member in seven shares no memory with its host, like one in a container of its own.
     long sharedMemoryId = nodeIndex % 7 == 6 ? 0 : config.host().hashCode();
     Peer self =
         new Peer(id, config.name(), config.host(), config.advertisedAddress(), sharedMemoryId);
-    SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config);
+    SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config, founder);
     print(member, "starts");
     incarnations.add(member);
     if (nodeIndex == members.size()) {
@@ -281,7 +300,15 @@ public final class Cluster {
     boolean isJustified =
         termination.cause() == Termination.Cause.RESTARTED
             && new ProgressCheck(this).isMajorityLost(member);
-    if (evictionForbidden && !isJustified) {
+    if (termination.cause() == Termination.Cause.JOIN_TIMED_OUT) {
+      listActive().stream()
+          .filter(member::hasEarlierSeed)
+          .forEach(
+              seed ->
+                  reportViolation(
+                      "join_timeout",
+                      member + " timed out although its seed " + seed + " is a member"));
+    } else if (evictionForbidden && !isJustified) {
       reportViolation("no_false_eviction", member + " was evicted: " + termination.detail());
     }
     pendingRejoinCount++;

@@ -58,12 +58,28 @@ public final class FaultInjector {
     return cluster.startMember(member.getIndex());
   }
 
+  /** Restarts {@code member} as a founder, whose seeds are the addresses of {@code seeds}. */
+  public SimulatedMember restartAsFounder(SimulatedMember member, List<SimulatedMember> seeds) {
+    count("restart_as_founder", member);
+    record(Fault.Kind.RESTART, List.of(member.getIndex()));
+    return cluster.startMember(member.getIndex(), listAddresses(seeds), true);
+  }
+
+  /** Starts a member at a new address, whose seeds are the addresses of {@code seeds}. */
+  public SimulatedMember joinThrough(List<SimulatedMember> seeds) {
+    return cluster.startMember(recordJoin(), listAddresses(seeds), false);
+  }
+
   /** Starts a member at a new address. */
   public SimulatedMember join() {
+    return cluster.startMember(recordJoin());
+  }
+
+  private int recordJoin() {
     int nodeIndex = cluster.getMembers().size();
     count("join", "m" + nodeIndex);
     record(Fault.Kind.JOIN, List.of(nodeIndex));
-    return cluster.startMember(nodeIndex);
+    return nodeIndex;
   }
 
   public void leave(SimulatedMember member) {
@@ -348,6 +364,10 @@ public final class FaultInjector {
 
   private void record(Fault.Kind kind, List<Integer> nodes) {
     log.add(Fault.of(cluster.getWorld().getNanos(), kind, nodes));
+  }
+
+  private static List<String> listAddresses(List<SimulatedMember> members) {
+    return members.stream().map(member -> member.getSelf().address()).toList();
   }
 
   private static List<Integer> listIndexes(List<SimulatedMember> members) {

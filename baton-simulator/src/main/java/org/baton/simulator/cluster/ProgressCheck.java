@@ -7,10 +7,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.api.SwapRecord;
+import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.checker.Invariant;
 
@@ -19,6 +21,7 @@ public final class ProgressCheck {
   /** The states in which a correct group can end. */
   enum Ending {
     CONVERGED,
+    LAST_MEMBER_LEFT,
     MAJORITY_CRASHED,
     MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED
   }
@@ -45,26 +48,25 @@ public final class ProgressCheck {
 
   /**
    * Demands that the group converges and then accepts a message from every member. If crashes have
-   * destroyed the majority of its view, demands that it accepts nothing instead.
+   * destroyed the majority of its view, or its only member has left, demands that it accepts
+   * nothing instead.
    */
   Ending demandProgress() {
     long lossDeadlineNanos = cluster.getWorld().getNanos() + MAJORITY_LOSS_TIMEOUT.toNanos();
     cluster.runUntil(
         () ->
             findObstacle().isEmpty()
-                || (cluster.getWorld().getNanos() >= lossDeadlineNanos && isMajorityLost()),
+                || (cluster.getWorld().getNanos() >= lossDeadlineNanos && hasGroupEnded()),
         CONVERGENCE_TIMEOUT);
     if (findObstacle().isPresent()) {
-      if (!isMajorityLost()) {
+      if (!hasGroupEnded()) {
         throw abortWithoutProgress();
       }
       demandRefusals();
-      View lastAnnounced =
-          cluster.getIncarnations().stream()
-              .map(member -> member.getApplication().getView())
-              .max(Comparator.comparingLong(View::id))
-              .orElseThrow();
-      return hasCrashedMajority(lastAnnounced)
+      if (hasLastMemberLeft()) {
+        return Ending.LAST_MEMBER_LEFT;
+      }
+      return hasCrashedMajority(getLastAnnouncedView())
           ? Ending.MAJORITY_CRASHED
           : Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED;
     }
@@ -78,6 +80,25 @@ public final class ProgressCheck {
     }
     awaitConvergence();
     return Ending.CONVERGED;
+  }
+
+  private boolean hasGroupEnded() {
+    return isMajorityLost() || hasLastMemberLeft();
+  }
+
+  private boolean hasLastMemberLeft() {
+    List<Peer> members = getLastAnnouncedView().members();
+    return cluster.getIncarnations().stream()
+        .filter(member -> members.equals(List.of(member.getSelf())))
+        .flatMap(member -> Stream.ofNullable(member.getApplication().getTermination()))
+        .anyMatch(termination -> termination.cause() == Termination.Cause.LEFT);
+  }
+
+  private View getLastAnnouncedView() {
+    return cluster.getIncarnations().stream()
+        .map(member -> member.getApplication().getView())
+        .max(Comparator.comparingLong(View::id))
+        .orElseThrow();
   }
 
   private void demandRefusals() {

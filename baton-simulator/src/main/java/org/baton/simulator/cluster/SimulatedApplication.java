@@ -31,7 +31,7 @@ public final class SimulatedApplication implements Application {
   private long lastIndex;
   private long messageCostNanos;
   private long maxLatencyNanos;
-  private boolean joined;
+  private long joinNanos = Long.MAX_VALUE;
 
   SimulatedApplication(Cluster cluster, SimulatedMember member) {
     this.cluster = cluster;
@@ -39,7 +39,11 @@ public final class SimulatedApplication implements Application {
   }
 
   public boolean hasJoined() {
-    return joined;
+    return joinNanos != Long.MAX_VALUE;
+  }
+
+  long getJoinNanos() {
+    return joinNanos;
   }
 
   public View getView() {
@@ -96,8 +100,8 @@ public final class SimulatedApplication implements Application {
   public void onView(View newView) {
     view = newView;
     cluster.print(member, view);
-    if (!joined && view.members().contains(member.getSelf())) {
-      joined = true;
+    if (!hasJoined() && view.members().contains(member.getSelf())) {
+      joinNanos = cluster.getWorld().getNanos();
       cluster.onJoined(member);
     }
     cluster.reportMilestone(Milestone.VIEW_INSTALLED, member);

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** One incarnation of a member: the production {@link StackMember}, its process and its history. */
 public final class SimulatedMember {
   private final Cluster cluster;
+  private final List<String> seeds;
+  private final long startNanos;
   private final SimulatedProcess process;
   private final MemoryHistorySink sink = new MemoryHistorySink();
   private final HistoryRecorder recorder;
@@ -43,8 +45,9 @@ public final class SimulatedMember {
   private long sentSequence;
   private boolean leaving;
 
-  /** Founds the group if {@code config} has no seeds. */
-  SimulatedMember(Cluster cluster, int nodeIndex, Peer self, MemberConfig config) {
+  SimulatedMember(Cluster cluster, int nodeIndex, Peer self, MemberConfig config, boolean founder) {
+    seeds = config.seeds();
+    startNanos = cluster.getWorld().getNanos();
     this.cluster = cluster;
     process =
         new SimulatedProcess(
@@ -57,7 +60,7 @@ public final class SimulatedMember {
     application = new SimulatedApplication(cluster, this);
     Application callbacks = new CrashFilter(recorder.wrap(application));
     member =
-        config.seeds().isEmpty()
+        founder
             ? StackMember.found(self, config, callbacks, process)
             : StackMember.join(self, config, callbacks, process);
     recorder.attach(member);
@@ -169,6 +172,12 @@ public final class SimulatedMember {
     return hasPendingRequest()
         ? Optional.of(this + " has a swap without result")
         : Optional.empty();
+  }
+
+  /** Tells whether {@code other} is one of this member's seeds, and had joined at its start. */
+  boolean hasEarlierSeed(SimulatedMember other) {
+    return seeds.contains(other.getSelf().address())
+        && other.application.getJoinNanos() <= startNanos;
   }
 
   boolean hasPendingRequest() {

@@ -48,7 +48,12 @@ public final class Simulation {
 
   /** Runs {@code script} on a group whose initial view is complete. Call it once. */
   public Outcome run(Consumer<Cluster> script) {
-    world.getTrace().captureLogs(() -> runAndCheck(script));
+    return run(Cluster::startInitialMembers, script);
+  }
+
+  /** Like {@link #run(Consumer)}, but {@code startup} starts the initial members. */
+  public Outcome run(Consumer<Cluster> startup, Consumer<Cluster> script) {
+    world.getTrace().captureLogs(() -> runAndCheck(startup, script));
     return new Outcome(
         seed, cluster.getViolations(), cluster.getTotals(), world.getTrace().getHash());
   }
@@ -62,8 +67,8 @@ public final class Simulation {
     return world.getCurrentExecution();
   }
 
-  private void runAndCheck(Consumer<Cluster> script) {
-    runStep(() -> runAndDrain(script));
+  private void runAndCheck(Consumer<Cluster> startup, Consumer<Cluster> script) {
+    runStep(() -> runAndDrain(startup, script));
     runStep(this::checkHistories);
     runStep(this::countActivity);
     runStep(this::checkShutdown);
@@ -79,9 +84,9 @@ public final class Simulation {
     }
   }
 
-  private void runAndDrain(Consumer<Cluster> script) {
+  private void runAndDrain(Consumer<Cluster> startup, Consumer<Cluster> script) {
     ProgressCheck progress = new ProgressCheck(cluster);
-    cluster.startInitialMembers();
+    startup.accept(cluster);
     progress.awaitConvergence();
     startNanos = world.getNanos();
     script.accept(cluster);

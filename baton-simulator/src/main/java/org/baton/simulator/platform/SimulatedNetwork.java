@@ -75,6 +75,11 @@ public final class SimulatedNetwork {
     return "node" + nodeIndex + ":7800";
   }
 
+  /** Makes the first {@code nodeCount} addresses refuse connections while nothing listens. */
+  public void addNodes(int nodeCount) {
+    getNode(nodeCount - 1);
+  }
+
   public NetworkConditions getConditions() {
     return conditions;
   }

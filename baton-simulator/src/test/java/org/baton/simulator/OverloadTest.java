@@ -1,0 +1,112 @@
+package org.baton.simulator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.api.Member;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.SeededRandom;
+import org.junit.jupiter.api.Test;
+
+/** Overload slows the senders down. It neither shrinks the view nor stops the group. */
+final class OverloadTest {
+  private static final Duration FOREVER = Duration.ofHours(1);
+
+  private static void runScript(int memberCount, Consumer<Cluster> script) {
+    Scripts.assertPasses(1, ClusterSettings.of(memberCount).withBuffers(2 << 20, 4 << 20), script);
+  }
+
+  /** Offers 60 messages/s of 50 kB to applications that consume 26 to 50. */
+  private static void startOverload(Cluster cluster) {
+    cluster.getWorkload().stop();
+    SeededRandom random = cluster.getWorld().splitRandom();
+    SimulatedMember sender = Scripts.getLeader(cluster);
+    for (int index = 0; index < 60 * 15; index++) {
+      cluster.schedule(SECONDS.toNanos(index) / 60, () -> sender.send(random.nextBytes(50_000)));
+    }
+    cluster.getMembers().forEach(member -> limitConsumer(cluster, member));
+  }
+
+  private static void limitConsumer(Cluster cluster, SimulatedMember member) {
+    cluster
+        .getFaults()
+        .slowConsumer(member, Duration.ofMillis(20 + 2L * member.getIndex()), FOREVER);
+  }
+
+  @Test
+  void sustainedOverloadOfUnequalMembersEvictsNobody() {
+    runScript(
+        10,
+        cluster -> {
+          cluster.forbidEvictions();
+          startOverload(cluster);
+          cluster.runFor(Duration.ofSeconds(15));
+        });
+  }
+
+  /** With the joiner outside the view, one side would have a majority, and evict the other. */
+  @Test
+  void joinCompletesUnderOverloadAndAnEvenPartitionThenEvictsNobody() {
+    runScript(
+        7,
+        cluster -> {
+          cluster.forbidEvictions();
+          startOverload(cluster);
+          cluster.runFor(Duration.ofSeconds(1));
+          SimulatedMember joiner = cluster.getFaults().join();
+          limitConsumer(cluster, joiner);
+          cluster.runFor(Duration.ofSeconds(10));
+          assertThat(Scripts.getLeader(cluster).getStatus().view().members()).hasSize(8);
+
+          cluster
+              .getFaults()
+              .partition(cluster.getMembers().subList(0, 4), false, Duration.ofSeconds(9));
+          cluster.runFor(Duration.ofSeconds(20));
+        });
+  }
+
+  @Test
+  void hungConsumerIsEvictedDuringOverload() {
+    runScript(
+        5,
+        cluster -> {
+          SimulatedMember hung = Scripts.listOrdinary(cluster).getFirst();
+          cluster.getFaults().blockConsumer(hung, FOREVER);
+          startOverload(cluster);
+          cluster.runFor(Duration.ofSeconds(20));
+          assertThat(Scripts.getLeader(cluster).getStatus().departures())
+              .singleElement()
+              .satisfies(departure -> assertThat(departure.member()).isEqualTo(hung.getSelf()));
+        });
+  }
+
+  /** Each copy of the block occupies the sender's link for 50 ms, or five repair timeouts. */
+  @Test
+  void repairOfLargeBlocksDoesNotFloodASlowLink() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(10)
+            .withModules(List.of(ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "direct"))),
+        cluster -> {
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(new NetworkConditions(200_000, 100_000, 20_000_000, 0, 0, 0, true));
+          SimulatedMember sender = Scripts.getLeader(cluster);
+          sender.send(cluster.getWorld().splitRandom().nextBytes(Member.MAX_MESSAGE_BYTES));
+          sender.send(cluster.getWorld().splitRandom().nextBytes(Member.MAX_MESSAGE_BYTES));
+          cluster.runFor(Duration.ofSeconds(8));
+          assertThat(sender.getStatus().hasMajority()).isTrue();
+          assertThat(Duration.ofNanos(sender.getApplication().takeMaxLatencyNanos()))
+              .isLessThan(Duration.ofSeconds(2));
+        });
+  }
+}
