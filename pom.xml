@@ -30,8 +30,9 @@
     <module>baton-cli</module>
     <module>baton-distribution</module>
     <module>baton-blackbox</module>
-    <!-- Aggregated, not inherited: it gets baton-spi from this build, without "mvn install". -->
+    <!-- Aggregated, not inherited: they get Baton from this build, without "mvn install". -->
     <module>examples/chain-order</module>
+    <module>examples/order-book</module>
   </modules>
 
   <properties>

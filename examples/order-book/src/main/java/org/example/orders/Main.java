@@ -1,0 +1,74 @@
+package org.example.orders;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.MemberConfig;
+import org.example.orders.Replica.Execution;
+
+/** A gateway that reads commands from standard input. */
+final class Main {
+  private static final String GROUP = "order-book";
+
+  private Main() {}
+
+  static void main(String[] arguments) throws InterruptedException {
+    if (arguments.length < 2) {
+      System.err.println("usage: order-book DIRECTORY HOST:PORT [SEED_HOST:PORT ...]");
+      System.exit(2);
+    }
+    List<String> seeds = List.of(arguments).subList(2, arguments.length);
+    try {
+      runGateway(createConfig(Path.of(arguments[0]), arguments[1], seeds));
+    } catch (RuntimeException e) {
+      System.err.println("order-book: " + e.getMessage());
+      System.exit(1);
+    }
+  }
+
+  private static MemberConfig createConfig(Path directory, String address, List<String> seeds) {
+    Path credentialsDirectory = directory.resolve("credentials");
+    if (seeds.isEmpty() && Files.notExists(credentialsDirectory)) {
+      Baton.createCredentials(credentialsDirectory, GROUP);
+    }
+    return MemberConfig.builder(GROUP, address)
+        .seeds(seeds)
+        .credentials(Credentials.inDirectory(credentialsDirectory, "member"))
+        .dataDirectory(directory.resolve(address.replace(':', '-')))
+        .build();
+  }
+
+  private static void runGateway(MemberConfig config) throws InterruptedException {
+    try (var gateway = new OrderGateway(config, config.seeds().isEmpty(), Main::printExecution)) {
+      printBook(gateway);
+      IO.println("commands: buy QUANTITY PRICE, sell QUANTITY PRICE, cancel ORDER_ID, book");
+      for (String line = IO.readln(); line != null; line = IO.readln()) {
+        runCommand(gateway, line.strip());
+      }
+      gateway.getMember().leave().join();
+    }
+  }
+
+  private static void runCommand(OrderGateway gateway, String line) throws InterruptedException {
+    try {
+      if (line.equalsIgnoreCase("book")) {
+        printBook(gateway);
+      } else if (!line.isEmpty()) {
+        IO.println(gateway.submitCommand(Command.parse(line)));
+      }
+    } catch (IllegalArgumentException e) {
+      System.err.println(e.getMessage());
+    }
+  }
+
+  private static void printBook(OrderGateway gateway) throws InterruptedException {
+    IO.println("book " + gateway.listOrders());
+  }
+
+  private static void printExecution(Execution execution) {
+    IO.println(execution.index() + ": " + execution.command());
+    execution.trades().forEach(trade -> IO.println("  " + trade));
+  }
+}

@@ -1,0 +1,106 @@
+package org.example.orders;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.example.orders.Command.Cancel;
+import org.example.orders.Command.LimitOrder;
+import org.example.orders.Command.Side;
+
+/**
+ * A limit order book with price-time priority. It is deterministic, so books that execute the same
+ * commands in the same order are identical. It does not depend on Baton.
+ */
+final class OrderBook {
+  /** {@code order} has the quantity that is not filled yet. */
+  record RestingOrder(long id, LimitOrder order) {
+    static RestingOrder parse(String line) {
+      String[] fields = line.split(": ", 2);
+      return new RestingOrder(Long.parseLong(fields[0]), (LimitOrder) Command.parse(fields[1]));
+    }
+
+    /** The best price of a side has the lowest rank. */
+    long getPriceRank() {
+      return order.side() == Side.BUY ? -order.price() : order.price();
+    }
+
+    @Override
+    public String toString() {
+      return id + ": " + order;
+    }
+  }
+
+  record Trade(long makerId, long takerId, long quantity, long price) {}
+
+  private static final Comparator<RestingOrder> PRIORITY =
+      comparingLong(RestingOrder::getPriceRank).thenComparingLong(RestingOrder::id);
+
+  private final TreeSet<RestingOrder> bids = new TreeSet<>(PRIORITY);
+  private final TreeSet<RestingOrder> asks = new TreeSet<>(PRIORITY);
+  private final Map<Long, RestingOrder> ordersById = new HashMap<>();
+
+  /** {@code id} increases with every command, and becomes the id of a new order. */
+  List<Trade> executeCommand(long id, Command command) {
+    return switch (command) {
+      case LimitOrder order -> matchOrder(id, order);
+      case Cancel(long orderId) -> {
+        removeOrder(orderId);
+        yield List.of();
+      }
+    };
+  }
+
+  /** Returns a copy, from the highest price to the lowest. */
+  List<RestingOrder> listOrders() {
+    return Stream.concat(asks.reversed().stream(), bids.stream()).toList();
+  }
+
+  /** Adds an order without matching it. */
+  void addOrder(RestingOrder resting) {
+    ordersById.put(resting.id(), resting);
+    getQueue(resting.order().side()).add(resting);
+  }
+
+  private List<Trade> matchOrder(long takerId, LimitOrder taker) {
+    TreeSet<RestingOrder> makers = taker.side() == Side.BUY ? asks : bids;
+    List<Trade> trades = new ArrayList<>();
+    long openQuantity = taker.quantity();
+    while (openQuantity > 0 && !makers.isEmpty()) {
+      long makerId = makers.first().id();
+      LimitOrder maker = makers.first().order();
+      if (!taker.acceptsPrice(maker.price())) {
+        break;
+      }
+      long quantity = Math.min(openQuantity, maker.quantity());
+      trades.add(new Trade(makerId, takerId, quantity, maker.price()));
+      openQuantity -= quantity;
+      removeOrder(makerId);
+      addRemainder(makerId, maker, maker.quantity() - quantity);
+    }
+    addRemainder(takerId, taker, openQuantity);
+    return trades;
+  }
+
+  private void addRemainder(long id, LimitOrder order, long openQuantity) {
+    if (openQuantity > 0) {
+      addOrder(new RestingOrder(id, order.withQuantity(openQuantity)));
+    }
+  }
+
+  private void removeOrder(long id) {
+    RestingOrder resting = ordersById.remove(id);
+    if (resting != null) {
+      getQueue(resting.order().side()).remove(resting);
+    }
+  }
+
+  private TreeSet<RestingOrder> getQueue(Side side) {
+    return side == Side.BUY ? bids : asks;
+  }
+}

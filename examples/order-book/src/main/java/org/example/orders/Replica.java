@@ -1,0 +1,76 @@
+package org.example.orders;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.api.Application;
+import org.baton.api.Message;
+import org.baton.api.Snapshot;
+import org.baton.api.Termination;
+import org.example.orders.OrderBook.RestingOrder;
+import org.example.orders.OrderBook.Trade;
+
+/** The book of one incarnation of a member. Only delivered messages change it. */
+final class Replica implements Application {
+  /** {@code index} is the command's position in the group's order, and a new order's id. */
+  record Execution(long index, Command command, List<Trade> trades) {}
+
+  private static final System.Logger LOG = System.getLogger(Replica.class.getName());
+
+  private final OrderBook book = new OrderBook();
+  private final Consumer<Execution> executionListener;
+  private final Consumer<Termination> terminationListener;
+
+  Replica(Consumer<Execution> executionListener, Consumer<Termination> terminationListener) {
+    this.executionListener = executionListener;
+    this.terminationListener = terminationListener;
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    Command command;
+    try {
+      command = Command.parse(UTF_8.decode(message.payload()).toString());
+    } catch (IllegalArgumentException _) {
+      // Every member delivers this message, so an exception would terminate all of them.
+      LOG.log(Level.WARNING, "Ignoring message {0}: it is not a command", message.index());
+      return;
+    }
+    executionListener.accept(executeCommand(message.index(), command));
+  }
+
+  /** Copies the orders now, because Baton writes the snapshot while the book changes. */
+  @Override
+  public Snapshot takeSnapshot() {
+    List<RestingOrder> orders = listOrders();
+    return output -> {
+      for (RestingOrder order : orders) {
+        output.write((order + "\n").getBytes(UTF_8));
+      }
+    };
+  }
+
+  @Override
+  public synchronized void restore(long index, InputStream snapshot) {
+    var reader = new BufferedReader(new InputStreamReader(snapshot, UTF_8));
+    reader.lines().map(RestingOrder::parse).forEach(book::addOrder);
+  }
+
+  @Override
+  public void onTerminated(Termination termination) {
+    terminationListener.accept(termination);
+  }
+
+  synchronized List<RestingOrder> listOrders() {
+    return book.listOrders();
+  }
+
+  private synchronized Execution executeCommand(long index, Command command) {
+    return new Execution(index, command, book.executeCommand(index, command));
+  }
+}
