@@ -29,6 +29,10 @@
       <artifactId>baton-scenario</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-socket</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

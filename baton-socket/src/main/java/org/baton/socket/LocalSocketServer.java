@@ -70,6 +70,7 @@ public final class LocalSocketServer implements AutoCloseable {
 
   /** Completes with the next client. Call it when the previous client's member has terminated. */
   public CompletableFuture<ClientSession> acceptSession() {
+    LOG.info("Waiting for a client on {}", path);
     var session = new CompletableFuture<ClientSession>();
     acceptRequests.add(session);
     return session;

@@ -2,6 +2,7 @@ package org.baton.cli.daemon;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
@@ -11,11 +12,14 @@ import org.baton.api.MemberConfig;
  * incarnation of the member, and stays open across rejoins.
  */
 public interface DaemonService extends AutoCloseable {
+  /** The application of one incarnation. The member leaves when {@code disconnected} completes. */
+  record Client(Application application, CompletableFuture<?> disconnected) {}
+
   /**
-   * Returns the callbacks for the next incarnation. They can run before {@link #attach}. At most
-   * one service of a daemon has callbacks, because a member has one snapshot.
+   * Returns the client that the next incarnation waits for. Its callbacks can run before {@link
+   * #attach}. At most one service of a daemon has clients, because a member has one snapshot.
    */
-  default Optional<Application> createApplication() {
+  default Optional<CompletableFuture<Client>> acceptClient() {
     return Optional.empty();
   }
 

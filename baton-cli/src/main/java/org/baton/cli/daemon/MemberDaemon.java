@@ -10,12 +10,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
+import org.baton.cli.daemon.DaemonService.Client;
 import org.baton.core.text.PlainText;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 /** Runs one member after another on the same address, until a stop is requested or one fails. */
 public final class MemberDaemon implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberDaemon.class);
+  private static final Termination BLOCKED_TERMINATION =
+      new Termination(Termination.Cause.CLOSED, "its client has stopped reading");
 
   private final MemberConfig initialConfig;
   private final double rate;
@@ -52,24 +54,33 @@ public final class MemberDaemon implements AutoCloseable {
   /** Returns the cause of the failure, or empty after a requested stop. */
   public Optional<String> run(boolean found) {
     MemberConfig config = initialConfig;
-    for (boolean isFounder = found; ; isFounder = false) {
-      var incarnation = new Incarnation(createApplication());
+    boolean isFounder = found;
+    while (isFounder || !config.seeds().isEmpty() || config.dataDirectory().isPresent()) {
+      CompletableFuture<Client> client = acceptClient();
+      CompletableFuture.anyOf(client, stopRequested).join();
+      if (stopRequested.isDone()) {
+        return Optional.empty();
+      }
+      var incarnation = new Incarnation(client.join().application());
       try (Member member =
           isFounder ? Baton.found(config, incarnation) : Baton.join(config, incarnation)) {
         services.forEach(service -> service.attach(member));
-        serve(member, incarnation);
-        if (stopRequested.isDone()) {
-          leaveGroup(member, incarnation);
-          return Optional.empty();
-        }
-        Termination termination = incarnation.termination.join();
-        if (!termination.shouldRejoin()) {
-          return Optional.of(termination.detail());
-        }
-        LOGGER.warn("Rejoining as a new member: {}", PlainText.escape(termination.detail()));
+        serve(member, incarnation, client.join());
+        leaveGroup(member, incarnation);
         config = createRejoinConfig(config, member.getSelf(), incarnation.members);
       }
+      if (stopRequested.isDone()) {
+        return Optional.empty();
+      }
+      Termination termination = incarnation.termination.getNow(BLOCKED_TERMINATION);
+      if (termination.cause() == Termination.Cause.FAILED) {
+        return Optional.of(termination.detail());
+      }
+      LOGGER.warn("Rejoining as a new member: {}", PlainText.escape(termination.detail()));
+      // A founder's client can disconnect before the first view.
+      isFounder &= incarnation.members.isEmpty();
     }
+    return Optional.of("the memory-only group has ended, because its last member has left");
   }
 
   @Override
@@ -77,18 +88,18 @@ public final class MemberDaemon implements AutoCloseable {
     services.reversed().forEach(DaemonService::close);
   }
 
-  private Application createApplication() {
-    List<Application> applications =
-        services.stream().flatMap(service -> service.createApplication().stream()).toList();
-    if (applications.size() > 1) {
-      throw new IllegalStateException("several services have an application: " + applications);
-    }
-    return applications.isEmpty() ? _ -> {} : applications.getFirst();
+  /** Without a service that has clients, the application has no state and never disconnects. */
+  private CompletableFuture<Client> acceptClient() {
+    return services.stream()
+        .flatMap(service -> service.acceptClient().stream())
+        .findFirst()
+        .orElse(CompletableFuture.completedFuture(new Client(_ -> {}, new CompletableFuture<>())));
   }
 
-  /** Returns when the member has terminated or a stop is requested. */
-  private void serve(Member member, Incarnation incarnation) {
-    CompletableFuture<?> end = CompletableFuture.anyOf(incarnation.termination, stopRequested);
+  /** Returns when the member has terminated or has to leave. */
+  private void serve(Member member, Incarnation incarnation, Client client) {
+    CompletableFuture<?> end =
+        CompletableFuture.anyOf(incarnation.termination, stopRequested, client.disconnected());
     CompletableFuture<Boolean> joined = member.whenJoined().handle((_, error) -> error == null);
     CompletableFuture.anyOf(joined, end).join();
     if (joined.getNow(false)) {

@@ -16,6 +16,7 @@ import org.baton.cli.config.ConfigFile;
 import org.baton.cli.config.Units.DurationConverter;
 import org.baton.cli.daemon.DaemonService;
 import org.baton.cli.daemon.MemberDaemon;
+import org.baton.cli.daemon.SocketOptions;
 import org.baton.cli.daemon.SyntheticLoad;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,6 +57,7 @@ public final class MemberCommand implements Callable<Integer> {
   private boolean checkOnly;
 
   @Mixin private MemberOptions options;
+  @Mixin private SocketOptions socket;
 
   @SuppressWarnings("UnusedVariable") // listServiceFactories finds it.
   @Mixin
@@ -129,6 +131,10 @@ public final class MemberCommand implements Callable<Integer> {
 
   private MemberConfig validateSettings() {
     SyntheticLoad.checkRate(rate);
+    if (rate > 0 && socket.isEnabled()) {
+      throw new IllegalArgumentException(
+          "--rate conflicts with --socket, whose client must be the member's only sender");
+    }
     MemberConfig config = options.createConfig();
     listServiceFactories().forEach(factory -> factory.validate(config));
     return config;

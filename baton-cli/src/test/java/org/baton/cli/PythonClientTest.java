@@ -1,0 +1,44 @@
+package org.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the tests in {@code clients/python} against daemons from this build. */
+class PythonClientTest {
+  @Test
+  void pythonTestsPass(@TempDir Path directory) throws Exception {
+    Path home = Path.of(System.getProperty("baton.home"));
+    Path log = directory.resolve("output.log");
+    List<String> batonCommand =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + home.resolve("bin/jvm.options"),
+            "-XX:TieredStopAtLevel=1",
+            "--class-path=" + System.getProperty("java.class.path"),
+            BatonCommand.class.getName());
+    ProcessBuilder builder =
+        new ProcessBuilder("python3", "-B", "-m", "unittest")
+            .directory(home.resolve("clients/python").toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    builder.environment().put("BATON_COMMAND", new JsonMapper().writeValueAsString(batonCommand));
+
+    Process python = builder.start();
+    try {
+      boolean hasPassed = python.waitFor(Duration.ofMinutes(5)) && python.exitValue() == 0;
+      String output = Files.readString(log);
+      assertThat(hasPassed).as("%s", output).isTrue();
+      assertThat(output).doesNotContain("Ran 0 tests");
+    } finally {
+      python.descendants().forEach(ProcessHandle::destroyForcibly);
+      python.destroyForcibly();
+    }
+  }
+}

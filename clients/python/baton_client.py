@@ -1,0 +1,387 @@
+"""A client of `baton member --socket`. See docs/local-socket.md.
+
+It needs Python 3.11 and nothing else. A Member starts no thread, and is not thread-safe.
+"""
+
+import os
+import select
+import socket
+import struct
+import time
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from enum import IntEnum
+from typing import NamedTuple, Self
+
+PROTOCOL_VERSION = 1
+MAX_MESSAGE_BYTES = 1 << 20
+
+_HEADER = struct.Struct(">IB")
+_MESSAGE_FIELDS = struct.Struct(">QQQ")
+_U32 = struct.Struct(">I")
+_U64 = struct.Struct(">Q")
+_CHUNK_BYTES = 256 << 10
+# A message takes this many bytes of the member's send buffer, beside its payload.
+_SEND_OVERHEAD_BYTES = 4
+
+
+class _FrameType(IntEnum):
+    HELLO = 1
+    SEND = 2
+    RESOLVE = 3
+    GET_STATUS = 4
+    SNAPSHOT_CHUNK = 5
+    SNAPSHOT_END = 6
+    SNAPSHOT_FAILED = 7
+    ERROR = 64
+    WELCOME = 65
+    MESSAGE = 66
+    VIEW = 67
+    ACCEPTED = 68
+    REFUSED = 69
+    RESOLVED = 70
+    STATUS = 71
+    SNAPSHOT_REQUEST = 72
+    RESTORE_CHUNK = 73
+    RESTORE_END = 74
+    RESTART = 75
+    TERMINATED = 76
+
+
+class BatonError(Exception):
+    """The connection has ended. `code` is the daemon's error code, or DISCONNECTED."""
+
+    def __init__(self, code: str, detail: str) -> None:
+        super().__init__(f"{code}: {detail}")
+        self.code = code
+
+
+class Peer(NamedTuple):
+    id: int
+    name: str
+    host: str
+    address: str
+
+
+class MessageId(NamedTuple):
+    sender_id: int
+    sequence: int
+
+
+class Message(NamedTuple):
+    delivery_index: int
+    sender_id: int
+    sequence: int
+    payload: bytes
+
+
+class View(NamedTuple):
+    id: int
+    last_index: int
+    members: list[Peer]
+
+
+class Accepted(NamedTuple):
+    """Every send up to `sequence` is accepted."""
+
+    sequence: int
+
+
+class Refused(NamedTuple):
+    """No member delivers these sends. The next sends reuse their sequence numbers."""
+
+    sequences: range
+    reason: str
+
+
+class Resolved(NamedTuple):
+    message_id: MessageId
+    resolution: str
+
+
+class Status(NamedTuple):
+    has_majority: bool
+    ordered_index: int
+    durable_index: int
+
+
+class SnapshotRequest(NamedTuple):
+    """Capture the state before the next event, and pass it to Member.send_snapshot."""
+
+    request_id: int
+
+
+class Restore(NamedTuple):
+    """Replace the state. The next message has the index `last_index + 1`."""
+
+    last_index: int
+    snapshot: bytes
+
+
+class Restart(NamedTuple):
+    generation: int
+    recovered_index: int
+    forced: bool
+
+
+class Terminated(NamedTuple):
+    """The last event. Connect again to join as a new member."""
+
+    cause: str
+    detail: str
+
+
+Delivery = Message | View | SnapshotRequest | Restore | Restart | Terminated
+Reply = Accepted | Refused | Resolved | Status
+Event = Delivery | Reply
+
+
+class _FieldReader:
+    def __init__(self, body: bytes) -> None:
+        self._body = body
+        self._offset = 0
+
+    def read_bytes(self, byte_count: int) -> bytes:
+        start = self._offset
+        self._offset += byte_count
+        if self._offset > len(self._body):
+            raise ValueError(f"a field ends at offset {self._offset} of {len(self._body)} bytes")
+        return self._body[start : self._offset]
+
+    def read_bool(self) -> bool:
+        return self.read_bytes(1) != b"\0"
+
+    def read_u32(self) -> int:
+        return int.from_bytes(self.read_bytes(4))
+
+    def read_u64(self) -> int:
+        return int.from_bytes(self.read_bytes(8))
+
+    def read_string(self) -> str:
+        return self.read_bytes(self.read_u32()).decode()
+
+    def read_peer(self) -> Peer:
+        return Peer(self.read_u64(), self.read_string(), self.read_string(), self.read_string())
+
+
+def _encode_string(text: str) -> bytes:
+    encoded = text.encode()
+    return _U32.pack(len(encoded)) + encoded
+
+
+class _Connection:
+    """Frames on a buffered socket."""
+
+    def __init__(self, connected_socket: socket.socket) -> None:
+        self._socket = connected_socket
+        self._poller = select.poll()
+        self._poller.register(connected_socket, select.POLLIN)
+        self._input = b""
+        self._offset = 0
+        self._output = bytearray()
+
+    def write_frame(self, frame_type: _FrameType, body: bytes, *, flush: bool = True) -> None:
+        self._output += _HEADER.pack(len(body), frame_type) + body
+        if flush or len(self._output) >= _CHUNK_BYTES:
+            self.flush()
+
+    def flush(self) -> None:
+        output, self._output = self._output, bytearray()
+        # The frames that remain to be read say why the daemon has closed the connection.
+        with suppress(ConnectionError):
+            self._socket.sendall(output)
+
+    def read_frame(self, timeout: float | None) -> tuple[int, bytes] | None:
+        """Return the type and the body, or None after `timeout` seconds."""
+        deadline = None
+        while True:
+            body_offset = self._offset + _HEADER.size
+            if body_offset <= len(self._input):
+                body_bytes, frame_type = _HEADER.unpack_from(self._input, self._offset)
+                end_offset = body_offset + body_bytes
+                if end_offset <= len(self._input):
+                    self._offset = end_offset
+                    return frame_type, self._input[body_offset:end_offset]
+            if self._output:
+                self.flush()
+            if timeout is not None:
+                deadline = deadline or time.monotonic() + timeout
+                if not self._poller.poll(max(0, deadline - time.monotonic()) * 1000):
+                    return None
+            self._fill_input()
+
+    def _fill_input(self) -> None:
+        received = b""
+        with suppress(ConnectionError):
+            received = self._socket.recv(_CHUNK_BYTES)
+        if not received:
+            raise BatonError("DISCONNECTED", "the daemon has closed the connection")
+        self._input = self._input[self._offset :] + received
+        self._offset = 0
+
+
+class Member:
+    """One connection, and so one incarnation of a group member.
+
+    With `has_state`, handle Restore and answer every SnapshotRequest. Send only after a View that
+    contains `peer`; `has_joined` is true from then on.
+    """
+
+    def __init__(self, path: str | os.PathLike[str], group: str, *, has_state: bool = True) -> None:
+        self._socket = socket.socket(socket.AF_UNIX)
+        try:
+            self._socket.connect(os.fspath(path))
+            self._connection = _Connection(self._socket)
+            welcome = self._exchange_hello(group, has_state)
+        except BaseException:
+            self.close()
+            raise
+        self.peer = welcome.read_peer()
+        self.has_joined = False
+        self._free_bytes = welcome.read_u32()
+        self._accepted_sequence = 0
+        self._pending_sizes: deque[int] = deque()
+        self._restore_chunks: list[bytes] = []
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Iterator[Event]:
+        """Yield the events up to and including Terminated."""
+        while (event := self.receive_event()) is not None:
+            yield event
+            if isinstance(event, Terminated):
+                return
+
+    def receive_event(self, timeout: float | None = None) -> Event | None:
+        """Return the next event, or None after `timeout` seconds without a frame."""
+        while frame := self._connection.read_frame(timeout):
+            frame_type, body = frame
+            if frame_type == _FrameType.MESSAGE:
+                index, sender_id, sequence = _MESSAGE_FIELDS.unpack_from(body)
+                return Message(index, sender_id, sequence, body[_MESSAGE_FIELDS.size :])
+            if frame_type != _FrameType.RESTORE_CHUNK:
+                return self._decode_event(frame_type, _FieldReader(body))
+            self._restore_chunks.append(body)
+        return None
+
+    def has_capacity(self, payload_bytes: int) -> bool:
+        """Tell whether a send of `payload_bytes` would not be refused with BACKPRESSURE."""
+        return payload_bytes + _SEND_OVERHEAD_BYTES <= self._free_bytes
+
+    def send_message(self, payload: bytes, *, flush: bool = True) -> MessageId:
+        """Multicast `payload`. Its result is a later Accepted or Refused event.
+
+        Without `flush`, the message may stay buffered until the next request that flushes, or
+        until receive_event has consumed its input.
+        """
+        if len(payload) > MAX_MESSAGE_BYTES:
+            raise ValueError(f"payload has {len(payload)} bytes; the limit is {MAX_MESSAGE_BYTES}")
+        size = len(payload) + _SEND_OVERHEAD_BYTES
+        sequence = self._accepted_sequence + len(self._pending_sizes) + 1
+        body = _U64.pack(sequence) + payload
+        self._pending_sizes.append(size)
+        self._free_bytes -= size
+        self._connection.write_frame(_FrameType.SEND, body, flush=flush)
+        return MessageId(self.peer.id, sequence)
+
+    def get_pending_ids(self) -> list[MessageId]:
+        """Return the sends without a result. Once the connection has ended, they are unknown."""
+        return [MessageId(self.peer.id, sequence) for sequence in self._get_pending_sequences()]
+
+    def request_resolution(self, message_id: MessageId) -> None:
+        """Request a Resolved event for an unknown send of an earlier connection."""
+        self._connection.write_frame(_FrameType.RESOLVE, struct.pack(">QQ", *message_id))
+
+    def request_status(self) -> None:
+        """Request a Status event."""
+        self._connection.write_frame(_FrameType.GET_STATUS, b"")
+
+    def send_snapshot(self, request_id: int, snapshot: bytes) -> None:
+        """Answer a SnapshotRequest with at least one byte."""
+        prefix = _U64.pack(request_id)
+        for offset in range(0, len(snapshot), _CHUNK_BYTES):
+            chunk = snapshot[offset : offset + _CHUNK_BYTES]
+            self._connection.write_frame(_FrameType.SNAPSHOT_CHUNK, prefix + chunk)
+        self._connection.write_frame(_FrameType.SNAPSHOT_END, prefix)
+
+    def fail_snapshot(self, request_id: int, detail: str) -> None:
+        """Answer a SnapshotRequest with an error. The group asks another member."""
+        body = _U64.pack(request_id) + _encode_string(detail)
+        self._connection.write_frame(_FrameType.SNAPSHOT_FAILED, body)
+
+    def leave_group(self) -> None:
+        """Send nothing more. Events continue, with the results of all sends, until Terminated."""
+        self._connection.flush()
+        self._socket.shutdown(socket.SHUT_WR)
+
+    def fileno(self) -> int:
+        """For an event loop. Before each wait, call receive_event(0) until it returns None."""
+        return self._socket.fileno()
+
+    def close(self) -> None:
+        """Disconnect. The member leaves the group."""
+        self._socket.close()
+
+    def _exchange_hello(self, group: str, has_state: bool) -> _FieldReader:
+        hello = _U32.pack(PROTOCOL_VERSION) + _encode_string(group) + bytes([has_state])
+        self._connection.write_frame(_FrameType.HELLO, hello)
+        frame = self._connection.read_frame(None)
+        assert frame is not None
+        frame_type, body = frame
+        if frame_type != _FrameType.WELCOME:
+            raise _decode_error(frame_type, _FieldReader(body))
+        return _FieldReader(body)
+
+    def _decode_event(self, frame_type: int, fields: _FieldReader) -> Event:
+        match frame_type:
+            case _FrameType.ACCEPTED:
+                return self._accept_sends(fields.read_u64())
+            case _FrameType.REFUSED:
+                return self._refuse_sends(fields.read_u64(), fields.read_string())
+            case _FrameType.VIEW:
+                view_id, last_index = fields.read_u64(), fields.read_u64()
+                members = [fields.read_peer() for _ in range(fields.read_u32())]
+                self.has_joined |= self.peer in members
+                return View(view_id, last_index, members)
+            case _FrameType.RESOLVED:
+                message_id = MessageId(fields.read_u64(), fields.read_u64())
+                return Resolved(message_id, fields.read_string())
+            case _FrameType.STATUS:
+                return Status(fields.read_bool(), fields.read_u64(), fields.read_u64())
+            case _FrameType.SNAPSHOT_REQUEST:
+                return SnapshotRequest(fields.read_u64())
+            case _FrameType.RESTORE_END:
+                chunks, self._restore_chunks = self._restore_chunks, []
+                return Restore(fields.read_u64(), b"".join(chunks))
+            case _FrameType.RESTART:
+                return Restart(fields.read_u64(), fields.read_u64(), fields.read_bool())
+            case _FrameType.TERMINATED:
+                return Terminated(fields.read_string(), fields.read_string())
+        raise _decode_error(frame_type, fields)
+
+    def _get_pending_sequences(self) -> range:
+        first_sequence = self._accepted_sequence + 1
+        return range(first_sequence, first_sequence + len(self._pending_sizes))
+
+    def _accept_sends(self, last_sequence: int) -> Accepted:
+        for _ in range(self._accepted_sequence, last_sequence):
+            self._free_bytes += self._pending_sizes.popleft()
+        self._accepted_sequence = last_sequence
+        return Accepted(last_sequence)
+
+    def _refuse_sends(self, first_sequence: int, reason: str) -> Refused:
+        sequences = range(first_sequence, self._get_pending_sequences().stop)
+        for _ in sequences:
+            self._free_bytes += self._pending_sizes.pop()
+        return Refused(sequences, reason)
+
+
+def _decode_error(frame_type: int, fields: _FieldReader) -> BatonError:
+    if frame_type == _FrameType.ERROR:
+        return BatonError(fields.read_string(), fields.read_string())
+    return BatonError("PROTOCOL_VIOLATION", f"the daemon sent unexpected frame type {frame_type}")

@@ -1,0 +1,113 @@
+"""Measures this client on three daemons with TLS and archives. Takes about a minute.
+
+One client sends random payloads, and all three check every delivery. A daemon has one client, and
+each client has its own process.
+"""
+
+import multiprocessing
+import random
+import statistics
+import time
+from collections import deque
+from functools import cache
+from pathlib import Path
+
+from baton_client import Accepted, Event, Member, Message, Refused, Terminated, View
+from local_group import GROUP, LocalGroup
+
+WARM_UP_SECONDS = 8
+MEASURED_SECONDS = 3
+PAYLOAD_SIZES = (200, 2_000, 65_536, 1 << 20)
+WINDOW_BYTES = 8 << 20
+
+
+@cache
+def create_payloads(payload_bytes: int) -> list[bytes]:
+    """The list is too long for a block to contain a payload twice, so nothing compresses."""
+    generator = random.Random(payload_bytes)
+    return [generator.randbytes(payload_bytes) for _ in range(WINDOW_BYTES // payload_bytes)]
+
+
+def get_payload(sequence: int, payload_bytes: int) -> bytes:
+    payloads = create_payloads(payload_bytes)
+    return payloads[sequence % len(payloads)]
+
+
+class CheckedMember(Member):
+    """With one sender, a message's sequence number is also its index."""
+
+    last_index = 0
+
+    def receive_event(self, timeout: float | None = None) -> Event | None:
+        event = super().receive_event(timeout)
+        if isinstance(event, Message):
+            self.last_index += 1
+            assert event.delivery_index == event.sequence == self.last_index
+            assert event.payload == get_payload(event.sequence, len(event.payload))
+        else:
+            assert not isinstance(event, (Refused, Terminated)), event
+        return event
+
+
+def receive_until_sender_leaves(path: Path, sender_id: int) -> None:
+    with CheckedMember(path, GROUP, has_state=False) as member:
+        for event in member:
+            if isinstance(event, View) and all(peer.id != sender_id for peer in event.members):
+                return
+
+
+def measure_sends(member: CheckedMember, payload_bytes: int, window: int, seconds: float) -> str:
+    """Keep `window` messages in flight, until each is both delivered and accepted."""
+    first_index = sent_sequence = accepted_sequence = member.last_index
+    send_times: deque[float] = deque()
+    delivery_latencies = []
+    start_time = time.perf_counter()
+    while True:
+        now = time.perf_counter()
+        completed_sequence = min(accepted_sequence, member.last_index)
+        while now < start_time + seconds and sent_sequence < completed_sequence + window:
+            sent_sequence += 1
+            send_times.append(now)
+            member.send_message(get_payload(sent_sequence, payload_bytes), flush=False)
+        if completed_sequence == sent_sequence:
+            break
+        event = member.receive_event()
+        if isinstance(event, Message):
+            delivery_latencies.append((time.perf_counter() - send_times.popleft()) * 1e3)
+        elif isinstance(event, Accepted):
+            accepted_sequence = event.sequence
+    rate = (sent_sequence - first_index) / (now - start_time)
+    percentiles = statistics.quantiles(delivery_latencies, n=100, method="inclusive")
+    return (
+        f"{payload_bytes} B, window {window}: {rate:,.0f} messages/s, "
+        f"{rate * payload_bytes / 1e6:.1f} MB/s, "
+        f"delivery p50 {percentiles[49]:.2f} ms, p99 {percentiles[98]:.2f} ms"
+    )
+
+
+def main() -> None:
+    for payload_bytes in PAYLOAD_SIZES:
+        create_payloads(payload_bytes)
+    with LocalGroup() as group:
+        group.start_daemon("a", "--found")
+        sender = CheckedMember(group.get_socket_path("a"), GROUP, has_state=False)
+        receivers = []
+        # A forked process would keep the sender's socket open.
+        pool = group.enter_context(multiprocessing.get_context("spawn").Pool(2))
+        for name in "bc":
+            group.start_daemon(name, f"--seed={sender.peer.address}")
+            arguments = (group.get_socket_path(name), sender.peer.id)
+            receivers.append(pool.apply_async(receive_until_sender_leaves, arguments))
+        next(event for event in sender if isinstance(event, View) and len(event.members) == 3)
+
+        measure_sends(sender, PAYLOAD_SIZES[0], 1_000, WARM_UP_SECONDS)
+        for payload_bytes in PAYLOAD_SIZES:
+            for window in min(10_000, WINDOW_BYTES // payload_bytes), 1:
+                print(measure_sends(sender, payload_bytes, window, MEASURED_SECONDS), flush=True)
+        sender.close()
+        for receiver in receivers:
+            receiver.get()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,70 @@
+"""Runs `baton member` processes on loopback, for the tests and the benchmark."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from baton_client import Member
+
+GROUP = "orders"
+TIMEOUT_SECONDS = 120
+_LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "baton"
+
+
+class LocalGroup(ExitStack):
+    """Uses TLS and the archive. BATON_COMMAND, a JSON array, replaces bin/baton."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._command = json.loads(os.environ.get("BATON_COMMAND", "[]")) or [_LAUNCHER]
+        self._directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
+        self._credentials = self._directory / "credentials"
+        self._daemons: dict[str, subprocess.Popen[bytes]] = {}
+        arguments = [
+            "credentials",
+            "create",
+            f"--group={GROUP}",
+            str(self._credentials),
+        ]
+        subprocess.run([*self._command, *arguments], check=True, stdout=subprocess.DEVNULL)
+
+    def get_socket_path(self, name: str) -> Path:
+        return self._directory / f"{name}.sock"
+
+    def start_daemon(self, name: str, *options: str) -> None:
+        """Return when the daemon's socket exists."""
+        path = self.get_socket_path(name)
+        path.unlink(missing_ok=True)
+        arguments = [
+            "member",
+            f"--group={GROUP}",
+            f"--name={name}",
+            "--bind=127.0.0.1:0",
+            f"--credentials={self._credentials}",
+            f"--data-directory={self._directory / name}",
+            f"--socket={path}",
+        ]
+        daemon = subprocess.Popen([*self._command, *arguments, *options], stdout=subprocess.DEVNULL)
+        self._daemons[name] = daemon
+        self.callback(daemon.wait)
+        self.callback(daemon.kill)
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        # The daemon restricts the permissions after it has started to listen.
+        while not path.exists() or path.stat().st_mode & 0o177:
+            if daemon.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError(f"daemon {name} did not listen; exit code {daemon.returncode}")
+            time.sleep(0.02)
+
+    def signal_daemon(self, name: str, signal_number: signal.Signals) -> None:
+        self._daemons[name].send_signal(signal_number)
+
+    def wait_for_exit(self, name: str) -> int:
+        return self._daemons[name].wait(TIMEOUT_SECONDS)
+
+    def connect_member(self, name: str, *, has_state: bool = True) -> Member:
+        return self.enter_context(Member(self.get_socket_path(name), GROUP, has_state=has_state))

@@ -1,0 +1,187 @@
+"""Tests the client against real daemons."""
+
+import hashlib
+import random
+import select
+import signal
+import subprocess
+import sys
+import time
+import unittest
+from pathlib import Path
+
+import baton_client as baton
+from local_group import GROUP, TIMEOUT_SECONDS, LocalGroup
+
+DIRECTORY = Path(__file__).resolve().parent
+
+
+class Replica:
+    """A client whose state is the concatenation of all payloads."""
+
+    def __init__(self, member):
+        self.member = member
+        self.state = bytearray(b"log:")
+        self.last_index = 0
+        self.events = []
+
+    def apply_events(self):
+        while not self.get_events(baton.Terminated) and (event := self.member.receive_event(0)):
+            match event:
+                case baton.Message(index, _, _, payload):
+                    assert index == self.last_index + 1, f"index {index} after {self.last_index}"
+                    self.last_index = index
+                    self.state += payload
+                    continue
+                case baton.Restore(last_index, snapshot):
+                    self.last_index, self.state = last_index, bytearray(snapshot)
+                case baton.SnapshotRequest(request_id):
+                    self.member.send_snapshot(request_id, bytes(self.state))
+            self.events.append(event)
+
+    def get_events(self, event_type):
+        return [event for event in self.events if isinstance(event, event_type)]
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        self.group = self.enterContext(LocalGroup())
+        self.group.start_daemon("a", "--found")
+        self.replicas = []
+        self.sent_payloads = []
+        self.random = random.Random(1)
+
+    def wait_until(self, condition):
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not condition():
+            self.assertLess(time.monotonic(), deadline, "the condition timed out")
+            time.sleep(0.005)
+            for replica in self.replicas:
+                replica.apply_events()
+
+    def add_replica(self, name, sender=None):
+        """Wait until the replica has joined, while `sender` sends."""
+        replica = Replica(self.group.connect_member(name))
+        self.replicas.append(replica)
+
+        def has_joined():
+            if sender:
+                self.send_messages(sender, 1, 100)
+            return replica.member.has_joined
+
+        self.wait_until(has_joined)
+        return replica
+
+    def send_messages(self, sender, count, payload_bytes):
+        for _ in range(count):
+            self.sent_payloads.append(self.random.randbytes(payload_bytes))
+            sender.member.send_message(self.sent_payloads[-1], flush=False)
+
+    def assert_states_match(self):
+        self.wait_until(
+            lambda: all(
+                replica.last_index >= len(self.sent_payloads)
+                and not replica.member.get_pending_ids()
+                for replica in self.replicas
+            )
+        )
+        expected = hashlib.sha256(b"log:" + b"".join(self.sent_payloads)).hexdigest()
+        for replica in self.replicas:
+            self.assertEqual(replica.get_events(baton.Refused), [])
+            self.assertEqual(hashlib.sha256(replica.state).hexdigest(), expected)
+
+    def resolve_message(self, replica, message_id):
+        for _ in range(TIMEOUT_SECONDS * 100):
+            replica.events.clear()
+            replica.member.request_resolution(message_id)
+            self.wait_until(lambda: replica.get_events(baton.Resolved))
+            (resolved,) = replica.get_events(baton.Resolved)
+            self.assertEqual(resolved.message_id, message_id)
+            if resolved.resolution != "PENDING":
+                break
+        return resolved.resolution
+
+    def test_replicas_stay_identical_through_joins_and_faults(self):
+        first = self.add_replica("a")
+        seed = f"--seed={first.member.peer.address}"
+        self.send_messages(first, 2000, 200)
+        self.send_messages(first, 1, 0)
+        self.send_messages(first, 2, baton.MAX_MESSAGE_BYTES)
+        self.assert_states_match()
+        with self.assertRaisesRegex(ValueError, "1048577 bytes"):
+            first.member.send_message(bytes(baton.MAX_MESSAGE_BYTES + 1))
+
+        # Joiners restore a snapshot of several chunks under traffic.
+        for name in "bc":
+            self.group.start_daemon(name, seed)
+            third = self.add_replica(name, sender=first)
+            self.assertGreaterEqual(third.get_events(baton.Restore)[0].last_index, 2003)
+        self.assert_states_match()
+
+        # A restarted client is a new member.
+        self.sent_payloads.append(b"before the disconnect")
+        unknown_id = third.member.send_message(self.sent_payloads[-1])
+        self.replicas.remove(third)
+        self.assert_states_match()
+        third.member.close()
+        self.assertEqual(third.member.get_pending_ids(), [unknown_id])
+        third = self.add_replica("c", sender=first)
+        self.assertNotEqual(third.member.peer.id, unknown_id.sender_id)
+        self.assertEqual(self.resolve_message(third, unknown_id), "DELIVERED")
+        self.assert_states_match()
+
+        # A paused daemon is evicted, and tells its client.
+        self.group.signal_daemon("c", signal.SIGSTOP)
+        self.wait_until(lambda: third.member.peer not in first.get_events(baton.View)[-1].members)
+        unknown_id = third.member.send_message(b"after the eviction")
+        self.group.signal_daemon("c", signal.SIGCONT)
+        self.wait_until(lambda: third.get_events(baton.Terminated))
+        self.assertEqual(third.events[-1].cause, "EVICTED")
+        self.replicas.remove(third)
+        third = self.add_replica("c", sender=first)
+        self.assertEqual(self.resolve_message(third, unknown_id), "NEVER_DELIVERED")
+        self.assert_states_match()
+
+        third.member.request_status()
+        self.wait_until(lambda: third.get_events(baton.Status))
+        self.assertEqual(third.get_events(baton.Status)[0][:2], (True, third.last_index))
+
+        # A leave completes the pending sends.
+        self.send_messages(third, 100, 200)
+        third.member.leave_group()
+        self.wait_until(lambda: third.get_events(baton.Terminated))
+        self.assertEqual(third.events[-1].cause, "LEFT")
+        self.assert_states_match()
+
+        self.group.signal_daemon("a", signal.SIGKILL)
+        with self.assertRaisesRegex(baton.BatonError, "DISCONNECTED"):
+            list(first.member)
+
+    def test_documented_counter_restarts_from_the_archive(self):
+        source = (DIRECTORY / "counter.py").read_text()
+        guide = (DIRECTORY / "../../docs/local-socket.md").read_text()
+        self.assertIn(source[source.index("total = 0") :], guide)
+        path = self.group.get_socket_path("a")
+        with self.assertRaisesRegex(baton.BatonError, "WRONG_GROUP"):
+            baton.Member(path, "quotes")
+
+        with self.group.connect_member("a") as member:
+            for event in member:
+                match event:
+                    case baton.SnapshotRequest(request_id):
+                        member.send_snapshot(request_id, b"100")
+                    case baton.View():
+                        member.send_message(b"20")
+                    case baton.Accepted():
+                        break
+
+        command = [sys.executable, DIRECTORY / "counter.py", path, GROUP, "3"]
+        counter = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0))
+        self.addCleanup(counter.kill)
+        for expected in b"sum 120\n", b"sum 123\n":
+            self.wait_until(lambda: select.select([counter.stdout], [], [], 0)[0])
+            self.assertEqual(counter.stdout.readline(), expected)
+        self.group.signal_daemon("a", signal.SIGTERM)
+        self.assertIn(b"cause='LEFT'", counter.communicate(timeout=TIMEOUT_SECONDS)[0])
+        self.assertEqual(self.group.wait_for_exit("a"), 0)
+        self.assertFalse(path.exists())
