@@ -59,6 +59,13 @@ class MemberCommandTest {
         .contains("--group or BATON_GROUP");
     assertThat(run(2, "member", BIND, MEMORY_ONLY, "--found", "--rate=-1").errors())
         .contains("--rate -1.0");
+    assertThat(run(2, "member", BIND, MEMORY_ONLY, "--found", "--rate=1", "--socket=s").errors())
+        .contains("--rate conflicts with --socket");
+    String founder = "member --found --group=orders " + BIND + " " + MEMORY_ONLY;
+    assertThat(run(2, (founder + " --socket-users=0").split(" ")).errors())
+        .contains("--socket-users needs --socket");
+    assertThat(run(2, (founder + " --socket=s --socket-users=no-such-user").split(" ")).errors())
+        .contains("unknown user 'no-such-user'");
     assertThat(
             CommandResult.execute(List.of("member", BIND, MEMORY_ONLY, "--found", "--group=orders"))
                 .errors())
