@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
+import org.baton.api.Baton;
 import org.baton.cli.operator.ArchiveCommand;
 import org.baton.cli.operator.ClusterCommand;
 import org.baton.cli.operator.CredentialsCommand;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 
@@ -34,35 +37,57 @@ import picocli.CommandLine.ParseResult;
     name = "baton",
     description = "Group communication whose protocols are replaced under traffic.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      SimulateCommand.class,
-      ModuleVerifyCommand.Parent.class,
-      ClusterCommand.class,
-      SwapCommand.class,
-      RollbackCommand.class,
-      HistoryCommand.class,
-      StatusCommand.class,
-      StackCommand.class,
-      SendCommand.class,
-      TailCommand.class,
-      EvictCommand.class,
-      ArchiveCommand.class,
-      CredentialsCommand.class,
-      MemberCommand.class,
-      DemoCommand.class,
-      ScenarioCommand.class,
-      BenchmarkCommand.class,
-      CommandLine.HelpCommand.class,
-    },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:Success.", "1:The operation or a check failed.", "2:Bad input."})
 public final class BatonCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          SimulateCommand.class,
+          ModuleVerifyCommand.Parent.class,
+          ClusterCommand.class,
+          SwapCommand.class,
+          RollbackCommand.class,
+          HistoryCommand.class,
+          StatusCommand.class,
+          StackCommand.class,
+          SendCommand.class,
+          TailCommand.class,
+          EvictCommand.class,
+          ArchiveCommand.class,
+          CredentialsCommand.class,
+          MemberCommand.class,
+          DemoCommand.class,
+          ScenarioCommand.class,
+          BenchmarkCommand.class,
+          CommandLine.HelpCommand.class);
+
+  @Option(names = "--version", versionHelp = true, description = "Show Baton's version.")
+  boolean versionRequested;
+
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // The models of the other subcommands would take a quarter of a short command's time.
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .filter(type -> type != CommandLine.HelpCommand.class)
+            .toList();
+    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
+  /** Returns the parser of every subcommand. */
+  public static CommandLine createCommandLine() {
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
     CommandLine commandLine = new CommandLine(new BatonCommand());
+    subcommands.forEach(commandLine::addSubcommand);
+    commandLine
+        .getCommandSpec()
+        .versionProvider(() -> new String[] {"Baton " + Baton.getVersion()});
     addHelpOptions(commandLine.getCommandSpec());
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)

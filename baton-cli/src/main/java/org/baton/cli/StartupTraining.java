@@ -17,7 +17,7 @@ import org.baton.api.MemberConfig;
 public final class StartupTraining {
   private static final String GROUP = "training";
   private static final List<String> COMMANDS =
-      List.of("status", "status --json", "swap swim", "history");
+      List.of("status", "status --json", "swap swim", "history", "stack");
 
   private StartupTraining() {}
 

@@ -2,12 +2,16 @@ package org.baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 
@@ -33,6 +37,26 @@ class BatonCommandTest {
     assertThat(executeFailingCommand(new IllegalArgumentException("rate -1\n  is negative")))
         .isEqualTo(2);
     assertThat(errors.toString()).isEqualToIgnoringNewLines("baton fail: rate -1 is negative");
+  }
+
+  @Test
+  void reportsInvalidScenarioInOneLine(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("scenario.json"), "{\n\"member\": 3}");
+
+    assertThat(
+            executeCommand(
+                "scenario",
+                "run",
+                file.toString(),
+                "--output-directory=" + directory.resolve("output")))
+        .isEqualTo(2);
+    assertThat(errors.toString()).hasLineCount(1).contains("line 2: member: unknown field");
+  }
+
+  @Test
+  void printsVersion() {
+    assertThat(executeCommand("--version")).isZero();
+    assertThat(output.toString()).containsPattern("^Baton \\d+\\.\\d+\\.\\d+");
   }
 
   @Test
