@@ -15,9 +15,7 @@
       <directory>${project.parent.basedir}</directory>
       <outputDirectory/>
       <includes>
-        <include>bin/baton</include>
-        <include>bin/toolchain.sh</include>
-        <include>bin/*.options</include>
+        <include>bin/**</include>
         <include>clients/**</include>
         <include>docs/**</include>
         <include>etc/**</include>
@@ -29,6 +27,9 @@
         <include>NOTICE</include>
       </includes>
       <excludes>
+        <exclude>bin/build.sh</exclude>
+        <exclude>bin/package</exclude>
+        <exclude>bin/verify</exclude>
         <exclude>**/target/**</exclude>
         <exclude>**/__pycache__/**</exclude>
         <exclude>**/.*_cache/**</exclude>

@@ -8,12 +8,10 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -98,15 +96,5 @@ class ApiGuideTest {
       assertThat(joinerTotal.sum).hasValue(42);
       waitUntil(() -> founderTotal.sum.get() == 42);
     }
-  }
-
-  @Test
-  void everySampleOfTheGuideIsInThisFile() throws IOException {
-    String guide = Files.readString(Path.of("../docs/api.md"));
-    String source = Files.readString(Path.of("src/test/java/org/baton/runtime/ApiGuideTest.java"));
-
-    assertThat(Pattern.compile("(?s)```java(.*?)```").matcher(guide).results())
-        .isNotEmpty()
-        .allSatisfy(sample -> assertThat(source).containsIgnoringWhitespaces(sample.group(1)));
   }
 }

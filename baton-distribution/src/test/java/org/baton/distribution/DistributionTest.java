@@ -1,0 +1,72 @@
+package org.baton.distribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.baton.distribution.Installation.runProcess;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DistributionTest {
+  private static final String MODULE_BUILD_SCRIPT =
+      """
+      "$JAVA_HOME/bin/javac" -cp "$BATON/lib/*" -d classes src/main/java/org/example/chain/*.java
+      echo 'Baton-SPI-Version: 1' > manifest.txt
+      "$JAVA_HOME/bin/jar" -cfm chain-order.jar manifest.txt -C classes . -C src/main/resources .
+      """;
+
+  private Installation installation;
+
+  @BeforeEach
+  void extractArchive(@TempDir Path directory) throws Exception {
+    installation = Installation.extractTo(directory.resolve("path with spaces"));
+  }
+
+  @Test
+  void swapsInTheExampleModuleAndTrainsTheCache() throws Exception {
+    Path example = installation.resolve("examples/chain-order");
+    assertThat(installation.resolve("docs/writing-a-module.md"))
+        .content()
+        .contains(MODULE_BUILD_SCRIPT);
+    ProcessBuilder build = installation.createCommand().command("sh", "-ec", MODULE_BUILD_SCRIPT);
+    build.environment().put("BATON", installation.resolve("").toString());
+    runProcess(0, build.directory(example.toFile()));
+
+    try {
+      installation.runCommand("cluster", "up", "--members=1", "--rate=100");
+      assertThat(installation.runCommand("swap", "--jar=" + example.resolve("chain-order.jar")))
+          .contains("completed", "chain@");
+
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .ignoreExceptions()
+          .untilAsserted(
+              () ->
+                  assertThat(installation.directory().resolve("cache"))
+                      .isDirectoryRecursivelyContaining("glob:**/baton.aot"));
+      ProcessBuilder status = installation.createCommand("status");
+      // In this mode the JVM exits if it cannot use the cache.
+      status.environment().put("BATON_JAVA_OPTIONS", "-XX:AOTMode=on -XX:+PrintCommandLineFlags");
+      assertThat(runProcess(0, status)).contains("baton.aot", "chain@");
+    } finally {
+      installation.runCommand("cluster", "down");
+    }
+  }
+
+  @Test
+  void namesTheMissingJdk() throws Exception {
+    Path script = installation.resolve("bin/toolchain.sh");
+    Files.writeString(
+        script, Files.readString(script).replace("JAVA_VERSION=25", "JAVA_VERSION=999"));
+
+    assertThat(runProcess(2, installation.createCommand("status")))
+        .startsWith("baton: JDK 999 was not found")
+        .hasLineCount(1);
+  }
+}
