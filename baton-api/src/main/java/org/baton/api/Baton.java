@@ -1,9 +1,12 @@
 package org.baton.api;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.ResourceBundle;
 import java.util.ServiceLoader;
+import java.util.function.Supplier;
 
 /** Starts members. Several members can share a JVM. */
 public final class Baton {
@@ -30,6 +33,23 @@ public final class Baton {
    */
   public static Member join(MemberConfig config, Application application) {
     return loadImplementation().join(config, application);
+  }
+
+  /**
+   * Makes the JVM compile Baton and the application before real traffic depends on them. Without
+   * this, a member that joins at full load lags for several seconds.
+   *
+   * <p>It runs a private, memory-only group on loopback, with swaps and a crash, and returns after
+   * a few seconds of CPU time. No seed, credential or directory of {@code config} is contacted or
+   * changed, other than the shared memory.
+   *
+   * @param applications creates throwaway instances, which must have no external effect
+   * @param payloads returns a typical message on each call
+   */
+  public static void warmUp(
+      MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
+      throws IOException, InterruptedException {
+    loadImplementation().warmUp(config, applications, payloads);
   }
 
   /** Returns the modules on the class path, which a swap can name without a jar. */
@@ -61,6 +81,10 @@ public final class Baton {
     Member found(MemberConfig config, Application application);
 
     Member join(MemberConfig config, Application application);
+
+    void warmUp(
+        MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
+        throws IOException, InterruptedException;
 
     List<ModuleDescription> listModules();
 

@@ -1,8 +1,11 @@
 package org.baton.runtime;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -45,6 +48,16 @@ public final class BatonRuntime implements Baton.Implementation {
         config,
         new JarModuleLoader(config),
         (self, platform) -> StackMember.join(self, config, application, platform));
+  }
+
+  @Override
+  public void warmUp(
+      MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
+      throws IOException, InterruptedException {
+    try (var group = new WarmUpGroup(config, applications, payloads)) {
+      group.run();
+    }
+    WarmUpGroup.awaitCompiler();
   }
 
   @Override

@@ -8,7 +8,7 @@ import org.baton.api.SwapRequest;
 /** A line from the orchestrator to a member process. Times are {@link System#nanoTime} values. */
 public sealed interface Command {
   /**
-   * The first command. Paths are absolute.
+   * The first command, answered by {@link Report.Prepared}. Paths are absolute.
    *
    * @param incarnation the number of earlier processes with this index
    * @param seeds empty for the member that founds the group
@@ -35,6 +35,9 @@ public sealed interface Command {
       long clockOffsetNanos,
       long sendIntervalNanos)
       implements Command {}
+
+  /** The second command. Founds or joins the group. */
+  record Join() implements Command {}
 
   /** Starts sending, once the member has joined. {@code startNanos} is the scenario's time 0. */
   record StartLoad(long startNanos) implements Command {}

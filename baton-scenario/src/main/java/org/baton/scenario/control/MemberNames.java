@@ -13,6 +13,7 @@ public final class MemberNames {
   }
 
   public static int parseIndex(Peer member) {
-    return Integer.parseInt(member.name(), PREFIX.length(), member.name().length(), 10);
+    String name = member.name();
+    return Integer.parseInt(name, name.lastIndexOf('-') + 1, name.length(), 10);
   }
 }

@@ -13,6 +13,9 @@ import org.baton.scenario.report.RunRecord;
  * output. No verdict depends on them: the checker reads the histories.
  */
 public sealed interface Report {
+  /** The process has warmed up. */
+  record Prepared() implements Report {}
+
   /** {@code indexBits} is the {@link BitSet} of the members' indexes. */
   record ViewInstalled(long generation, long viewId, long[] indexBits, boolean containsSelf)
       implements Report {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ import org.baton.scenario.workload.Workload;
  * output, and exits when its input ends, which it does when the orchestrator dies.
  */
 public final class MemberMain {
+
   private final Command.Configure settings;
   private final Consumer<Report> reports;
   private final HistoryRecorder recorder;
@@ -50,21 +52,18 @@ public final class MemberMain {
   private final AtomicInteger pendingSwapCount = new AtomicInteger();
   private long startNanos;
 
-  private MemberMain(Command.Configure settings, Consumer<Report> reports) throws IOException {
+  private MemberMain(Command.Configure settings, Workload workload, Consumer<Report> reports)
+      throws IOException {
     this.settings = settings;
     this.reports = reports;
     int index = settings.memberIndex();
     var directory = new RunDirectory(Path.of(settings.runDirectory()));
-    Scenario scenario =
-        ScenarioReader.read(directory.getScenarioFile())
-            .withOverrides(settings.seed(), settings.rateFactor(), settings.archiveMembers());
-    var workload = new Workload(scenario, findPath(settings.payloadFile()));
-    var sink = new FileHistorySink(directory.getHistoryFile(index, settings.incarnation()));
-    long offsetNanos = settings.clockOffsetNanos();
-    recorder = new HistoryRecorder(index, sink, () -> System.nanoTime() + offsetNanos);
+    Scenario scenario = workload.scenario();
+    recorder = createRecorder(settings, directory.getHistoryFile(index, settings.incarnation()));
     load = new Load(workload, settings, recorder);
     throttle = new DeliveryThrottle(workload);
-    application = new ScenarioApplication(scenario, load, throttle, reports);
+    var state = new SeededState(scenario.seed(), scenario.application().stateBytes());
+    application = new ScenarioApplication(state, load, throttle, reports);
     unknownSends = new UnknownSends(directory.getHistoryFile(index, settings.incarnation() - 1));
     MemberConfig config = buildConfig(settings, scenario);
     member =
@@ -75,7 +74,7 @@ public final class MemberMain {
     application.setSelf(member.getSelf());
   }
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, error) -> {
           System.err.println("halting after an uncaught exception in thread " + thread.getName());
@@ -86,16 +85,33 @@ public final class MemberMain {
     System.setOut(System.err);
     var codec = new LineCodec<>(Command.class);
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-    MemberMain process = null;
-    for (String line; (line = input.readLine()) != null; ) {
-      Command command = codec.decode(line).orElseThrow();
-      if (process == null) {
-        process = new MemberMain((Command.Configure) command, reports);
-      } else {
-        process.executeCommand(command);
+    Iterator<Command> commands =
+        input.lines().map(line -> codec.decode(line).orElseThrow()).iterator();
+    var settings = (Command.Configure) commands.next();
+    Workload workload = readWorkload(settings);
+    WarmUp.runIfLoaded(buildConfig(settings, workload.scenario()), workload, settings);
+    reports.accept(new Report.Prepared());
+    if (commands.hasNext() && commands.next() instanceof Command.Join) {
+      var process = new MemberMain(settings, workload, reports);
+      while (commands.hasNext()) {
+        process.executeCommand(commands.next());
       }
     }
     System.exit(0);
+  }
+
+  private static Workload readWorkload(Command.Configure settings) throws IOException {
+    Path file = new RunDirectory(Path.of(settings.runDirectory())).getScenarioFile();
+    Scenario scenario =
+        ScenarioReader.read(file)
+            .withOverrides(settings.seed(), settings.rateFactor(), settings.archiveMembers());
+    return new Workload(scenario, findPath(settings.payloadFile()));
+  }
+
+  static HistoryRecorder createRecorder(Command.Configure settings, Path file) throws IOException {
+    long offsetNanos = settings.clockOffsetNanos();
+    return new HistoryRecorder(
+        settings.memberIndex(), new FileHistorySink(file), () -> System.nanoTime() + offsetNanos);
   }
 
   /** Reports go through a thread, to keep encoding and a full pipe away from the callbacks. */
@@ -141,7 +157,8 @@ public final class MemberMain {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void executeCommand(Command command) throws IOException {
     switch (command) {
-      case Command.Configure _ -> throw new IllegalStateException("the member is configured");
+      case Command.Configure _, Command.Join _ ->
+          throw new IllegalStateException("the member has started");
       case Command.StartLoad(long timeNanos) -> {
         startNanos = timeNanos;
         member.whenJoined().thenRun(() -> load.start(member, timeNanos));

@@ -18,7 +18,6 @@ import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
-import org.baton.scenario.format.Scenario;
 
 /** The callbacks of a member process. They run after those of the history recorder. */
 final class ScenarioApplication implements Application {
@@ -33,11 +32,11 @@ final class ScenarioApplication implements Application {
   private int rolesOrdinal;
 
   ScenarioApplication(
-      Scenario scenario, Load load, DeliveryThrottle throttle, Consumer<Report> reports) {
+      SeededState state, Load load, DeliveryThrottle throttle, Consumer<Report> reports) {
     this.reports = reports;
     this.load = load;
     this.throttle = throttle;
-    state = new SeededState(scenario.seed(), scenario.application().stateBytes());
+    this.state = state;
   }
 
   /** Sets the identity, which is known only after the callbacks may have started. */

@@ -82,16 +82,31 @@ final class Group implements Closeable {
    * Starts the next incarnation of {@code index}. The first process of index 0 founds the group.
    */
   MemberProcess startMember(int index) throws IOException {
+    MemberProcess process = launchProcess(index);
+    synchronized (this) {
+      process.sendCommand(new Command.Join());
+      loadCommands.forEach(process::sendCommand);
+      currentProcesses.put(index, process);
+    }
+    return process;
+  }
+
+  /** Starts a process that waits for {@link Command.Join}. Only before the load starts. */
+  void prepareMember(int index) throws IOException {
+    MemberProcess process = launchProcess(index);
+    synchronized (this) {
+      currentProcesses.put(index, process);
+    }
+  }
+
+  private MemberProcess launchProcess(int index) throws IOException {
     int incarnation = findProcess(index).map(old -> old.getIncarnation() + 1).orElse(0);
     MemberProcess process = launcher.launchMember(index, incarnation, selectSeeds(index));
     allProcesses.add(process);
     if (closed) {
       process.kill();
     }
-    synchronized (this) {
-      currentProcesses.put(index, process);
-      loadCommands.forEach(process::sendCommand);
-    }
+
     process.startReading(report -> onReport(process, report), () -> onExit(process));
     return process;
   }

@@ -95,20 +95,38 @@ final class GroupRun {
     }
   }
 
-  /** Starts a few members per core at a time, so that starting JVMs do not starve the group. */
+  /** No process joins until all have warmed up, so that starting JVMs do not starve the group. */
   private void formGroup(Group group) throws IOException, InterruptedException {
     int[] indexes = IntStream.range(0, scenario.members()).filter(deployment::isLocal).toArray();
     display.printLine("Starting %d member processes ...", indexes.length);
     long beginNanos = System.nanoTime();
     int concurrency = Math.max(4, Runtime.getRuntime().availableProcessors());
     for (int rank = 0; rank < indexes.length; rank++) {
+      awaitPrepared(group, rank + 1 - concurrency);
+      group.prepareMember(indexes[rank]);
+    }
+    awaitPrepared(group, indexes.length);
+    display.printLine(
+        "The processes started in %.1f s.", (double) (System.nanoTime() - beginNanos) / 1e9);
+    beginNanos = System.nanoTime();
+    for (int rank = 0; rank < indexes.length; rank++) {
       int requiredCount = rank == 0 ? 0 : Math.max(1, rank + 1 - concurrency);
       awaitFormation(group, () -> group.listLocalView().size() >= requiredCount);
-      group.startMember(indexes[rank]);
+      group.listAllProcesses().get(rank).sendCommand(new Command.Join());
     }
     awaitFormation(group, () -> group.getViewSize() == scenario.members() && group.isViewStable());
     display.printLine(
         "The group formed in %.1f s.", (double) (System.nanoTime() - beginNanos) / 1e9);
+  }
+
+  private void awaitPrepared(Group group, int count) throws IOException, InterruptedException {
+    awaitFormation(
+        group,
+        () ->
+            group.listAllProcesses().stream()
+                    .filter(process -> process.findLastReport(Report.Prepared.class).isPresent())
+                    .count()
+                >= count);
   }
 
   private void awaitFormation(Group group, BooleanSupplier condition)

@@ -1,0 +1,166 @@
+package org.baton.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.baton.api.Application;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SendResult;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+
+/** The private group behind {@link Baton#warmUp}. */
+final class WarmUpGroup implements AutoCloseable {
+  /** Three coordinators, a member that shares blocks, and one that reads them. */
+  private static final List<String> HOSTS = List.of("a", "b", "c", "c", "c");
+
+  /** With five members, a method that runs once for each slot reaches the last compiler tier. */
+  private static final int ROUND_COUNT = Integer.getInteger("baton.warmUpRounds", 1500);
+
+  private static final int SWAP_COUNT = 3;
+  private static final int MAX_RUN_LENGTH = 40;
+  private static final long STEP_TIMEOUT_SECONDS = 60;
+  private static final Duration COMPILER_IDLE_TIME = Duration.ofMillis(300);
+  private static final int MAX_COMPILER_CHECKS = 30;
+
+  private final String name = "warm-up-" + UUID.randomUUID();
+  private final MemberConfig template;
+  private final Supplier<Application> applications;
+  private final Supplier<ByteBuffer> payloads;
+  private final Path credentialsDirectory = Files.createTempDirectory("baton-warm-up");
+  private final List<Member> members = new ArrayList<>();
+
+  WarmUpGroup(
+      MemberConfig template, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
+      throws IOException {
+    this.template = template;
+    this.applications = applications;
+    this.payloads = payloads;
+  }
+
+  void run() throws InterruptedException {
+    if (isSecure()) {
+      Baton.createCredentials(credentialsDirectory, name);
+    }
+    for (String host : HOSTS) {
+      startMember(host);
+    }
+    for (int swapIndex = 0; swapIndex < SWAP_COUNT; swapIndex++) {
+      Future<SwapRecord> swap = members.getLast().swap(createSwapRequest(swapIndex));
+      sendRounds();
+      await(swap);
+    }
+    members.removeFirst().close();
+    sendRounds();
+  }
+
+  @Override
+  public void close() throws IOException {
+    members.forEach(Member::close);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(credentialsDirectory)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(credentialsDirectory);
+  }
+
+  /** Waits, for a limited time, until the JIT compiler has worked off its queue. */
+  static void awaitCompiler() throws InterruptedException {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    long previousMillis = -1;
+    for (int checkCount = 0;
+        compiler != null
+            && checkCount < MAX_COMPILER_CHECKS
+            && compiler.getTotalCompilationTime() != previousMillis;
+        checkCount++) {
+      previousMillis = compiler.getTotalCompilationTime();
+      Thread.sleep(COMPILER_IDLE_TIME);
+    }
+  }
+
+  private void startMember(String host) throws InterruptedException {
+    MemberConfig.Builder builder =
+        MemberConfig.builder(name, "127.0.0.1:0")
+            .name("warm-up-" + members.size())
+            .host(host)
+            .compression(template.compression())
+            .memoryOnly();
+    template
+        .sharedMemoryDirectory()
+        .ifPresentOrElse(builder::sharedMemoryDirectory, builder::disableSharedMemory);
+    if (isSecure()) {
+      builder.credentials(Credentials.inDirectory(credentialsDirectory, "member"));
+    } else {
+      builder.disableSecurity();
+    }
+    if (members.isEmpty()) {
+      members.add(Baton.found(builder.build(), applications.get()));
+    } else {
+      builder.seeds(List.of(members.getFirst().getSelf().address()));
+      members.add(Baton.join(builder.build(), applications.get()));
+    }
+    await(members.getLast().whenJoined());
+  }
+
+  /** The last swap installs the first module of each kind, which is the default. */
+  private SwapRequest createSwapRequest(int swapIndex) {
+    List<ModuleSpec> specs = new ArrayList<>();
+    for (ModuleKind kind : ModuleKind.values()) {
+      List<ModuleDescription> modules =
+          Baton.listModules().stream().filter(module -> module.kind() == kind).toList();
+      specs.add(ModuleSpec.of(kind, modules.get((swapIndex + 1) % SWAP_COUNT).name()));
+    }
+    SwapRequest request = SwapRequest.of(specs.toArray(ModuleSpec[]::new));
+    return isSecure()
+        ? Credentials.inDirectory(credentialsDirectory, "operator").sign(name, request)
+        : request;
+  }
+
+  private void sendRounds() throws InterruptedException {
+    for (int round = 0; round < ROUND_COUNT / (SWAP_COUNT + 1); round++) {
+      List<Future<SendResult>> results = new ArrayList<>();
+      for (Member member : members) {
+        for (int count = round % MAX_RUN_LENGTH; count > 0; count--) {
+          member.offer(payloads.get());
+        }
+        results.add(member.multicast(payloads.get()));
+      }
+      for (Future<SendResult> result : results) {
+        await(result);
+      }
+    }
+  }
+
+  private boolean isSecure() {
+    return template.credentials().isPresent();
+  }
+
+  private static void await(Future<?> future) throws InterruptedException {
+    try {
+      future.get(STEP_TIMEOUT_SECONDS, SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IllegalStateException("the warm-up group failed", e);
+    }
+  }
+}
