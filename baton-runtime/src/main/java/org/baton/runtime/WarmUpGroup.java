@@ -35,7 +35,7 @@ final class WarmUpGroup implements AutoCloseable {
   private static final List<String> HOSTS = List.of("a", "b", "c", "c", "c");
 
   /** With five members, a method that runs once for each slot reaches the last compiler tier. */
-  private static final int ROUND_COUNT = Integer.getInteger("baton.warmUpRounds", 1500);
+  private static final int ROUND_COUNT = Integer.getInteger("baton.warmUpRounds", 800);
 
   private static final int SWAP_COUNT = 3;
   private static final int MAX_RUN_LENGTH = 40;
