@@ -1,6 +1,5 @@
 package org.baton.core.block;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Exception;
@@ -13,7 +12,6 @@ import org.baton.spi.codec.MalformedMessageException;
  * heap or direct, and uses them from position to limit.
  */
 public final class Compressors {
-  private static final int ZSTD_LEVEL = 1;
 
   private Compressors() {}
 
@@ -36,25 +34,14 @@ public final class Compressors {
                   target,
                   target.position(),
                   target.remaining());
-      case ZSTD ->
-          source.isDirect()
-              ? Zstd.compress(target, source, ZSTD_LEVEL)
-              : (int)
-                  Zstd.compressByteArray(
-                      target.array(),
-                      target.arrayOffset() + target.position(),
-                      target.remaining(),
-                      source.array(),
-                      source.arrayOffset() + source.position(),
-                      source.remaining(),
-                      ZSTD_LEVEL);
+      case ZSTD -> Zstandard.compress(source, target);
     };
   }
 
   /** Fills {@code target}, or throws if {@code source} does not decompress to exactly that size. */
   public static void decompress(Compression compression, ByteBuffer source, ByteBuffer target) {
     int expectedBytes = target.remaining();
-    long actualBytes;
+    int actualBytes;
     try {
       actualBytes =
           switch (compression) {
@@ -69,16 +56,7 @@ public final class Compressors {
                         target,
                         target.position(),
                         expectedBytes);
-            case ZSTD ->
-                source.isDirect()
-                    ? Zstd.decompress(target, source)
-                    : Zstd.decompressByteArray(
-                        target.array(),
-                        target.arrayOffset() + target.position(),
-                        expectedBytes,
-                        source.array(),
-                        source.arrayOffset() + source.position(),
-                        source.remaining());
+            case ZSTD -> Zstandard.decompress(source, target);
           };
     } catch (LZ4Exception | ZstdException e) {
       throw new MalformedMessageException(compression + " data is corrupt: " + e.getMessage());
