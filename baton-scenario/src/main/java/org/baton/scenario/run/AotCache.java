@@ -11,39 +11,45 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.scenario.deployment.SingleMachine;
+import org.baton.scenario.format.Limits;
+import org.baton.scenario.format.Scenario;
 import org.baton.scenario.format.ScenarioReader;
 import org.baton.scenario.report.RunDirectory;
 import org.baton.scenario.workload.Workload;
 
 /**
  * The JVM's ahead-of-time cache for member processes. It holds their classes loaded and linked, in
- * memory that they all share. A short training run creates it, once for each build.
+ * memory that they all share, and method profiles, which let the JIT skip its slow profiling tier.
+ * A short training run creates it, once for each build.
  */
 final class AotCache {
-  /** In smaller groups, training costs more time than it saves. */
+  /** In smaller groups, training costs more time than it saves at startup. */
   private static final int MIN_MEMBERS = 32;
 
   private static final int TRAINED_INDEX = 1;
   private static final String TRAINING_SCENARIO =
       """
-      {"members": 3, "duration_s": 4, "payload": "fix",
-       "rate": [{"at_s": 0, "messages_per_s": 10000}],
-       "events": [{"at_s": 1, "action": "swap", "target": 1,
+      {"members": 5, "members_per_host": 2, "duration_s": 8, "payload": "fix",
+       "rate": [{"at_s": 0, "messages_per_s": 20000}],
+       "events": [{"at_s": 0, "action": "swap", "target": 1,
                    "module": ["total_order", "reliable_multicast", "failure_detector"],
-                   "repeat": {"count": 3, "serialize": true}},
-                  {"at_s": 2, "action": "kill", "target": 0}]}
+                   "repeat": {"count": 12, "every_s": 0.4, "serialize": true}},
+                  {"at_s": 6, "action": "kill", "target": 0}]}
       """;
 
   private AotCache() {}
 
   /** Returns the JVM options that use the cache, or none if it would not help or has failed. */
-  static List<String> prepareOptions(int localMemberCount, PrintWriter output)
+  static List<String> prepareOptions(Scenario scenario, int localMemberCount, PrintWriter output)
       throws IOException, InterruptedException {
     List<Path> classPath =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(Path::of)
             .toList();
-    if (localMemberCount < MIN_MEMBERS || !classPath.stream().allMatch(Files::isRegularFile)) {
+    boolean isUseful =
+        localMemberCount >= MIN_MEMBERS
+            || scenario.limits().values().containsKey(Limits.Name.P99_LATENCY_MS);
+    if (!isUseful || !classPath.stream().allMatch(Files::isRegularFile)) {
       return List.of();
     }
     // A build replaces the directory of the jars, and the cache with it.

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.SwapRequest;
 import org.baton.checker.FaultLog;
+import org.baton.runtime.memory.HostDirectory;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.deployment.Deployment;
@@ -84,6 +85,7 @@ final class GroupRun {
               testbed,
               scratchDirectory,
               jvmOptions);
+      cleanup.register(GroupRun::deleteAbandonedSharedMemory);
       Group group =
           cleanup.register(new Group(launcher, deployment, display, planner::recordActivation));
       formGroup(group);
@@ -92,6 +94,14 @@ final class GroupRun {
       List<Event> firedEvents = runLoad(directory, events, group, testbed, swaps);
       group.stopFinishedMembers();
       return firedEvents;
+    }
+  }
+
+  /** Killed members leave their host's segments behind. */
+  private static void deleteAbandonedSharedMemory() throws IOException {
+    Path directory = Path.of("/dev/shm");
+    if (Files.isDirectory(directory)) {
+      HostDirectory.deleteAbandoned(directory);
     }
   }
 

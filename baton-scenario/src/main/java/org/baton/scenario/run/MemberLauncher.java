@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.baton.api.Credentials;
 import org.baton.api.SwapRequest;
 import org.baton.scenario.control.Command;
@@ -20,13 +19,9 @@ import org.baton.scenario.network.Testbed;
 import org.baton.scenario.report.RunDirectory;
 import org.baton.scenario.workload.Workload;
 
-/**
- * Starts member processes. Every JVM option of a member is chosen here; the environment variable
- * BATON_MEMBER_JAVA_OPTIONS overrides them.
- */
+/** Starts member processes. */
 final class MemberLauncher {
   private static final long MIB = 1 << 20;
-  private static final int LIGHT_DELIVERIES_PER_CORE = 10_000;
   private static final long SEND_INTERVAL_NANOS_PER_MEMBER = 500_000;
   private static final long MAX_SEND_INTERVAL_NANOS = 5_000_000;
 
@@ -90,7 +85,12 @@ final class MemberLauncher {
     List<String> command = new ArrayList<>(testbed.getCommandPrefix(index));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(extraOptions.apply(index));
-    command.addAll(listJvmOptions());
+    command.addAll(
+        MemberJvmOptions.listOptions(
+            workload.scenario(),
+            getMembersPerCore(),
+            memoryBudgetBytes / MIB,
+            directory.path().resolve("logs")));
     command.add("-cp");
     command.add(System.getProperty("java.class.path") + File.pathSeparator + classes);
     command.add(MemberMain.class.getName());
@@ -133,68 +133,5 @@ final class MemberLauncher {
 
   private double getMembersPerCore() {
     return (double) localMemberCount / Runtime.getRuntime().availableProcessors();
-  }
-
-  private List<String> listJvmOptions() {
-    long budgetMib = memoryBudgetBytes / MIB;
-    List<String> options = new ArrayList<>();
-    options.add("@" + Path.of(System.getProperty("baton.home", "."), "bin", "jvm.options"));
-    options.addAll(
-        List.of(
-            // Members outnumber cores, so none may size its thread pools for the whole machine.
-            "-XX:ActiveProcessorCount=2",
-            "-XX:+UseSerialGC",
-            "-Xmx" + budgetMib + "m",
-            "-Xms" + Math.min(budgetMib, 512) + "m",
-            "-Xmn" + Math.min(budgetMib / 4, 128) + "m",
-            // Otherwise 15 collections in a row copy what startup allocated, at 10 ms each.
-            "-XX:MaxTenuringThreshold=1",
-            // Only a full collection unloads retired modules and their compiled code. This
-            // threshold causes none at startup, and then one for every few dozen jars.
-            "-XX:MetaspaceSize=38m",
-            "-XX:MinMetaspaceFreeRatio=10",
-            "-XX:+ExitOnOutOfMemoryError",
-            // The counters are a mapped file, whose writeback can stall a safepoint.
-            "-XX:-UsePerfData",
-            // Standard output carries the reports.
-            "-XX:+DisplayVMOutputToStderr",
-            "-Xlog:disable",
-            "-Xlog:all=warning,gc=info:stderr:time",
-            "-XX:ErrorFile=" + directory.path().resolve("logs", "crash-%p.log"),
-            "-Dorg.slf4j.simpleLogger.showDateTime=true",
-            "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
-    if (isLightLoadOnFewCores()) {
-      // The optimizing compiler would take more CPU time from the members than its code saves.
-      options.add("-XX:TieredStopAtLevel=1");
-    }
-    if (workload.scenario().members() > 2 * Runtime.getRuntime().availableProcessors()) {
-      // Every JVM compiles the same code. The optimizing compiler would take minutes of the whole
-      // machine for that, during which the group would starve (journal/dense-machines.md).
-      options.addAll(
-          List.of(
-              "-XX:TieredStopAtLevel=1",
-              "-Xmn32m",
-              "-XX:+UseTransparentHugePages",
-              "-Dbaton.moderateWakeUps=true"));
-    }
-    if (workload.scenario().limits().resourceGrowth().isPresent()) {
-      // Keeps the resident heap constant, so that the rest of the resident memory is native.
-      options.add("-XX:+AlwaysPreTouch");
-      // By default a full collection leaves up to 5% of the heap dead, and counts it as used.
-      options.add("-XX:MarkSweepDeadRatio=0");
-    }
-    Stream.of(System.getenv().getOrDefault("BATON_MEMBER_JAVA_OPTIONS", "").split(" "))
-        .filter(option -> !option.isEmpty())
-        .forEach(options::add);
-    return options;
-  }
-
-  private boolean isLightLoadOnFewCores() {
-    double membersPerCore = getMembersPerCore();
-    return membersPerCore >= 0.5
-        && workload.scenario().rate().stream()
-            .allMatch(
-                segment ->
-                    segment.messagesPerSecond() * membersPerCore <= LIGHT_DELIVERIES_PER_CORE);
   }
 }

@@ -54,7 +54,8 @@ public final class ScenarioRunner {
             ? new SeveralMachines(scenario, options.cluster().get())
             : new SingleMachine(scenario)) {
       List<String> jvmOptions =
-          AotCache.prepareOptions(scenario.members() / deployment.getMachineCount(), output);
+          AotCache.prepareOptions(
+              scenario, scenario.members() / deployment.getMachineCount(), output);
       var run = new GroupRun(options, workload, deployment, _ -> jvmOptions, output);
       List<Event> firedEvents = run.execute(directory, scenario.events());
       if (scenario.limits().needsControlRun()) {
