@@ -41,6 +41,7 @@
     <!-- Wire formats use enum ordinals and records with arrays on purpose. -->
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF ${errorprone.module.options}</errorprone.options>
     <errorprone.module.options/>
+    <surefire.module.options/>
     <nullaway.options>-Xep:NullAway:ERROR -Xep:RequireExplicitNullMarking:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</nullaway.options>
   </properties>
 
@@ -233,7 +234,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>"@${maven.multiModuleProjectDirectory}/bin/jvm.options" -Dio.netty.leakDetection.level=simple</argLine>
+            <argLine>"@${maven.multiModuleProjectDirectory}/bin/jvm.options" -Dio.netty.leakDetection.level=simple ${surefire.module.options}</argLine>
             <systemPropertyVariables>
               <baton.home>${maven.multiModuleProjectDirectory}</baton.home>
             </systemPropertyVariables>
@@ -355,6 +356,7 @@
               <doclint>none</doclint>
               <quiet>true</quiet>
               <additionalOptions>--no-fonts</additionalOptions>
+              <additionalJOption>-J-XX:TieredStopAtLevel=1</additionalJOption>
             </configuration>
             <executions>
               <execution>

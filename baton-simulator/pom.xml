@@ -11,6 +11,11 @@
   <name>Baton simulator</name>
   <description>Runs the production stack on virtual time, and verifies modules.</description>
 
+  <properties>
+    <!-- With its default thresholds, the optimizing compiler takes a third of the tests' CPU time. -->
+    <surefire.module.options>-XX:Tier4InvocationThreshold=100000 -XX:Tier4MinInvocationThreshold=12000 -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=800000</surefire.module.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.baton</groupId>

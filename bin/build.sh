@@ -26,8 +26,8 @@ build_jars() {
   echo "baton: building (needed once after each source change)" >&2
   touch "$root/target/build.started"
   rm -rf "$library_directory"
-  if ! (cd "$root" && MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
-    mvn -B -q -Dquick -Dmaven.test.skip -pl baton-cli -am package) </dev/null >"$log" 2>&1; then
+  if ! (cd "$root" && mvn -B -q -Dquick -Dmaven.test.skip -pl baton-cli -am package) \
+    </dev/null >"$log" 2>&1; then
     head -n 30 "$log" >&2
     fail "the build failed. Its output is in $log."
   fi

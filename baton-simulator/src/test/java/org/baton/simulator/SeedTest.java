@@ -13,12 +13,14 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.RandomRun;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("search")
 final class SeedTest {
   /** Prints the trace hash of each seed in {@code arguments}, for a comparison between JVMs. */
   public static void main(String[] arguments) {

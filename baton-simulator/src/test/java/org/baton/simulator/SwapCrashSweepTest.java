@@ -18,6 +18,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.ProgressCheck;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <p>{@code -Dbaton.sweep.stride=1} also crashes at every event between those steps.
  */
+@Tag("search")
 final class SwapCrashSweepTest {
   private static final int STRIDE = Integer.getInteger("baton.sweep.stride", 400);
   private static final ClusterSettings GROUP = ClusterSettings.of(5);

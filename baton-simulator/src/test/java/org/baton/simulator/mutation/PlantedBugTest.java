@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("search")
 final class PlantedBugTest {
   private static final int MAX_SEED = 2000;
 
