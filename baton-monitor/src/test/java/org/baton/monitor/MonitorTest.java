@@ -1,0 +1,138 @@
+package org.baton.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.baton.api.Member;
+import org.junit.jupiter.api.Test;
+
+class MonitorTest extends MonitorTestBase {
+  private static final String TOKEN = "0123456789:abcdef";
+  private static final Path ALERT_RULES =
+      Path.of(System.getProperty("baton.home"), "etc/alerts.yml");
+
+  @Test
+  void isReadyOnlyWhileCaughtUpInAMajorityAndLiveUntilTerminated() throws Exception {
+    awaitResponse("/livez", 503, "no member is attached");
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    Member other = addMember("a", _ -> {});
+    Member member = addMember("b", _ -> release.join());
+    monitor.attach(member);
+    awaitResponse("/readyz", 200, "ok");
+
+    other.multicast(new byte[1]).get();
+    try {
+      awaitResponse("/readyz", 503, "lags by");
+    } finally {
+      release.complete(null);
+    }
+    awaitResponse("/readyz", 200, "ok");
+
+    other.close();
+    awaitResponse("/readyz", 503, "cannot reach a majority");
+    awaitResponse("/livez", 200, "ok");
+    awaitResponse("/metrics", 200, "baton_has_majority{group=\"orders\"} 0");
+
+    member.close();
+    awaitResponse("/livez", 503, "terminated");
+  }
+
+  @Test
+  void exposesValidMetricsAndAllThatTheAlertRulesUse() throws Exception {
+    Member member = addMember(MARKUP_NAME, _ -> {});
+    monitor.attach(member);
+    member.multicast(new byte[1]).get();
+    member.multicast(new byte[Member.MAX_MESSAGE_BYTES + 1]).get();
+
+    String metrics = sendRequest("GET /metrics", "Host: localhost").split("\r\n\r\n", 2)[1];
+
+    assertThat(metrics)
+        .contains(
+            "baton_ordered_index{group=\"orders\"} 1",
+            "baton_send_latency_seconds_count{group=\"orders\"} 1\n",
+            "baton_sends_refused_total{group=\"orders\",reason=\"too_large\"} 1",
+            "name=\"<img src=x>\\\"\\\\\\n\"")
+        .contains(
+            Pattern.compile("baton_\\w+")
+                .matcher(Files.readString(ALERT_RULES))
+                .results()
+                .map(name -> name.group() + "{")
+                .toList());
+    Process promtool = startProcess("promtool", "check", "metrics");
+    try (var input = promtool.outputWriter()) {
+      input.write(metrics);
+    }
+    assertSuccess(promtool);
+  }
+
+  @Test
+  void alertRulesFireOnlyOnTheirConditions() throws Exception {
+    assertSuccess(startProcess("promtool", "test", "rules", "src/test/resources/alerts-test.yml"));
+  }
+
+  @Test
+  void withoutATokenServesOnlyLoopbackAndOnlyReads() throws IOException {
+    assertThatThrownBy(() -> Monitor.start(new MonitorConfig("0.0.0.0:0", Optional.empty())))
+        .hasMessageContaining("a token file is required");
+    assertThat(sendRequest("GET /", "Host: [::1]:80"))
+        .startsWith("HTTP/1.1 200")
+        .contains("default-src 'self'");
+    assertThat(sendRequest("GET /", "Host: localhost.example.com")).startsWith("HTTP/1.1 403");
+    assertThat(sendRequest("DELETE /", "Host: localhost")).startsWith("HTTP/1.1 405");
+    assertThat(sendRequest("GET /../Monitor.class", "Host: localhost")).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void withATokenRequiresItExceptForProbes() throws IOException {
+    Path tokenFile = Files.writeString(directory.resolve("token"), "short\n");
+    var config = new MonitorConfig("0", Optional.of(tokenFile));
+    assertThatThrownBy(config::validate).hasMessageContaining("16 to 1024");
+    Files.writeString(tokenFile, "\uFEFF" + TOKEN + "\r\n\r\n");
+    monitor.close();
+    monitor = Monitor.start(config);
+
+    for (String path : List.of("/", "/state", "/metrics")) {
+      for (String authorization : List.of("", "Basic !", "Bearer x" + TOKEN)) {
+        assertThat(sendRequest("GET " + path, "Authorization: " + authorization))
+            .startsWith("HTTP/1.1 401");
+      }
+    }
+    String basic = Base64.getEncoder().encodeToString(("any:" + TOKEN).getBytes(UTF_8));
+    assertThat(sendRequest("GET /", "Authorization: Basic " + basic)).startsWith("HTTP/1.1 200");
+    assertThat(sendRequest("GET /", "Authorization: bearer " + TOKEN)).startsWith("HTTP/1.1 200");
+    awaitResponse("/readyz", 503, "no member is attached");
+  }
+
+  private void awaitResponse(String path, int expectedStatusCode, String expectedText) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(sendRequest("GET " + path, "Host: localhost"))
+                    .startsWith("HTTP/1.1 " + expectedStatusCode)
+                    .contains(expectedText));
+  }
+
+  /** Uses a socket, because HttpClient cannot set the Host header. */
+  private String sendRequest(String methodAndPath, String header) throws IOException {
+    try (var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), monitor.getPort())) {
+      socket
+          .getOutputStream()
+          .write((methodAndPath + " HTTP/1.0\r\n" + header + "\r\n\r\n").getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

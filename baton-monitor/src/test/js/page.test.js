@@ -1,0 +1,78 @@
+// PageTest.java runs this with the URL of a member whose group swaps continuously.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const url = process.argv[2];
+const executablePath =
+  process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+const browser = await chromium.launch({
+  executablePath,
+  args: ["--disable-gpu", "--disable-quic"],
+});
+const page = await browser.newPage({ viewport: { width: 1366, height: 768 } });
+after(() => browser.close());
+
+/**
+ * @param {string} selector
+ * @param {string | RegExp} hasText
+ */
+function waitForText(selector, hasText) {
+  return page.locator(selector, { hasText }).first().waitFor();
+}
+
+test("shows a live swap, with names as text and without errors", async () => {
+  /** @type {string[]} */
+  const errors = [];
+  page.on("pageerror", (error) => errors.push(error.message));
+  page.on("console", (message) => errors.push(message.text()));
+  await page.goto(url);
+
+  await Promise.all([
+    waitForText("#swap", /Swapping to phi-accrual.*loading 3\/3/),
+    waitForText("#legend", "in this phase"),
+    waitForText("#graph g", "phi-accrual (trial)"),
+    waitForText("#throughput .marker", "phi-accrual"),
+    waitForText("#latency-value", /p99 \d/),
+    waitForText("#grid .cell", "<img src=x>"),
+    waitForText("#events td", "joined: <img src=x>"),
+  ]);
+
+  assert.equal(await page.locator("main img").count(), 0);
+  assert.deepEqual(errors, []);
+});
+
+test("fits 400 members on the screen, and lists the unhealthy one first", async () => {
+  /** @type {PageState} */
+  const state = await (await fetch(`${url}state`)).json();
+  state.report.diagnostics.members = Array.from({ length: 400 }, (_, index) => ({
+    member: { ...state.report.member, id: `${index + 1}`, name: `gateway-${index}` },
+    role: "VOTER",
+    health: {
+      state: index === 321 ? "LAGGING" : "HEALTHY",
+      lag_millis: 0,
+      silence_millis: 0,
+      throttle_cause: null,
+    },
+    passed_swap_phase: false,
+  }));
+  await page.route("**/state", (route) => route.fulfill({ json: state }));
+
+  await waitForText("#member-rows tr:first-child", /gateway-321.*lagging/);
+  const lastCell = page.locator("#grid .cell").nth(399);
+  const box = await lastCell.boundingBox();
+  assert.ok(box && box.width >= 16 && box.y + box.height <= 768, JSON.stringify(box));
+  await lastCell.click();
+  await waitForText("#member-rows tr:first-child", "gateway-399");
+  await page.getByLabel("Filter members").fill("GATEWAY-12");
+  assert.equal(await page.locator("#grid .cell:not(.excluded)").count(), 11);
+});
+
+test("marks its data as stale when the member stops answering", async () => {
+  await page.route("**/state", (route) => route.abort());
+
+  await waitForText("#error", "No data from this member since");
+  await waitForText("#verdict", "unknown");
+});

@@ -1,0 +1,66 @@
+# The member "healthy" raises no alert, and "stopped" only that of its group.
+rule_files: [../../../../etc/alerts.yml]
+tests:
+  - interval: 15s
+    input_series:
+      - series: up{job="baton", instance="healthy"}
+        values: 1+0x40
+      - series: up{job="baton", instance="faulty"}
+        values: 0+0x40
+      - series: baton_has_majority{group="healthy", instance="healthy"}
+        values: 1+0x40
+      - series: baton_has_majority{group="faulty", instance="faulty"}
+        values: 1+0x40
+      - series: baton_ready{group="healthy", instance="healthy"}
+        values: 1+0x40
+      - series: baton_ready{group="faulty", instance="faulty"}
+        values: 0+0x40
+      - series: baton_throttling{group="healthy", instance="healthy"}
+        values: 0+0x40
+      - series: baton_throttling{group="faulty", instance="faulty"}
+        values: 1+0x40
+      - series: baton_swaps_rolled_back_total{group="healthy", instance="healthy"}
+        values: 1+0x40
+      - series: baton_swaps_rolled_back_total{group="faulty", instance="faulty"}
+        values: 0+1x40
+      - series: baton_archive_failures_total{group="healthy", instance="healthy"}
+        values: 1+0x40
+      - series: baton_archive_failures_total{group="faulty", instance="faulty"}
+        values: 0+1x40
+      - series: baton_evictions_total{group="healthy", instance="healthy"}
+        values: 1+0x40
+      - series: baton_evictions_total{group="faulty", instance="faulty"}
+        values: 0+1x40
+      - series: baton_sends_refused_total{group="healthy", instance="healthy", reason="backpressure"}
+        values: 1+0x40
+      - series: baton_sends_refused_total{group="faulty", instance="faulty", reason="backpressure"}
+        values: 0+1x40
+      - series: baton_send_latency_seconds_bucket{group="healthy", instance="healthy", le="0.1"}
+        values: 0+100x40
+      - series: baton_send_latency_seconds_bucket{group="faulty", instance="faulty", le="0.1"}
+        values: 0+98x40
+      - series: baton_send_latency_seconds_bucket{group="healthy", instance="healthy", le="0.2"}
+        values: 0+100x40
+      - series: baton_send_latency_seconds_bucket{group="faulty", instance="faulty", le="0.2"}
+        values: 0+100x40
+      - series: baton_send_latency_seconds_bucket{group="healthy", instance="healthy", le="+Inf"}
+        values: 0+100x40
+      - series: baton_send_latency_seconds_bucket{group="faulty", instance="faulty", le="+Inf"}
+        values: 0+100x40
+      - series: baton_has_majority{group="stopped", instance="stopped"}
+        values: 0+0x40
+      - series: baton_ready{group="stopped", instance="stopped"}
+        values: 0+0x40
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="BatonNoMajority", group="stopped"}', value: 1 }
+          - { labels: '{alertname="BatonMemberDown"}', value: 1 }
+          - { labels: '{alertname="BatonModuleRolledBack", group="faulty"}', value: 1 }
+          - { labels: '{alertname="BatonArchiveFailed", group="faulty"}', value: 1 }
+          - { labels: '{alertname="BatonMemberNotReady", group="faulty"}', value: 1 }
+          - { labels: '{alertname="BatonMemberThrottlesSenders", group="faulty"}', value: 1 }
+          - { labels: '{alertname="BatonMemberEvicted", group="faulty"}', value: 1 }
+          - { labels: '{alertname="BatonBackpressure", group="faulty"}', value: 1 }
+          - { labels: '{alertname="BatonHighLatency", group="faulty"}', value: 1 }
