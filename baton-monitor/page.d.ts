@@ -96,7 +96,13 @@ interface Chart {
   id: string;
   emptyText: string;
   formatTick(value: number): string;
+  createScale(maxValue: number): Scale;
   series: Series[];
+}
+
+interface Scale {
+  ticks: number[];
+  toFraction(value: number): number;
 }
 
 interface Series {

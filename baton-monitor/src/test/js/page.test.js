@@ -13,6 +13,7 @@ const browser = await chromium.launch({
   args: ["--disable-gpu", "--disable-quic"],
 });
 const page = await browser.newPage({ viewport: { width: 1366, height: 768 } });
+page.setDefaultTimeout(60_000);
 after(() => browser.close());
 
 /**

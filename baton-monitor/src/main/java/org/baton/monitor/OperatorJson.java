@@ -1,6 +1,7 @@
 package org.baton.monitor;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import org.baton.api.Peer;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -19,6 +20,9 @@ public final class OperatorJson {
   interface PeerFormat {
     @JsonFormat(shape = JsonFormat.Shape.STRING)
     long id();
+
+    @JsonIgnore
+    long sharedMemoryId();
   }
 
   private OperatorJson() {}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -71,7 +72,7 @@ class MonitorTest extends MonitorTestBase {
                 .results()
                 .map(name -> name.group() + "{")
                 .toList());
-    Process promtool = startProcess("promtool", "check", "metrics");
+    Process promtool = startPromtool("check", "metrics");
     try (var input = promtool.outputWriter()) {
       input.write(metrics);
     }
@@ -80,7 +81,7 @@ class MonitorTest extends MonitorTestBase {
 
   @Test
   void alertRulesFireOnlyOnTheirConditions() throws Exception {
-    assertSuccess(startProcess("promtool", "test", "rules", "src/test/resources/alerts-test.yml"));
+    assertSuccess(startPromtool("test", "rules", "src/test/resources/alerts-test.yml"));
   }
 
   @Test
@@ -114,6 +115,15 @@ class MonitorTest extends MonitorTestBase {
     assertThat(sendRequest("GET /", "Authorization: Basic " + basic)).startsWith("HTTP/1.1 200");
     assertThat(sendRequest("GET /", "Authorization: bearer " + TOKEN)).startsWith("HTTP/1.1 200");
     awaitResponse("/readyz", 503, "no member is attached");
+  }
+
+  /** Aborts the test if promtool is absent. bin/verify requires it. */
+  private static Process startPromtool(String... arguments) {
+    try {
+      return startProcess("promtool", arguments);
+    } catch (IOException e) {
+      return abort(e.getMessage());
+    }
   }
 
   private void awaitResponse(String path, int expectedStatusCode, String expectedText) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Member;
@@ -56,7 +57,8 @@ abstract class MonitorTestBase {
     return "http://127.0.0.1:" + monitor.getPort() + path;
   }
 
-  static Process startProcess(String... command) throws IOException {
+  static Process startProcess(String program, String... arguments) throws IOException {
+    List<String> command = Stream.concat(Stream.of(program), Stream.of(arguments)).toList();
     return new ProcessBuilder(command).redirectErrorStream(true).start();
   }
 

@@ -1,5 +1,9 @@
 package org.baton.monitor;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -13,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class PageTest extends MonitorTestBase {
   @Test
   void showsAGroupThatSwapsUnderTraffic() throws Exception {
+    assumeTrue(Files.exists(Path.of("node_modules")), "run 'npm ci' first, as bin/verify does");
     for (String name : List.of("a", "b", MARKUP_NAME)) {
       addMember(name, _ -> {});
     }

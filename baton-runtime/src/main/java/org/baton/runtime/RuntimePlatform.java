@@ -22,6 +22,7 @@ import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
 import org.baton.core.platform.SharedMemory;
+import org.baton.core.text.PlainText;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.memory.MappedSharedMemory;
 import org.baton.transport.TcpNetwork;
@@ -78,7 +79,7 @@ final class RuntimePlatform implements Platform {
   }
 
   static Thread.Builder.OfPlatform createThreadBuilder(String role, Peer self) {
-    return Thread.ofPlatform().name("baton-" + role + "-" + self);
+    return Thread.ofPlatform().name("baton-" + role + "-" + PlainText.escape(self));
   }
 
   /** With a core size of 0, every task passes through the queue, so none can overtake another. */

@@ -63,7 +63,7 @@ final class HealthQueries {
     Query query = new Query(++lastQueryId, coverage);
     long deadlineNanos = clock.getNanos() + TIMEOUT_NANOS;
     pendingQueries.put(query.queryId(), new PendingQuery(query, deadlineNanos, callback));
-    channel.send(coordinators.contains(self) ? self : coordinators.getFirst(), query);
+    channel.send(coordinators.getFirst(), query);
     retryTimer.scheduleIfIdle(RETRY_NANOS);
   }
 

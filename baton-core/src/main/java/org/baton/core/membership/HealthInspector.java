@@ -13,6 +13,7 @@ import org.baton.core.membership.MemberHealth.State;
 import org.baton.core.membership.MemberHealth.ThrottleCause;
 import org.baton.core.state.Command;
 import org.baton.core.system.LocalMember;
+import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
 /** Presents a coordinator's {@link HealthTable} to operators. */
@@ -60,13 +61,15 @@ public final class HealthInspector {
     }
   }
 
-  void recordCheckpoint(Command.Checkpoint checkpoint) {
+  void recordCheckpoint(Command.Checkpoint checkpoint, Roster roster) {
     long nowNanos = clock.getNanos();
     if (checkpoint.throttled()) {
       throttledNanos = nowNanos;
       Map<Peer, ThrottleCause> causes = new HashMap<>();
       for (HealthTable.Entry entry : health.getEntries()) {
-        findThrottleCause(entry).ifPresent(cause -> causes.put(entry.peer, cause));
+        if (roster.isVoter(entry.peer.id())) {
+          findThrottleCause(entry).ifPresent(cause -> causes.put(entry.peer, cause));
+        }
       }
       // The cause can disappear between the proposal of a checkpoint and its execution.
       if (!causes.isEmpty()) {
@@ -119,9 +122,15 @@ public final class HealthInspector {
   /** An unresponsive member is assumed to have consumed nothing since its last report. */
   private long getLagNanos(HealthTable.Entry entry) {
     Status status = entry.status;
+    if (status == null) {
+      return 0;
+    }
+    // A learner consumes nothing until its snapshot arrives.
+    long slotIndex =
+        status.consumedSlot() == 0 && !status.ready()
+            ? status.executedSlot()
+            : status.consumedSlot();
     long asOfNanos = entry.unresponsive ? clock.getNanos() : entry.statusNanos;
-    return status == null
-        ? 0
-        : Math.max(lagPolicy.getLagNanos(status.consumedSlot(), asOfNanos), 0);
+    return Math.max(lagPolicy.getLagNanos(slotIndex, asOfNanos), 0);
   }
 }

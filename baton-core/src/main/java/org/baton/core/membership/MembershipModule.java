@@ -182,7 +182,9 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     inheritedSilences.recordCheckpoint(checkpoint.silenceMillis());
     lagPolicy.recordSample(
         executedSlot + 1, nowNanos, lanes.getStatistics().storedBytes(), checkpoint.throttled());
-    inspector.recordCheckpoint(checkpoint);
+    if (roster != null) {
+      inspector.recordCheckpoint(checkpoint, roster);
+    }
     if (state != null && roster != null && roster.getLeader().equals(self)) {
       audit.run(state.deployment(), roster, nowNanos);
     } else if (roster != null && isCoordinator(roster)) {

@@ -22,6 +22,7 @@ const CHARTS = [
     id: "throughput",
     emptyText: "no samples yet",
     formatTick: formatCompact,
+    createScale: createLinearScale,
     series: [
       {
         key: "messages_per_second",
@@ -34,6 +35,7 @@ const CHARTS = [
     id: "latency",
     emptyText: "no send was accepted",
     formatTick: formatMillis,
+    createScale: createLogarithmicScale,
     series: [
       { key: "p50_millis", tone: "accent", formatValue: (value) => `p50 ${formatMillis(value)}` },
       { key: "p99_millis", tone: "warning", formatValue: (value) => `p99 ${formatMillis(value)}` },
@@ -73,7 +75,12 @@ function renderChart(chart, state, startMillis) {
   const svg = getElement(chart.id);
   const samples = state.samples.filter((sample) => sample.time_millis >= startMillis);
   const values = samples.flatMap((sample) => chart.series.map(({ key }) => sample[key] ?? 0));
-  const plot = createPlot(svg, startMillis, state.time_millis, Math.max(1, ...values));
+  const plot = createPlot(
+    svg,
+    startMillis,
+    state.time_millis,
+    chart.createScale(Math.max(VALUE_TICK_COUNT, ...values)),
+  );
   /** @param {Sample} sample */
   const getDistance = (sample) => Math.abs(plot.toX(sample.time_millis) - (pointerX ?? plot.right));
   const selected = samples.toSorted((a, b) => getDistance(a) - getDistance(b)).at(0);
@@ -97,28 +104,52 @@ function renderChart(chart, state, startMillis) {
 }
 
 /**
- * @param {Element} svg
- * @param {number} startMillis
- * @param {number} endMillis
  * @param {number} maxValue
- * @returns {Plot}
+ * @returns {Scale}
  */
-function createPlot(svg, startMillis, endMillis, maxValue) {
-  const right = svg.clientWidth - MARGIN.right;
-  const bottom = svg.clientHeight - MARGIN.bottom;
+function createLinearScale(maxValue) {
   const minStep = maxValue / VALUE_TICK_COUNT;
   const magnitude = 10 ** Math.floor(Math.log10(minStep));
   const step = magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= minStep) ?? 10);
   const stepCount = Math.ceil(maxValue / step);
   return {
+    ticks: Array.from({ length: stepCount + 1 }, (_, index) => index * step),
+    toFraction: (value) => value / (stepCount * step),
+  };
+}
+
+/**
+ * Starts at 1. One outlier then does not flatten the other values.
+ * @param {number} maxValue
+ * @returns {Scale}
+ */
+function createLogarithmicScale(maxValue) {
+  const decadeCount = Math.ceil(Math.log10(maxValue));
+  return {
+    ticks: Array.from({ length: decadeCount + 1 }, (_, index) => 10 ** index),
+    toFraction: (value) => Math.log10(Math.max(value, 1)) / decadeCount,
+  };
+}
+
+/**
+ * @param {Element} svg
+ * @param {number} startMillis
+ * @param {number} endMillis
+ * @param {Scale} scale
+ * @returns {Plot}
+ */
+function createPlot(svg, startMillis, endMillis, { ticks, toFraction }) {
+  const right = svg.clientWidth - MARGIN.right;
+  const bottom = svg.clientHeight - MARGIN.bottom;
+  return {
     startMillis,
     endMillis,
     right,
     bottom,
-    ticks: Array.from({ length: stepCount + 1 }, (_, index) => index * step),
+    ticks,
     toX: (millis) =>
       MARGIN.left + ((millis - startMillis) / (endMillis - startMillis)) * (right - MARGIN.left),
-    toY: (value) => bottom - (value / (stepCount * step)) * (bottom - MARGIN.top),
+    toY: (value) => bottom - toFraction(value) * (bottom - MARGIN.top),
   };
 }
 

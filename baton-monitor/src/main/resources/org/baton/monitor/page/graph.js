@@ -27,8 +27,10 @@ export function renderGraph(state) {
     return;
   }
   renderedJson = json;
-  // A trial's private copies of services and of fixed modules are merged with their originals.
   const fixed = modules.filter((module) => module.state === "FIXED");
+  const providers = fixed.filter((module) => module.provided_services.length > 0);
+  const consumers = fixed.filter((module) => module.provided_services.length === 0);
+  // A trial's private copies of services and of fixed modules are merged with their originals.
   const swappable = modules
     .filter(({ state, name }) =>
       state === "TRIAL" ? swap?.modules.some((spec) => spec.name === name) : state !== "FIXED",
@@ -38,22 +40,25 @@ export function renderGraph(state) {
         .join()
         .localeCompare(listProvided([b]).join()),
     );
-  const fixedServices = listProvided(fixed);
-  const services = [
-    ...new Set(fixedServices.toSpliced(fixedServices.length / 2, 0, ...listProvided(swappable))),
-  ];
+  const middleIndex = Math.floor(providers.length / 2);
+  const services = new Set(listProvided(providers.toSpliced(middleIndex, 0, ...swappable)));
 
-  const serviceNodes = new Map(services.map((name) => [name, createNode(name, "service neutral")]));
-  const moduleNodes = [...swappable, ...fixed].map((module) => ({
-    ...createModuleNode(module),
-    module,
-  }));
+  const serviceNodes = new Map(
+    [...services].map((name) => [name, createNode(name, "service neutral")]),
+  );
+  const moduleNodes = [...swappable, ...providers.toSpliced(middleIndex, 0, ...consumers)].map(
+    (module) => ({
+      ...createModuleNode(module),
+      module,
+    }),
+  );
   const rows = [
     moduleNodes.slice(0, swappable.length),
     [...serviceNodes.values()],
     moduleNodes.slice(swappable.length),
   ];
-  const width = Math.max(...rows.map(positionRow));
+  const width = Math.max(...rows.map(measureRow));
+  rows.forEach((row, index) => positionRow(row, index, index === 0 ? measureRow(row) : width));
   const edges = moduleNodes.flatMap((node) =>
     [...node.module.required_services, ...node.module.provided_services].flatMap((name) => {
       const service = serviceNodes.get(removeScope(name));
@@ -90,20 +95,25 @@ function createNode(label, className) {
   return { label, className, width, x: 0, y: 0, edges: [] };
 }
 
+/** @param {GraphNode[]} nodes */
+function measureRow(nodes) {
+  return nodes.reduce((sum, node) => sum + node.width + NODE_GAP, 0);
+}
+
 /**
- * Centers the row on x = 0, and returns its width.
+ * Spreads the nodes over rowWidth, centered on x = 0.
  * @param {GraphNode[]} nodes
  * @param {number} rowIndex
+ * @param {number} rowWidth
  */
-function positionRow(nodes, rowIndex) {
-  const rowWidth = nodes.reduce((sum, node) => sum + node.width + NODE_GAP, 0);
-  let startX = (NODE_GAP - rowWidth) / 2;
+function positionRow(nodes, rowIndex, rowWidth) {
+  const gap = NODE_GAP + (rowWidth - measureRow(nodes)) / nodes.length;
+  let startX = (gap - rowWidth) / 2;
   for (const node of nodes) {
     node.x = startX + node.width / 2;
     node.y = rowIndex * ROW_DISTANCE;
-    startX += node.width + NODE_GAP;
+    startX += node.width + gap;
   }
-  return rowWidth;
 }
 
 /**
