@@ -15,71 +15,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.jar.JarFile;
 import java.util.spi.ToolProvider;
-import org.baton.api.Application;
 import org.baton.api.Artifact;
-import org.baton.api.Baton;
-import org.baton.api.Credentials;
 import org.baton.api.Member;
-import org.baton.api.MemberConfig;
-import org.baton.api.Message;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.spi.ModuleFactory;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Runs the operator's commands against three members with TLS in this JVM. */
-@Timeout(180)
-class AdminCommandsTest {
-  private static final String GROUP = "orders";
-
-  @TempDir Path credentials;
-  @TempDir Path directory;
-
-  private final List<Member> members = new CopyOnWriteArrayList<>();
-  private volatile Consumer<SwapRecord> swapListener = _ -> {};
-
-  @BeforeEach
-  void startGroup() throws Exception {
-    runCredentials("create", credentials.toString()).assertExitCode(0);
-    runCredentials("issue", credentials.toString(), "release", "--role=operator").assertExitCode(0);
-    for (String name : List.of("a", "b", "c")) {
-      startMember(name);
-    }
-    await().until(() -> members.getFirst().getStatus().view().members().size() == 3);
-  }
-
-  @AfterEach
-  void closeMembers() {
-    members.forEach(Member::close);
-  }
-
-  @Test
-  void showsTheStatusWithDepartures() throws Exception {
-    members.getLast().leave().get();
-    await().until(() -> !members.getFirst().getStatus().departures().isEmpty());
-
-    assertThat(run("status").assertExitCode(0).output())
-        .containsPattern("majority +yes")
-        .containsPattern("total order +sequencer")
-        .containsPattern("a#\\w+ .* leader")
-        .containsPattern("c#\\w+ +left");
-    JsonNode status = run("status", "--json").assertExitCode(0).parseJson().get("status");
-    assertThat(status.get("has_majority").asBoolean()).isTrue();
-    assertThat(status.at("/view/members").findValuesAsString("name")).containsExactly("a", "b");
-    assertThat(status.at("/departures/0/member/id").stringValue())
-        .isEqualTo(Long.toString(members.getLast().getSelf().id()));
-  }
-
+class AdminCommandsTest extends AdminTestBase {
   @Test
   void swapsBuiltInModulesAndRollsThemBack() {
     List<ModuleSpec> initialModules = members.getFirst().getStatus().modules();
@@ -307,10 +254,6 @@ class AdminCommandsTest {
         .contains(expectedCause);
   }
 
-  private void assertBadInput(String expectedCause, String... arguments) {
-    assertThat(run(arguments).assertExitCode(2).errors()).contains(expectedCause).hasLineCount(1);
-  }
-
   private void assertModulesEverywhere(List<String> expected) {
     for (Member member : members) {
       await()
@@ -320,45 +263,6 @@ class AdminCommandsTest {
                       .map(ModuleSpec::toString)
                       .containsAll(expected));
     }
-  }
-
-  /** Runs a command with the address of the first member only. */
-  private CommandResult run(String... arguments) {
-    List<String> command = new ArrayList<>(List.of(arguments));
-    command.add("--address=" + members.getFirst().getSelf().address());
-    command.addAll(List.of("--group=" + GROUP, "--credentials=" + credentials));
-    return CommandResult.execute(command);
-  }
-
-  private static CommandResult runCredentials(String... arguments) {
-    List<String> command = new ArrayList<>(List.of(arguments));
-    command.addFirst("credentials");
-    command.add("--group=" + GROUP);
-    return CommandResult.execute(command);
-  }
-
-  private Member startMember(String name) throws Exception {
-    MemberConfig config =
-        MemberConfig.builder(GROUP, "127.0.0.1:0")
-            .memoryOnly()
-            .name(name)
-            .seeds(members.stream().map(member -> member.getSelf().address()).toList())
-            .credentials(Credentials.inDirectory(credentials, "member"))
-            .build();
-    Application application =
-        new Application() {
-          @Override
-          public void onMessage(Message message) {}
-
-          @Override
-          public void onSwap(SwapRecord swap) {
-            swapListener.accept(swap);
-          }
-        };
-    members.add(
-        members.isEmpty() ? Baton.found(config, application) : Baton.join(config, application));
-    members.getLast().whenJoined().get();
-    return members.getLast();
   }
 
   /** Packages the built-in modules as a user's jar. Maven has them in a directory or in a jar. */

@@ -55,8 +55,8 @@ public final class Monitor implements AutoCloseable {
     }
     monitor.startThreads(accessPolicy);
     LOG.info(
-        "Serving metrics and the web page on {}, port {}",
-        address.getHostString(),
+        "Serving metrics and the web page on http://{}:{}/",
+        config.bindAddress().replaceFirst(":\\d+$", ""),
         monitor.getPort());
     return monitor;
   }

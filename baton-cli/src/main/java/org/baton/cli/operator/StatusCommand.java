@@ -41,7 +41,7 @@ public final class StatusCommand extends AdminCommand {
   int run(AdminClient client, MemberReport report) {
     List<String> lines = new ArrayList<>(formatSummary(report));
     lines.addAll(
-        new StatusTables(report, showsAllRows ? Integer.MAX_VALUE : MAX_ROW_COUNT).formatTables());
+        new StatusTables(showsAllRows ? Integer.MAX_VALUE : MAX_ROW_COUNT).formatTables(report));
     console.printResult(report, lines);
     return checkMajority(report, "its status may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }

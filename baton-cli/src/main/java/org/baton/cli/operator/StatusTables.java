@@ -15,7 +15,7 @@ import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.MemberReport;
 
 /** The tables of {@code baton status}. Each has the most important rows first, up to a limit. */
-record StatusTables(MemberReport report, int maxRowCount) {
+record StatusTables(int maxRowCount) {
   private static final Comparator<MemberSummary> MOST_IMPORTANT_FIRST =
       Comparator.comparing((MemberSummary it) -> it.role() == Diagnostics.Role.LEADER)
           .thenComparing(it -> it.role() == Diagnostics.Role.STANDBY)
@@ -27,13 +27,10 @@ record StatusTables(MemberReport report, int maxRowCount) {
           .reversed()
           .thenComparing(it -> it.member().name());
 
-  List<String> formatTables() {
+  List<String> formatTables(MemberReport report) {
     Diagnostics diagnostics = report.diagnostics();
     return Stream.of(
-            formatTable(
-                List.of("MEMBER", "ADDRESS", "HOST", "ROLE", "LAG", "RETAINED", "STATE"),
-                diagnostics.members().stream().sorted(MOST_IMPORTANT_FIRST).toList(),
-                StatusTables::describeMember),
+            formatMembers(diagnostics.members()),
             formatTable(
                 List.of("SUSPECT", "LAST REPORT", "SUSPECTED BY"),
                 diagnostics.suspicions().reversed(),
@@ -44,6 +41,13 @@ record StatusTables(MemberReport report, int maxRowCount) {
                 it -> List.of(it.member(), it.voluntary() ? "left" : "evicted", it.reason())))
         .flatMap(List::stream)
         .toList();
+  }
+
+  List<String> formatMembers(List<MemberSummary> members) {
+    return formatTable(
+        List.of("MEMBER", "ADDRESS", "HOST", "ROLE", "LAG", "RETAINED", "STATE"),
+        members.stream().sorted(MOST_IMPORTANT_FIRST).toList(),
+        StatusTables::describeMember);
   }
 
   private <T> List<String> formatTable(

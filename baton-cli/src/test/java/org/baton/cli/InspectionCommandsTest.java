@@ -1,0 +1,73 @@
+package org.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.baton.api.Member;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class InspectionCommandsTest extends AdminTestBase {
+  @Test
+  void showsTheStatusAndTheStack() throws Exception {
+    members.getLast().leave().get();
+    await().until(() -> !members.getFirst().getStatus().departures().isEmpty());
+
+    assertThat(run("status").assertExitCode(0).output())
+        .containsPattern("majority +yes")
+        .containsPattern("total order +sequencer")
+        .containsPattern("a#\\w+ .* leader")
+        .containsPattern("c#\\w+ +left");
+    JsonNode status = run("status", "--json").assertExitCode(0).parseJson().get("status");
+    assertThat(status.get("has_majority").asBoolean()).isTrue();
+    assertThat(status.at("/view/members").findValuesAsString("name")).containsExactly("a", "b");
+    assertThat(status.at("/departures/0/member/id").stringValue())
+        .isEqualTo(Long.toString(members.getLast().getSelf().id()));
+
+    assertThat(run("stack").assertExitCode(0).output())
+        .containsPattern("sequencer +active +TotalOrder +.*VoteLog");
+  }
+
+  @Test
+  void tailPrintsTheExactBytesThatSendReads() throws Exception {
+    byte[] payload = {0, '\n', -1};
+    String file = Files.write(directory.resolve("payload"), payload).toString();
+    var tail = CompletableFuture.supplyAsync(() -> run("tail", "--count=1", "--json"));
+    List<Long> sequences = new ArrayList<>();
+    while (!tail.isDone()) {
+      sequences.add(
+          run("send", "--file", file, "--json")
+              .assertExitCode(0)
+              .parseJson()
+              .get("sequence")
+              .asLong());
+    }
+
+    JsonNode message = tail.get().assertExitCode(0).parseJson();
+    assertThat(message.get("payload").binaryValue()).isEqualTo(payload);
+    assertThat(message.get("sequence").asLong()).isIn(sequences);
+
+    Files.write(Path.of(file), new byte[Member.MAX_MESSAGE_BYTES + 1]);
+    assertBadInput("exceeds the limit", "send", "--file", file);
+    assertBadInput("exactly one of", "send");
+    assertBadInput("--count 0", "tail", "--count=0");
+  }
+
+  @Test
+  void onlyAnOperatorEvictsAndTheDepartureNamesThem() {
+    run("evict", "c", "--identity=member").assertExitCode(3);
+    assertBadInput("matches no member", "evict", "d");
+    assertBadInput("the limit is 200", "evict", "c", "--reason=" + "x".repeat(201));
+
+    run("evict", "c", "--identity=release", "--reason=bad disk").assertExitCode(0);
+
+    assertThat(run("status").output())
+        .containsPattern("members +2")
+        .containsPattern("c#\\w+ +evicted +requested by release: bad disk");
+  }
+}

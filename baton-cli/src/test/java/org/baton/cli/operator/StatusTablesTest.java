@@ -1,0 +1,35 @@
+package org.baton.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.baton.api.Peer;
+import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.membership.MemberHealth;
+import org.junit.jupiter.api.Test;
+
+class StatusTablesTest {
+  @Test
+  void abbreviatesALargeGroupToItsLeaderAndItsWorstMembers() {
+    var members = IntStream.range(0, 400).mapToObj(StatusTablesTest::createSummary).toList();
+
+    List<String> lines = new StatusTables(3).formatMembers(members);
+
+    assertThat(lines)
+        .map(line -> line.split("[# ]", 2)[0])
+        .containsExactly("", "MEMBER", "m7", "m3", "m399", "and");
+    assertThat(lines.getLast()).startsWith("and 397 more");
+  }
+
+  /** The lag in milliseconds equals {@code index}. */
+  private static Diagnostics.MemberSummary createSummary(int index) {
+    var state = index == 3 ? MemberHealth.State.UNRESPONSIVE : MemberHealth.State.HEALTHY;
+    return new Diagnostics.MemberSummary(
+        new Peer(index + 1L, "m" + index, "host", "host:" + index),
+        index == 7 ? Diagnostics.Role.LEADER : Diagnostics.Role.VOTER,
+        Optional.of(new MemberHealth(state, index, 0, 0, 0, Optional.empty())),
+        false);
+  }
+}
