@@ -39,7 +39,8 @@ public final class ClusterCommand {
     private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(3650);
 
-    private record StartedMember(String name, long pid, String address, String logFile) {}
+    private record StartedMember(
+        String name, long pid, String address, String page, String logFile) {}
 
     @Option(
         names = "--members",
@@ -113,6 +114,7 @@ public final class ClusterCommand {
               joinOption,
               memoryOnly ? "--memory-only" : "--data-directory=" + directory.getDataDirectory(name),
               "--bind=127.0.0.1:0",
+              "--http-bind=0",
               "--group=" + ClusterDirectory.GROUP,
               "--credentials=" + directory.getCredentialsDirectory(),
               "--identity=" + Role.MEMBER,
@@ -129,7 +131,8 @@ public final class ClusterCommand {
       while (true) {
         Optional<String> address = directory.readAddress(process);
         if (address.isPresent()) {
-          return new StartedMember(process.name(), process.pid(), address.get(), logFile);
+          String page = directory.readPageUrl(process).orElse("");
+          return new StartedMember(process.name(), process.pid(), address.get(), page, logFile);
         }
         Thread.sleep(POLL_INTERVAL);
         if (process.findHandle().isEmpty()) {
@@ -145,9 +148,11 @@ public final class ClusterCommand {
 
     private void printMembers(List<StartedMember> members) {
       List<List<?>> rows = new ArrayList<>();
-      rows.add(List.of("MEMBER", "PID", "ADDRESS", "LOG"));
+      rows.add(List.of("MEMBER", "PID", "ADDRESS", "PAGE", "LOG"));
       for (StartedMember member : members) {
-        rows.add(List.of(member.name(), member.pid(), member.address(), member.logFile()));
+        rows.add(
+            List.of(
+                member.name(), member.pid(), member.address(), member.page(), member.logFile()));
       }
       console.printResult(Map.of("members", members), Console.formatTable(rows));
     }

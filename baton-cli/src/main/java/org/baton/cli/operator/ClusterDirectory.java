@@ -11,8 +11,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.baton.api.Peer;
 import org.baton.monitor.OperatorJson;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
@@ -22,6 +23,7 @@ import tools.jackson.core.JacksonException;
  */
 final class ClusterDirectory {
   static final String GROUP = "local";
+  private static final Pattern PAGE_URL = Pattern.compile("http://127\\.0\\.0\\.1:\\d+/");
   private static final int FORMAT_VERSION = 1;
 
   private record State(int version, List<MemberProcess> members) {}
@@ -119,7 +121,16 @@ final class ClusterDirectory {
         .lines()
         .filter(line -> line.startsWith("{") && line.endsWith("}"))
         .findFirst()
-        .map(line -> OperatorJson.MAPPER.readValue(line, Peer.class).address());
+        .map(line -> OperatorJson.MAPPER.readTree(line).required("address").asString());
+  }
+
+  /** Returns the URL of the web page, which a member logs before it joins. */
+  Optional<String> readPageUrl(MemberProcess member) throws IOException {
+    return PAGE_URL
+        .matcher(Files.readString(getLogFile(member.name())))
+        .results()
+        .findFirst()
+        .map(MatchResult::group);
   }
 
   private Path getStateFile() {
