@@ -41,6 +41,15 @@ public interface Application {
    */
   default void restore(long index, InputStream snapshot) throws IOException {}
 
+  /**
+   * Tells whether {@code baton send} may multicast as this member. Such a message takes one of the
+   * member's sequence numbers, and reaches every application. Called once, before the member
+   * starts.
+   */
+  default boolean permitsOperatorSends() {
+    return false;
+  }
+
   /** The last callback. See {@link Termination#shouldRejoin}. */
   default void onTerminated(Termination termination) {}
 }

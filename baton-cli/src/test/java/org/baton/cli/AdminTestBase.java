@@ -79,6 +79,11 @@ abstract class AdminTestBase {
           public void onMessage(Message message) {}
 
           @Override
+          public boolean permitsOperatorSends() {
+            return name.equals("a");
+          }
+
+          @Override
           public void onSwap(SwapRecord swap) {
             swapListener.accept(swap);
           }

@@ -3,9 +3,11 @@ package org.baton.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
@@ -56,6 +58,14 @@ class InspectionCommandsTest extends AdminTestBase {
     assertBadInput("exceeds the limit", "send", "--file", file);
     assertBadInput("exactly one of", "send");
     assertBadInput("--count 0", "tail", "--count=0");
+  }
+
+  @Test
+  void sendNeedsThePermissionOfTheApplication() {
+    Collections.swap(members, 0, 1);
+
+    assertThat(run("send", "text").assertExitCode(1).output()).startsWith("refused: b#");
+    assertThat(members.getFirst().offer(ByteBuffer.allocate(0))).isEqualTo(1);
   }
 
   @Test

@@ -196,6 +196,11 @@ final class RuntimeMember implements ManagedMember {
   }
 
   @Override
+  public boolean permitsOperatorSends() {
+    return member.permitsOperatorSends();
+  }
+
+  @Override
   public String getGroup() {
     return member.getGroup();
   }

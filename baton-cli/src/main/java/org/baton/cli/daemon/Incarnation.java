@@ -62,6 +62,11 @@ final class Incarnation implements Application {
   }
 
   @Override
+  public boolean permitsOperatorSends() {
+    return delegate.permitsOperatorSends();
+  }
+
+  @Override
   public void onTerminated(Termination cause) {
     try {
       delegate.onTerminated(cause);

@@ -93,7 +93,9 @@ public final class MemberDaemon implements AutoCloseable {
     return services.stream()
         .flatMap(service -> service.acceptClient().stream())
         .findFirst()
-        .orElse(CompletableFuture.completedFuture(new Client(_ -> {}, new CompletableFuture<>())));
+        .orElse(
+            CompletableFuture.completedFuture(
+                new Client(new EmptyApplication(), new CompletableFuture<>())));
   }
 
   /** Returns when the member has terminated or has to leave. */

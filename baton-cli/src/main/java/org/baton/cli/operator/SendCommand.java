@@ -93,6 +93,8 @@ public final class SendCommand extends AdminCommand {
         case SendResult.Unknown(MessageId id) ->
             new Result(Outcome.UNKNOWN, sender, id.sequence(), "the member terminated");
       };
+    } catch (AdminClient.RefusedException e) {
+      return new Result(Outcome.REFUSED, sender, null, e.getMessage());
     } catch (IOException e) {
       return new Result(Outcome.UNKNOWN, sender, null, e.getMessage());
     }

@@ -17,6 +17,9 @@ import org.baton.core.diagnostics.MessageTap;
 public interface ManagedMember extends Member {
   String getGroup();
 
+  /** See {@link org.baton.api.Application#permitsOperatorSends}. */
+  boolean permitsOperatorSends();
+
   /** The future fails if the member terminates, and stays incomplete while its stack is stuck. */
   CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage);
 

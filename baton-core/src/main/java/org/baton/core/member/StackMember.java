@@ -69,6 +69,7 @@ public final class StackMember implements ManagedMember {
 
   private final Peer self;
   private final String group;
+  private final boolean permitsOperatorSends;
   private final Platform platform;
   private final SendQueue sendQueue;
   private final DeliveryQueue deliveryQueue;
@@ -99,6 +100,7 @@ public final class StackMember implements ManagedMember {
   private StackMember(LocalMember local, Application application) {
     self = local.self();
     group = local.config().group();
+    permitsOperatorSends = application.permitsOperatorSends();
     platform = local.platform();
     Executor protocolExecutor = this::executeOnProtocolThread;
     Runnable notifyStack = () -> runGuarded(this::notifySendQueued);
@@ -388,6 +390,11 @@ public final class StackMember implements ManagedMember {
     executeOnProtocolThread(() -> restart.forceRestart(awaitView, refuse));
     terminated.thenAccept(result::completeExceptionally);
     return result;
+  }
+
+  @Override
+  public boolean permitsOperatorSends() {
+    return permitsOperatorSends;
   }
 
   @Override

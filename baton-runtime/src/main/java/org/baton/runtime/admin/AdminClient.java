@@ -68,7 +68,7 @@ public final class AdminClient {
   }
 
   /** The group refused the request, and nothing changed. */
-  public static final class RefusedException extends Exception {
+  public static final class RefusedException extends IOException {
     RefusedException(String reason) {
       super(reason);
     }
@@ -196,6 +196,7 @@ public final class AdminClient {
    * Multicasts {@code payload} as a message of {@code sender}. It is never retried.
    *
    * @throws UnavailableException if the connection failed before anything was sent
+   * @throws RefusedException if the member's application does not permit it
    * @throws IOException if the result is unknown
    */
   public SendResult sendMessage(Peer sender, byte[] payload)
@@ -237,12 +238,13 @@ public final class AdminClient {
             return departure;
           }
         }
-        Optional<String> refusal = requestEviction(status, request);
+        requestEviction(status, request);
+      } catch (RefusedException e) {
         // An earlier request may have been proposed already, so a later refusal is not final.
-        if (refusal.isPresent() && isFirst) {
-          throw new RefusedException(refusal.get());
+        if (isFirst) {
+          throw e;
         }
-        failure = refusal.orElse(failure);
+        failure = describeFailure(e);
       } catch (IOException | UnavailableException e) {
         failure = describeFailure(e);
       }
@@ -251,14 +253,14 @@ public final class AdminClient {
     throw new TimeoutException(failure);
   }
 
-  private Optional<String> requestEviction(MemberStatus status, AdminMessage.Evict request)
+  private void requestEviction(MemberStatus status, AdminMessage.Evict request)
       throws IOException, UnavailableException {
     if (!status.hasMajority()) {
-      return Optional.of("no contacted member has a majority");
+      throw new RefusedException("no contacted member has a majority");
     }
     try (AdminConnection connection = connectToMember(status.roles().leader())) {
       request.sendTo(connection);
-      return awaitReply(connection, AdminMessage.EvictionRequested.class, REPLY_TIMEOUT).refusal();
+      awaitReply(connection, AdminMessage.EvictionRequested.class, REPLY_TIMEOUT);
     }
   }
 
@@ -318,6 +320,9 @@ public final class AdminClient {
   }
 
   private static <T> T castReply(AdminMessage reply, Class<T> expectedType) throws IOException {
+    if (reply instanceof AdminMessage.Refused(String reason)) {
+      throw new RefusedException(reason);
+    }
     if (reply instanceof AdminMessage.Failure(String reason)) {
       throw new IOException(reason);
     }

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
@@ -92,7 +91,10 @@ sealed interface AdminMessage {
 
   record Messages(List<MessageTap.Batch> batches) implements AdminMessage {}
 
-  record EvictionRequested(Optional<String> refusal) implements AdminMessage {}
+  record EvictionRequested() implements AdminMessage {}
+
+  /** The request had no effect. */
+  record Refused(String reason) implements AdminMessage {}
 
   /** Ends the replies to any request. Another member may be able to answer it. */
   record Failure(String reason) implements AdminMessage {}

@@ -70,8 +70,7 @@ public final class AdminServer implements Consumer<AdminConnection> {
         case AdminMessage.ListModules() -> new AdminMessage.Modules(JarModuleLoader.listModules());
         case AdminMessage.Swap swap -> runSwap(swap.toRequest(), connection);
         case AdminMessage.ForceRestart(long index) -> forceRestart(index, connection);
-        case AdminMessage.Send(byte[] payload) ->
-            awaitReply(member.multicast(payload), AdminMessage.Sent::new, connection);
+        case AdminMessage.Send(byte[] payload) -> sendMessage(payload, connection);
         case AdminMessage.Tail() -> streamMessages(connection);
         case AdminMessage.Evict request -> requestEviction(request, connection);
         case AdminMessage other ->
@@ -116,6 +115,16 @@ public final class AdminServer implements Consumer<AdminConnection> {
     return awaitReply(member.forceRestart(), AdminMessage.Restarted::new, connection);
   }
 
+  private AdminMessage sendMessage(byte[] payload, AdminConnection connection)
+      throws IOException, InterruptedException {
+    if (!member.permitsOperatorSends()) {
+      return new AdminMessage.Refused(
+          "its application is its only sender; use a 'baton member' without a local socket,"
+              + " or override Application.permitsOperatorSends");
+    }
+    return awaitReply(member.multicast(payload), AdminMessage.Sent::new, connection);
+  }
+
   /** The interval and the tap's capacity bound the bytes per second that the member copies. */
   private AdminMessage streamMessages(AdminConnection connection)
       throws IOException, InterruptedException {
@@ -140,7 +149,10 @@ public final class AdminServer implements Consumer<AdminConnection> {
         "requested by " + operator + (request.reason().isEmpty() ? "" : ": " + request.reason());
     return awaitReply(
         member.requestEviction(request.memberId(), reason),
-        AdminMessage.EvictionRequested::new,
+        refusal ->
+            refusal
+                .<AdminMessage>map(AdminMessage.Refused::new)
+                .orElseGet(AdminMessage.EvictionRequested::new),
         connection);
   }
 
