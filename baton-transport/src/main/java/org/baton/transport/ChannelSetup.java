@@ -64,6 +64,7 @@ final class ChannelSetup implements AutoCloseable {
     channel.config().setAllocator(allocator).setWriteBufferWaterMark(WATER_MARK);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     SocketBackend.setStallTimeout(channel, STALL_TIMEOUT);
+    SocketBackend.configureForShortPaths(channel);
     SocketBackend.setKeepAlive(channel, true);
     var decoder = new FrameDecoder(Handshake.MAX_FRAME_BYTES);
     channel.config().setRecvByteBufAllocator(new ReadBufferSelector(decoder, buffers.socketInput));

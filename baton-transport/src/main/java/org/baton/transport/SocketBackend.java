@@ -1,6 +1,9 @@
 package org.baton.transport;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -13,13 +16,22 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.Socket;
+import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The system interface for sockets. */
 enum SocketBackend {
   EPOLL,
   NIO;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SocketBackend.class);
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_CONGESTION = 13;
+  private static final int TCP_RTO_MIN_US = 45;
+  private static final int MIN_RETRANSMISSION_TIMEOUT_MICROS = 20_000;
 
   static SocketBackend selectAvailable() {
     return Epoll.isAvailable() ? EPOLL : NIO;
@@ -54,6 +66,28 @@ enum SocketBackend {
   static void setStallTimeout(Channel channel, Duration timeout) {
     if (channel instanceof EpollSocketChannel) {
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
+    }
+  }
+
+  /**
+   * Replaces two defaults that suit the Internet (journal/transport-connections.md). Linux waits at
+   * least 200 ms to retransmit a lost packet. BBR, where it is the default, paces each block by the
+   * connection's past rate, which delays bursts.
+   */
+  static void configureForShortPaths(Channel channel) {
+    Socket socket = findNativeSocket(channel);
+    if (socket == null) {
+      return;
+    }
+    try {
+      socket.setIntOpt(IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_MICROS);
+    } catch (IOException | ChannelException e) {
+      LOGGER.trace("TCP_RTO_MIN_US needs Linux 6.15", e);
+    }
+    try {
+      socket.setRawOpt(IPPROTO_TCP, TCP_CONGESTION, US_ASCII.encode("cubic"));
+    } catch (IOException | ChannelException e) {
+      LOGGER.trace("CUBIC is absent, or not in net.ipv4.tcp_allowed_congestion_control", e);
     }
   }
 
