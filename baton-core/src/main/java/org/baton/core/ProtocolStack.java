@@ -15,6 +15,7 @@ import org.baton.core.archive.LocalDisk;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.DeliveryModule;
+import org.baton.core.delivery.Group;
 import org.baton.core.delivery.OutboxModule;
 import org.baton.core.log.ReplicatedLog;
 import org.baton.core.membership.MembershipModule;
@@ -60,7 +61,13 @@ public final class ProtocolStack implements Network.Receiver {
       services.declareSwappable(SwappableServices.getService(kind));
     }
     clock = install("clock", context -> new ClockModule(context, local.platform()));
-    transport = install("transport", context -> new TransportModule(context, local));
+    transport =
+        install(
+            "transport",
+            context -> {
+              context.subscribe(Group.SERVICE, new StandbyLinks(local.platform().getNetwork()));
+              return new TransportModule(context, local);
+            });
     store = install("block-store", context -> new BlockStoreModule(context, local, true));
     install("log", context -> new ReplicatedLog(context, local, true));
     delivery = install("delivery", context -> new DeliveryModule(context, local, application));

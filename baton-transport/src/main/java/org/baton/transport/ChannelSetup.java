@@ -16,6 +16,8 @@ final class ChannelSetup implements AutoCloseable {
    */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final int HANDSHAKE_KEEP_ALIVE_SECONDS = 1;
+
   /**
    * A channel is writable only while Netty holds none of its bytes. Until then, frames stay in
    * their {@link SendQueue}, where they outlive the connection.
@@ -65,7 +67,7 @@ final class ChannelSetup implements AutoCloseable {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     SocketBackend.setStallTimeout(channel, STALL_TIMEOUT);
     SocketBackend.configureForShortPaths(channel);
-    SocketBackend.setKeepAlive(channel, true);
+    SocketBackend.setKeepAlive(channel, HANDSHAKE_KEEP_ALIVE_SECONDS);
     var decoder = new FrameDecoder(Handshake.MAX_FRAME_BYTES);
     channel.config().setRecvByteBufAllocator(new ReadBufferSelector(decoder, buffers.socketInput));
     if (tls != null) {

@@ -24,6 +24,9 @@ import org.slf4j.event.Level;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
+  /** Firewalls and tunnels forget a flow that is idle for as little as 30 s. */
+  private static final int KEEP_ALIVE_SECONDS = 20;
+
   final Peer remote;
   final Priority priority;
   final long establishedAtNanos = System.nanoTime();
@@ -37,7 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private @Nullable FrameEncoder encoder;
   private long idleSinceNanos = establishedAtNanos;
-  private boolean used;
+  private boolean used = true;
   private boolean closing;
   private boolean aborted;
 
@@ -53,11 +56,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.events = events;
     this.counters = counters;
     channel.pipeline().get(FrameDecoder.class).setMaxFrameBytes(Network.MAX_FRAME_BYTES);
-    SocketBackend.setKeepAlive(channel, false);
+    SocketBackend.setKeepAlive(channel, KEEP_ALIVE_SECONDS);
   }
 
   void addLink(Link link) {
     links.add(link);
+  }
+
+  /** Postpones the idle timeout, as a frame does. */
+  void markUsed() {
+    used = true;
   }
 
   /** Replaces the handshake's general I/O path with one that allocates and copies less. */

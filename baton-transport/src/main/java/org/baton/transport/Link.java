@@ -75,9 +75,22 @@ final class Link implements Connector.Listener {
     flushScheduled = false;
     if (connection != null) {
       connection.writeFrames(queue);
-    } else if (!connecting && !closed && needsConnection()) {
+    } else if (needsConnection()) {
+      requestConnection();
+    }
+  }
+
+  /** Connects, unless this link is connected or connecting. */
+  void requestConnection() {
+    if (connection == null && !connecting && !closed) {
       connecting = true;
       table.addPendingConnect(this);
+    }
+  }
+
+  void postponeIdleTimeout() {
+    if (connection != null) {
+      connection.markUsed();
     }
   }
 

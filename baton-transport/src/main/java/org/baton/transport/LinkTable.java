@@ -36,6 +36,8 @@ final class LinkTable {
   private final PriorityClass control;
   private final PriorityClass bulk;
   private final Set<Connection> connections = new HashSet<>();
+  private List<Peer> standbyPeers = List.of();
+  private final ArrayDeque<Link> uncheckedStandbyLinks = new ArrayDeque<>();
 
   /** The links of one priority. */
   private static final class PriorityClass {
@@ -129,6 +131,12 @@ final class LinkTable {
 
   /** Starts at most {@code maxCount} connection attempts, and returns whether more are pending. */
   boolean startConnects(int maxCount) {
+    // Standby links open one at a time, after all others.
+    while (!uncheckedStandbyLinks.isEmpty()
+        && setup.getHandshakeCount() == 0
+        && !hasPendingConnects()) {
+      uncheckedStandbyLinks.remove().requestConnection();
+    }
     for (int count = 0; count < maxCount; count++) {
       Link link = (control.pendingConnects.isEmpty() ? bulk : control).pendingConnects.poll();
       if (link == null) {
@@ -137,6 +145,10 @@ final class LinkTable {
       var hello = new Hello(Purpose.of(link.priority), link.peer.id(), group, self);
       connector.connect(link.peer.address(), hello, link);
     }
+    return hasPendingConnects();
+  }
+
+  private boolean hasPendingConnects() {
     return !control.pendingConnects.isEmpty() || !bulk.pendingConnects.isEmpty();
   }
 
@@ -185,6 +197,25 @@ final class LinkTable {
     long timeoutNanos = setup.settings.idleTimeout().toNanos();
     List.copyOf(connections).forEach(connection -> connection.closeIfIdle(nowNanos, timeoutNanos));
     closeLinks(Link::isUnused);
+  }
+
+  void setStandbyPeers(List<Peer> peers) {
+    standbyPeers = List.copyOf(peers);
+    refreshStandbyLinks();
+  }
+
+  /** Of two members, the one with the lower id connects. */
+  void refreshStandbyLinks() {
+    uncheckedStandbyLinks.clear();
+    for (Priority priority : Priority.values()) {
+      for (Peer peer : standbyPeers) {
+        Link link = getLink(peer, priority);
+        link.postponeIdleTimeout();
+        if (self.id() < peer.id()) {
+          uncheckedStandbyLinks.add(link);
+        }
+      }
+    }
   }
 
   void closeLinks(Predicate<Link> filter) {

@@ -91,12 +91,12 @@ enum SocketBackend {
     }
   }
 
-  /** Probes a silent connection each second, so that the stall timeout applies while it waits. */
-  static void setKeepAlive(Channel channel, boolean enabled) {
-    if (enabled && channel instanceof EpollSocketChannel) {
-      channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 1);
+  /** Probes a silent connection, so that the stall timeout applies to it too. */
+  static void setKeepAlive(Channel channel, int idleSeconds) {
+    if (channel instanceof EpollSocketChannel) {
+      channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, idleSeconds);
       channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
     }
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, enabled);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
   }
 }

@@ -12,6 +12,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -193,6 +194,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public void setStandbyPeers(List<Peer> peers) {
+    getLinks().setStandbyPeers(peers);
+  }
+
+  @Override
   public void disconnect(Peer peer) {
     getLinks().disconnect(peer);
   }
@@ -233,6 +239,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   private void runMaintenance() {
     getLinks().closeIdle();
+    getLinks().refreshStandbyLinks();
     if (setup.tls != null) {
       setup.tls.reloadInBackground();
     }

@@ -261,6 +261,23 @@ class TcpNetworkTest {
   }
 
   @Test
+  void opensStandbyLinksOnceAndKeepsThemWhileIdle() {
+    cluster.idleTimeout = Duration.ofMillis(100);
+    List<TestNode> nodes = List.of(cluster.addNode(), cluster.addNode());
+    List<Peer> peers = nodes.stream().map(node -> node.peer).toList();
+    TestNode observed = nodes.getFirst();
+
+    nodes.forEach(node -> node.network.setStandbyPeers(peers));
+    cluster.pollUntil(() -> observed.getCounter("open_connections") == 2);
+    cluster.pollFor(cluster.idleTimeout.multipliedBy(3));
+    assertThat(observed.getCounter("connections_established")).isEqualTo(2);
+    assertThat(observed.getCounter("open_connections")).isEqualTo(2);
+
+    nodes.forEach(node -> node.network.setStandbyPeers(List.of()));
+    cluster.pollUntil(() -> observed.getCounter("open_connections") == 0);
+  }
+
+  @Test
   void receiverFailureClosesOnlyThatConnection() {
     TestNode third = cluster.addNode();
     cluster.exchangeFrame(third, second);

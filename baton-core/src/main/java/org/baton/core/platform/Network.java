@@ -2,6 +2,7 @@ package org.baton.core.platform;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
 import org.baton.api.Peer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,12 @@ public interface Network {
    * keeps its reference to {@code body}, and modifies neither argument afterwards.
    */
   void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body);
+
+  /**
+   * Names the peers to which connections should stay open even without frames. Each of them should
+   * name this member too. This member is ignored in {@code peers}.
+   */
+  default void setStandbyPeers(List<Peer> peers) {}
 
   /** Closes the connections to a peer and drops its queued frames. A later send reconnects. */
   void disconnect(Peer peer);
