@@ -58,6 +58,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private long lastExecutionNanos;
   private long waitedNanos;
   private int resendCount;
+  private int backoffShift;
+  private long lastResentSequence;
+  private long lastLatencyNanos;
 
   public OutboxModule(ModuleContext context, LocalMember local, ApplicationPort application) {
     this.self = local.self();
@@ -128,6 +131,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       lastSentNanos = accepted.sentNanos();
     }
     pacer.recordLatency(nowNanos - lastSentNanos);
+    // As in Karn's algorithm, only a run that was sent once ends the backoff.
+    if (sequence > lastResentSequence) {
+      lastLatencyNanos = nowNanos - lastSentNanos;
+      backoffShift = 0;
+    }
     dependsOnBypass = sequence <= lastBypassedSequence;
     waitedNanos = 0;
     resendCount = 0;
@@ -146,16 +154,18 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     if (unacceptedRuns.isEmpty()) {
       return;
     }
-    long timeoutNanos = Math.max(minTimeoutNanos, LATENCY_TIMEOUT_FACTOR * pacer.getLatencyNanos());
+    long latencyNanos = Math.max(pacer.getLatencyNanos(), lastLatencyNanos);
+    long timeoutNanos = Math.max(minTimeoutNanos, LATENCY_TIMEOUT_FACTOR * latencyNanos);
     long sinceNanos = Math.max(previousNanos, unacceptedRuns.element().sentNanos());
     waitedNanos += Math.min(nowNanos - sinceNanos, timeoutNanos / 2);
-    long backoffNanos = timeoutNanos << Math.min(resendCount, MAX_BACKOFF_SHIFT);
-    if (waitedNanos > Math.min(backoffNanos, MAX_WAIT_NANOS)) {
+    if (waitedNanos > Math.min(timeoutNanos << backoffShift, MAX_WAIT_NANOS)) {
+      backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
+      lastResentSequence = unacceptedRuns.getLast().run().getLastSequence();
       if (resendCount++ % 2 == 0) {
         resend(multicast::multicast);
       } else {
         // After a second loss, use this member's own lane, which needs no multicast module.
-        lastBypassedSequence = unacceptedRuns.getLast().run().getLastSequence();
+        lastBypassedSequence = lastResentSequence;
         resend(run -> store.append(run, self));
       }
     }
