@@ -1,9 +1,6 @@
-"""Measures this client on three daemons with TLS and archives. Takes about a minute.
+"""Measures this client on real daemons with TLS and archives. See docs/local-socket.md."""
 
-One client sends random payloads, and all three check every delivery. A daemon has one client, and
-each client has its own process.
-"""
-
+import argparse
 import multiprocessing
 import random
 import statistics
@@ -19,6 +16,7 @@ WARM_UP_SECONDS = 8
 MEASURED_SECONDS = 3
 PAYLOAD_SIZES = (200, 2_000, 65_536, 1 << 20)
 WINDOW_BYTES = 8 << 20
+RECEIVED_MESSAGE_COUNT = 1_000_000
 
 
 @cache
@@ -85,7 +83,8 @@ def measure_sends(member: CheckedMember, payload_bytes: int, window: int, second
     )
 
 
-def main() -> None:
+def measure_round_trips() -> None:
+    """One client sends, and three clients in separate processes check every delivery."""
     for payload_bytes in PAYLOAD_SIZES:
         create_payloads(payload_bytes)
     with LocalGroup() as group:
@@ -109,5 +108,24 @@ def main() -> None:
             receiver.get()
 
 
+def measure_receive_rate() -> None:
+    """A daemon offers more synthetic messages than the client can read. It checks their order."""
+    with LocalGroup() as group:
+        group.start_daemon("a", "--found")
+        member = group.connect_member("a", has_state=False)
+        group.start_daemon("b", f"--seed={member.peer.address}", "--rate=1000000", has_socket=False)
+        messages = (event for event in member if isinstance(event, Message))
+        for index, message in zip(range(1, 2 * RECEIVED_MESSAGE_COUNT + 1), messages):
+            assert message.delivery_index == message.sequence == index
+            if index == RECEIVED_MESSAGE_COUNT:
+                start_time = time.perf_counter()
+        assert index == 2 * RECEIVED_MESSAGE_COUNT, f"the member terminated at index {index}"
+        rate = RECEIVED_MESSAGE_COUNT / (time.perf_counter() - start_time)
+        print(f"200 B, receiving only: {rate:,.0f} messages/s")
+
+
 if __name__ == "__main__":
-    main()
+    modes = {"round-trip": measure_round_trips, "receive": measure_receive_rate}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("mode", choices=modes)
+    modes[parser.parse_args().mode]()

@@ -36,8 +36,8 @@ class LocalGroup(ExitStack):
     def get_socket_path(self, name: str) -> Path:
         return self._directory / f"{name}.sock"
 
-    def start_daemon(self, name: str, *options: str) -> None:
-        """Return when the daemon's socket exists."""
+    def start_daemon(self, name: str, *options: str, has_socket: bool = True) -> None:
+        """With `has_socket`, return when the daemon listens on it."""
         path = self.get_socket_path(name)
         path.unlink(missing_ok=True)
         arguments = [
@@ -47,7 +47,7 @@ class LocalGroup(ExitStack):
             "--bind=127.0.0.1:0",
             f"--credentials={self._credentials}",
             f"--data-directory={self._directory / name}",
-            f"--socket={path}",
+            *([f"--socket={path}"] if has_socket else []),
         ]
         daemon = subprocess.Popen([*self._command, *arguments, *options], stdout=subprocess.DEVNULL)
         self._daemons[name] = daemon
@@ -55,7 +55,7 @@ class LocalGroup(ExitStack):
         self.callback(daemon.kill)
         deadline = time.monotonic() + TIMEOUT_SECONDS
         # The daemon restricts the permissions after it has started to listen.
-        while not path.exists() or path.stat().st_mode & 0o177:
+        while has_socket and (not path.exists() or path.stat().st_mode & 0o177):
             if daemon.poll() is not None or time.monotonic() > deadline:
                 raise RuntimeError(f"daemon {name} did not listen; exit code {daemon.returncode}")
             time.sleep(0.02)

@@ -23,8 +23,6 @@ import org.slf4j.LoggerFactory;
 /** Runs one member after another on the same address, until a stop is requested or one fails. */
 public final class MemberDaemon implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberDaemon.class);
-  private static final Termination BLOCKED_TERMINATION =
-      new Termination(Termination.Cause.CLOSED, "its client has stopped reading");
 
   private final MemberConfig initialConfig;
   private final double rate;
@@ -72,11 +70,16 @@ public final class MemberDaemon implements AutoCloseable {
       if (stopRequested.isDone()) {
         return Optional.empty();
       }
-      Termination termination = incarnation.termination.getNow(BLOCKED_TERMINATION);
-      if (termination.cause() == Termination.Cause.FAILED) {
-        return Optional.of(termination.detail());
+      // There is no termination yet if a callback waits for a client that has stopped reading.
+      Termination end = incarnation.termination.isDone() ? incarnation.termination.join() : null;
+      if (end != null && end.cause() == Termination.Cause.FAILED) {
+        return Optional.of(end.detail());
       }
-      LOGGER.warn("Rejoining as a new member: {}", PlainText.escape(termination.detail()));
+      if (end != null && end.shouldRejoin()) {
+        LOGGER.warn("Rejoining as a new member: {}", PlainText.escape(end.detail()));
+      } else {
+        LOGGER.info("The member has stopped, because its client has disconnected");
+      }
       // A founder's client can disconnect before the first view.
       isFounder &= incarnation.members.isEmpty();
     }
