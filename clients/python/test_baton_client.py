@@ -101,6 +101,13 @@ class ClientTest(unittest.TestCase):
                 break
         return resolved.resolution
 
+    def assert_pipelined_sends_are_refused(self, member):
+        payload = bytes(baton.MAX_MESSAGE_BYTES)
+        while member.has_capacity(len(payload)):
+            member.send_message(payload)
+        self.assertEqual(member.receive_event(), baton.Refused(range(1, 32), "NOT_JOINED"))
+        self.assertTrue(member.has_capacity(len(payload)))
+
     def test_replicas_stay_identical_through_joins_and_faults(self):
         first = self.add_replica("a")
         seed = f"--seed={first.member.peer.address}"
@@ -169,6 +176,8 @@ class ClientTest(unittest.TestCase):
             for event in member:
                 match event:
                     case baton.SnapshotRequest(request_id):
+                        # A founder cannot send until it has archived this snapshot.
+                        self.assert_pipelined_sends_are_refused(member)
                         member.send_snapshot(request_id, b"100")
                     case baton.View():
                         member.send_message(b"20")
