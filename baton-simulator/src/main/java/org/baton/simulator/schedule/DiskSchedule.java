@@ -24,6 +24,7 @@ final class DiskSchedule {
 
   private enum Kind {
     POWER_LOSS,
+    STALE_RESTART,
     SLOW_DISK,
     HUNG_DISK,
     FULL_DISK
@@ -35,6 +36,7 @@ final class DiskSchedule {
   private final long endNanos;
   private final List<Kind> kinds = new ArrayList<>();
   private Set<Milestone> triggers = Set.of();
+  private long sequenceEndNanos;
   private boolean mayDamageDisk;
   private boolean hasDamagedDisk;
 
@@ -43,7 +45,7 @@ final class DiskSchedule {
     this.faults = cluster.getFaults();
     this.random = cluster.getWorld().splitRandom();
     this.endNanos = endNanos;
-    kinds.add(Kind.POWER_LOSS);
+    kinds.add(random.choose(List.of(Kind.POWER_LOSS, Kind.STALE_RESTART)));
     kinds.addAll(random.sample(List.of(Kind.values()), random.nextInt(1, Kind.values().length)));
     mayDamageDisk = random.nextBoolean(0.3);
   }
@@ -107,9 +109,13 @@ final class DiskSchedule {
   }
 
   private void injectFault(Kind kind) {
+    if (isSequenceRunning()) {
+      return;
+    }
     Duration duration = Duration.ofNanos(random.nextNanos(100, 12_000));
     switch (kind) {
       case POWER_LOSS -> losePower();
+      case STALE_RESTART -> restartStaleDisksFirst();
       case SLOW_DISK ->
           chooseTargets()
               .forEach(
@@ -125,6 +131,46 @@ final class DiskSchedule {
     }
   }
 
+  /**
+   * Lets some disks fall behind in messages, and often in views. Then all members lose power, and
+   * those disks return first. They must wait for the others unless they hold everything accepted.
+   */
+  private void restartStaleDisksFirst() {
+    List<SimulatedMember> active = cluster.listActive();
+    if (active.size() < 2) {
+      return;
+    }
+    cluster.getTotals().add("faults", "stale_restart", 1);
+    List<SimulatedMember> stale = random.sample(active, active.size() / 2 + random.nextInt(0, 1));
+    long lagNanos = random.nextNanos(500, 3000);
+    boolean hangs = random.nextBoolean(0.7);
+    boolean crashes = !hangs || random.nextBoolean(0.5);
+    for (SimulatedMember member : stale) {
+      if (hangs) {
+        faults.hangDisk(member, Duration.ofNanos(lagNanos + 1));
+      }
+      if (crashes) {
+        scheduleBeforeEnd(random.nextLong(lagNanos), () -> faults.crash(member, false));
+      }
+    }
+    long downtimeNanos = random.nextNanos(3000, 5000);
+    sequenceEndNanos = cluster.getWorld().getNanos() + lagNanos + downtimeNanos;
+    scheduleBeforeEnd(
+        lagNanos,
+        () -> {
+          cluster.listRunning().forEach(member -> faults.crash(member, true));
+          for (SimulatedMember member : cluster.getMembers()) {
+            scheduleBeforeEnd(
+                stale.contains(member) ? random.nextNanos(10, 300) : downtimeNanos,
+                () -> restart(member));
+          }
+        });
+  }
+
+  private boolean isSequenceRunning() {
+    return cluster.getWorld().getNanos() < sequenceEndNanos;
+  }
+
   /** Mostly chooses among the archive members. */
   private List<SimulatedMember> chooseTargets() {
     List<SimulatedMember> archiving =
@@ -135,7 +181,7 @@ final class DiskSchedule {
 
   private void losePower() {
     List<SimulatedMember> running = cluster.listRunning();
-    if (running.isEmpty()) {
+    if (running.isEmpty() || isSequenceRunning()) {
       return;
     }
     cluster.getTotals().add("faults", "power_loss", 1);
