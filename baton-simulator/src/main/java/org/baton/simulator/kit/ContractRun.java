@@ -84,7 +84,8 @@ final class ContractRun {
     cluster.getWorkload().start(LOAD);
     cluster.runFor(Duration.ofMillis(500));
     swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar));
-    checkHealthyPeriod("after the swap", Duration.ofNanos(random.nextNanos(1000, 30_000)));
+    // The group needs up to 4 s to roll back a module that fails without throwing.
+    checkHealthyPeriod("after the swap", Duration.ofNanos(random.nextNanos(7000, 30_000)));
 
     cluster.getWorkload().stop();
     checkHealthyPeriod("without traffic", Duration.ofSeconds(1));
