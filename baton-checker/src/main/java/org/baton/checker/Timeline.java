@@ -30,6 +30,9 @@ public final class Timeline {
   /** A view is in force this long before any application is told of it, at most. */
   private static final long VIEW_DELIVERY_NANOS = SECOND;
 
+  /** No fault causes an eviction sooner than a tolerated pause ends. */
+  private static final long MIN_EVICTION_DELAY_NANOS = SECOND;
+
   private final FaultLog log;
   private final Generations generations;
   private final List<Incarnation> members = new ArrayList<>();
@@ -279,7 +282,7 @@ public final class Timeline {
   /**
    * Returns the last view that a slowed callback may have kept in the delivery queue of {@code
    * member}, or 0. Only a view that this member was the first to install can be hidden that way,
-   * and only once each member that it removes without an eviction has stopped or asked to leave.
+   * and only if the member has heard a majority since the cause of each of the view's removals.
    */
   private long findQueuedViewId(Incarnation member, long timeNanos) {
     return member.getSlowSpans().stream()
@@ -289,17 +292,40 @@ public final class Timeline {
                 viewsByTime.subMap(timeNanos, true, slow.endNanos() + VIEW_DELIVERY_NANOS, true))
         .flatMap(queued -> queued.values().stream())
         .filter(view -> view.installer().equals(member))
-        .filter(view -> haveDeparturesBegun(view, timeNanos))
+        .filter(view -> mayBeDecidedBy(view, timeNanos))
         .mapToLong(GroupView::id)
         .max()
         .orElse(0);
   }
 
-  private boolean haveDeparturesBegun(GroupView view, long timeNanos) {
-    return members.stream()
-        .filter(member -> findRemoval(member).filter(view::equals).isPresent())
-        .filter(member -> findEviction(member).isEmpty())
-        .allMatch(member -> Math.min(member.getStopNanos(), member.getLeaveNanos()) <= timeNanos);
+  private boolean mayBeDecidedBy(GroupView view, long timeNanos) {
+    Map.Entry<Long, GroupView> previous = views.lowerEntry(view.id());
+    long causeNanos =
+        members.stream()
+            .filter(member -> findRemoval(member).filter(view::equals).isPresent())
+            .mapToLong(
+                member ->
+                    findEviction(member).isPresent()
+                        ? findFirstEvictionTime(member)
+                        : Math.min(member.getStopNanos(), member.getLeaveNanos()))
+            .max()
+            .orElse(Long.MIN_VALUE);
+    return previous != null
+        && causeNanos <= timeNanos
+        && causeNanos
+            < findOutageStart(view.installer(), previous.getValue(), timeNanos).orElse(NEVER);
+  }
+
+  /** Returns the earliest time at which a logged fault could have evicted {@code member}. */
+  private long findFirstEvictionTime(Incarnation member) {
+    List<TimeSpan> faults = new ArrayList<>(member.getImpairments());
+    faults.addAll(getPartitionSpans());
+    members.forEach(other -> faults.addAll(other.getDegradedSpans()));
+    long startNanos = member.getHistory().getStartNanos();
+    return faults.stream()
+        .filter(fault -> fault.endNanos() > startNanos)
+        .mapToLong(fault -> Math.max(fault.startNanos(), startNanos) + MIN_EVICTION_DELAY_NANOS)
+        .reduce(NEVER, Math::min);
   }
 
   /** Returns since when {@code member} has heard only a minority of {@code view}, if that is so. */

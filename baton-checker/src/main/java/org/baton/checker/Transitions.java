@@ -38,7 +38,7 @@ final class Transitions {
                           restored.timeNanos(),
                           admission != null
                               ? admission.timeNanos()
-                              : findDisproof(member, members))));
+                              : findDisproof(member, restored.timeNanos(), members))));
       if (admission != null && member.getLeaveNanos() != NEVER) {
         leaves.put(
             member.getId(),
@@ -49,14 +49,24 @@ final class Transitions {
     }
   }
 
-  /** A promotion would have been announced before any later message was accepted. */
-  private static long findDisproof(Incarnation joiner, List<Incarnation> members) {
+  /**
+   * Returns until when {@code joiner} may have been an unannounced voter. A promotion is announced
+   * before any later message of its generation is accepted, so such a message disproves it
+   * altogether.
+   */
+  private static long findDisproof(
+      Incarnation joiner, long restoredNanos, List<Incarnation> members) {
     long lastPromotionNanos = joiner.getStopNanos() + PROMOTION_DELAY_NANOS;
-    return members.stream()
-        .mapToLong(
-            sender ->
-                sender.getHistory().getSends().findFirstAcceptanceOfSendAfter(lastPromotionNanos))
-        .reduce(NEVER, Math::min);
+    long disproofNanos = NEVER;
+    for (Incarnation sender : members) {
+      long acceptedNanos =
+          sender.getHistory().getSends().findFirstAcceptanceOfSendAfter(lastPromotionNanos);
+      if (acceptedNanos < NEVER && sender.getViewIdAt(restoredNanos) >= 0) {
+        return restoredNanos;
+      }
+      disproofNanos = Math.min(disproofNanos, acceptedNanos);
+    }
+    return disproofNanos;
   }
 
   Set<Long> listJoiners(long timeNanos) {

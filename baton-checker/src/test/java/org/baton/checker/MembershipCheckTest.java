@@ -175,6 +175,20 @@ class MembershipCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void queuedEvictionDoesNotExcuseAnAcceptanceWithoutAMajority() {
+    startPairWithBlockedMember();
+    group.partition(1);
+    group.advance(1500);
+    List<Sent> pending = acceptSendsOfBlockedMember();
+    heal(1);
+    group.advance(100);
+    group.active.remove(group.get(1));
+    unblockAndInstallView(pending);
+    group.get(1).terminate(Termination.Cause.EVICTED);
+    assertViolation(MAJORITY_REQUIRED, "had it accepted");
+  }
+
+  @Test
   void queuedViewDoesNotExcuseAnEarlierAcceptance() {
     startPairWithBlockedMember();
     group.partition(1);

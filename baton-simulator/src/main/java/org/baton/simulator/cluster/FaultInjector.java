@@ -27,7 +27,7 @@ public final class FaultInjector {
   /** A fault of the whole network is also logged for this many nodes that may join during it. */
   private static final int MAX_LATER_NODES = 32;
 
-  private static final Duration TOLERATED_PAUSE = Duration.ofSeconds(1);
+  private static final double TOLERATED_LOSS_RATE = 0.05;
 
   private final Cluster cluster;
   private final List<TimeSpan> severeSpans = new ArrayList<>();
@@ -257,7 +257,9 @@ public final class FaultInjector {
     List.copyOf(pendingLifts).forEach(Runnable::run);
   }
 
-  /** Returns the spans of all lifted faults, except pauses of up to 1 s. */
+  /**
+   * Returns the spans of all lifted faults, except pauses, slow consumers and a loss of up to 5%.
+   */
   List<TimeSpan> getSevereSpans() {
     return TimeSpan.merge(severeSpans, 0);
   }
@@ -313,12 +315,20 @@ public final class FaultInjector {
       scheduleLift(
           key,
           duration,
-          effect != Effect.PAUSE || duration.compareTo(TOLERATED_PAUSE) > 0,
+          isSevere(effect),
           () -> {
             record(effect.end, updateDepths(effect, affectedNodes, -1));
             end.run();
           });
     }
+  }
+
+  private boolean isSevere(Effect effect) {
+    return switch (effect) {
+      case PAUSE, SLOW_CONSUMER -> false;
+      case DEGRADE_ALL -> network.getConditions().lossRate() > TOLERATED_LOSS_RATE;
+      case DEGRADE, BREAK_LINKS -> true;
+    };
   }
 
   /** Returns the nodes whose span starts or ends, because spans in the log cannot nest. */

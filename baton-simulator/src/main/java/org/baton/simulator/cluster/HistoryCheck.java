@@ -10,9 +10,11 @@ import java.util.Set;
 import org.baton.checker.Checker;
 import org.baton.checker.Fault;
 import org.baton.checker.FaultLog;
+import org.baton.checker.Incarnation;
 import org.baton.checker.Invariant;
 import org.baton.checker.InvariantResult;
 import org.baton.checker.TimeSpan;
+import org.baton.checker.Timeline;
 import org.baton.checker.history.History;
 
 /** Runs the {@link Checker} on the histories of a run, and reports the violations that apply. */
@@ -73,16 +75,22 @@ final class HistoryCheck {
       return strictResult;
     }
     List<Fault> faults = new ArrayList<>(cluster.getFaults().getLog());
+    Timeline timeline = new Timeline(histories, new FaultLog(startNanos, endNanos, faults));
     faults.removeIf(
         it -> it.kind() == Fault.Kind.SLOW_CONSUMER || it.kind() == Fault.Kind.SLOW_CONSUMER_END);
-    for (TimeSpan span : cluster.getFaults().getSevereSpans()) {
-      for (History history : histories) {
-        long slowNanos = Math.max(span.startNanos(), history.getStartNanos());
-        if (slowNanos <= span.endNanos()) {
-          faults.add(Fault.of(slowNanos, Fault.Kind.SLOW_CONSUMER, history.getMemberIndex()));
+    for (Incarnation member : timeline.getMembers()) {
+      List<TimeSpan> spans = new ArrayList<>(cluster.getFaults().getSevereSpans());
+      spans.addAll(member.getSlowSpans());
+      for (TimeSpan span : TimeSpan.merge(spans, 0)) {
+        long slowNanos = Math.max(span.startNanos(), member.getHistory().getStartNanos());
+        if (slowNanos <= span.endNanos() && slowNanos < member.getStopNanos()) {
+          faults.add(Fault.of(slowNanos, Fault.Kind.SLOW_CONSUMER, member.getMemberIndex()));
+          if (span.endNanos() < member.getStopNanos()) {
+            faults.add(
+                Fault.of(span.endNanos(), Fault.Kind.SLOW_CONSUMER_END, member.getMemberIndex()));
+          }
         }
       }
-      faults.add(Fault.of(span.endNanos(), Fault.Kind.SLOW_CONSUMER_END, nodes));
     }
     InvariantResult result = requireNonNull(runChecker(faults).get(invariant));
     if (result.passed()) {
