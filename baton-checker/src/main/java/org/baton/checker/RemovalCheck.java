@@ -82,6 +82,7 @@ final class RemovalCheck {
   private long computeDeadline(Incarnation observer, long crashNanos) {
     List<TimeSpan> interruptions = new ArrayList<>(timeline.getOutages(observer));
     interruptions.addAll(observer.getSlowSpans());
+    observer.getPauses().stream().filter(this::isLongOutage).forEach(interruptions::add);
     long deadlineNanos = crashNanos + DEADLINE_NANOS;
     for (TimeSpan span : TimeSpan.merge(interruptions, 0)) {
       if (span.overlaps(new TimeSpan(crashNanos, deadlineNanos))) {
@@ -94,6 +95,14 @@ final class RemovalCheck {
       }
     }
     return deadlineNanos;
+  }
+
+  /** Tells whether {@code pause} exceeds the tolerated length, and its end restores a majority. */
+  private boolean isLongOutage(TimeSpan pause) {
+    return pause.getDurationNanos() > MAX_HARMLESS_PAUSE_NANOS
+        && timeline.getMembers().stream()
+            .flatMap(member -> timeline.getOutages(member).stream())
+            .anyMatch(outage -> outage.endNanos() == pause.endNanos());
   }
 
   private void checkPauses(Incarnation member) {

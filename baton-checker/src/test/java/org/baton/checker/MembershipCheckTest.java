@@ -133,6 +133,18 @@ class MembershipCheckTest extends CheckerTestBase {
     assertNoViolation();
   }
 
+  @Test
+  void removalMayWaitForAPausedMemberThatTheMajorityNeeds() {
+    startGroup(3);
+    group.kill(2);
+    group.logFault(Fault.Kind.PAUSE, 1);
+    group.advance(6000);
+    group.logFault(Fault.Kind.RESUME, 1);
+    group.advance(2500);
+    group.installView(group.active);
+    assertNoViolation();
+  }
+
   private void startPairWithBlockedMember() {
     startGroup(2);
     group.logFault(Fault.Kind.SLOW_CONSUMER, 0);
