@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -18,8 +19,10 @@ import org.baton.simulator.cluster.ProgressCheck;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.NodeDisk;
 import org.baton.simulator.schedule.RandomRun;
+import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,6 +202,35 @@ final class RestartTest {
           restart(cluster, members);
 
           awaitCondition(cluster, () -> cluster.listActive().size() >= 4, TIMEOUT);
+        });
+  }
+
+  /** A restart can use any archive that has a snapshot. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void newArchiveHasItsJarsBeforeItsSnapshot(long seed) {
+    Scripts.assertPasses(
+        seed,
+        createSettings(4),
+        cluster -> {
+          awaitFullArchive(cluster);
+          ModuleFactory factory = ModuleCatalog.getBuiltInFactories().getFirst();
+          Artifact jar = cluster.getCatalog().createJar(List.of(factory));
+          Scripts.swap(
+              cluster, jar.selectModule(factory.describe().kind(), factory.describe().name()), jar);
+          SimulatedMember successor = listOthers(cluster, listArchiving(cluster)).getFirst();
+          SimulatedDisk files = getDisk(cluster, successor).getFiles();
+          List<String> earlierFiles = List.copyOf(files.listFiles());
+          cluster.getFaults().slowDisk(successor, Duration.ofMillis(50), FOREVER);
+          cluster.getFaults().crash(listArchiving(cluster).getFirst(), false);
+
+          awaitCondition(
+              cluster,
+              () ->
+                  files.listFiles().stream()
+                      .anyMatch(it -> it.endsWith(".snapshot") && !earlierFiles.contains(it)),
+              TIMEOUT);
+          assertThat(files.listFiles()).contains("jar_" + jar.getHash());
         });
   }
 

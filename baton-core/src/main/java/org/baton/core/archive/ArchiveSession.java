@@ -49,6 +49,7 @@ final class ArchiveSession {
   private @Nullable String failure;
   private SyncPoint appendedPoint = SyncPoint.NONE;
   private SyncPoint syncedPoint = SyncPoint.NONE;
+  private int unsyncedJarCount;
   private long backlogBytes;
   private long bytesUntilSnapshot;
   private boolean takingSnapshot;
@@ -94,6 +95,7 @@ final class ArchiveSession {
 
   void addJar(Callable<Artifact> source) {
     jars.add(source);
+    unsyncedJarCount++;
     startTasks();
   }
 
@@ -194,13 +196,16 @@ final class ArchiveSession {
             List.copyOf(jars), new AtomicReference<>(List.copyOf(entries)), retained);
     lastBatch = batch;
     long batchBytes = backlogBytes;
+    int jarCount = jars.size();
     SyncPoint point = appendedPoint;
     jars.clear();
     entries.clear();
-    entryQueue.run(() -> open.commit(batch), _ -> onCommitted(point, batchBytes), this::fail);
+    entryQueue.run(
+        () -> open.commit(batch), _ -> onCommitted(point, batchBytes, jarCount), this::fail);
   }
 
-  private void onCommitted(SyncPoint point, long batchBytes) {
+  private void onCommitted(SyncPoint point, long batchBytes, int jarCount) {
+    unsyncedJarCount -= jarCount;
     syncedPoint = point;
     backlogBytes -= batchBytes;
     local.counters().register("archive_syncs").increment();
@@ -214,9 +219,10 @@ final class ArchiveSession {
     startTasks();
   }
 
+  /** A snapshot makes the archive usable for a restart, so the jars must be on disk first. */
   private void startSnapshot(ArchiveFiles open) {
     PendingSnapshot pending = pendingSnapshot;
-    if (pending != null) {
+    if (pending != null && unsyncedJarCount == 0) {
       pendingSnapshot = null;
       snapshotQueue.run(
           () ->
