@@ -36,6 +36,7 @@ class ConfigFileTest {
             VALID_CONFIG
                 + """
                 seeds = ["localhost:7801", "[::1]:7802"]
+                found = true
                 send-buffer = "4 MB"
                 retention = "1.5gib"
                 leave-timeout = "90s"

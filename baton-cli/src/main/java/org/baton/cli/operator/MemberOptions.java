@@ -54,7 +54,7 @@ final class MemberOptions {
 
   @Option(
       names = "--found",
-      description = "Start a new group, unless the data directory has been used.")
+      description = "Start a new group, unless the data directory or a seed knows one.")
   private boolean found;
 
   @Option(
@@ -163,8 +163,8 @@ final class MemberOptions {
           "exactly one of --data-directory and --memory-only is required");
     }
     // A used data directory replaces the seeds.
-    if (found ? !seeds.isEmpty() : seeds.isEmpty() && memoryOnly) {
-      throw new IllegalArgumentException("exactly one of --found and --seed is required");
+    if (!found && seeds.isEmpty() && memoryOnly) {
+      throw new IllegalArgumentException("at least one of --found and --seed is required");
     }
     if (!found && (!moduleNames.isEmpty() || archiveMembers != null)) {
       throw new IllegalArgumentException(
