@@ -2,6 +2,7 @@ package org.baton.api;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotIntervalBytes the archived bytes after which an archive member takes a snapshot
  * @param compression how this member compresses the blocks that it writes
  * @param sharedMemoryDirectory where members of one host share blocks; empty if this one does not
+ * @param batchInterval the least time between two slots that this member proposes, or two of its
+ *     sends
  */
 public record MemberConfig(
     String group,
@@ -42,7 +45,9 @@ public record MemberConfig(
     int archiveMembers,
     long snapshotIntervalBytes,
     Compression compression,
-    Optional<Path> sharedMemoryDirectory) {
+    Optional<Path> sharedMemoryDirectory,
+    Duration batchInterval) {
+  private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(100);
 
   public MemberConfig {
     seeds = List.copyOf(seeds);
@@ -58,6 +63,13 @@ public record MemberConfig(
     require(
         retentionBytes >= sendBufferBytes,
         "retentionBytes " + retentionBytes + " is below sendBufferBytes " + sendBufferBytes);
+    require(
+        !batchInterval.isNegative() && batchInterval.compareTo(MAX_BATCH_INTERVAL) <= 0,
+        "batchInterval "
+            + batchInterval.toMillis()
+            + " ms is outside 0 to "
+            + MAX_BATCH_INTERVAL.toMillis()
+            + " ms");
     require(archiveMembers > 0, "archiveMembers " + archiveMembers + " is not positive");
     require(
         snapshotIntervalBytes > 0,
@@ -101,6 +113,7 @@ public record MemberConfig(
     private boolean memoryOnly;
     private int archiveMembers = 3;
     private long snapshotIntervalBytes = 256 << 20;
+    private Duration batchInterval = Duration.ZERO;
     private Compression compression = Compression.ZSTD;
     private Optional<Path> sharedMemoryDirectory =
         Optional.of(Path.of("/dev/shm")).filter(Files::isDirectory);
@@ -218,6 +231,16 @@ public record MemberConfig(
       return this;
     }
 
+    /**
+     * Makes this member work in ticks, which adds about two intervals of latency and saves most of
+     * its wake-ups. It is off by default, and lets a dozen members share each core; allow 4 ms for
+     * each member per core. See journal/dense-machines.md.
+     */
+    public Builder batchInterval(Duration value) {
+      batchInterval = value;
+      return this;
+    }
+
     public MemberConfig build() {
       require(
           memoryOnly == (dataDirectory == null),
@@ -240,7 +263,8 @@ public record MemberConfig(
           archiveMembers,
           snapshotIntervalBytes,
           compression,
-          sharedMemoryDirectory);
+          sharedMemoryDirectory,
+          batchInterval);
     }
   }
 }

@@ -60,7 +60,10 @@ public final class ProtocolStack implements Network.Receiver {
     for (ModuleKind kind : ModuleKind.values()) {
       services.declareSwappable(SwappableServices.getService(kind));
     }
-    clock = install("clock", context -> new ClockModule(context, local.platform()));
+    clock =
+        install(
+            "clock",
+            context -> new ClockModule(context, local.platform(), local.config().batchInterval()));
     transport =
         install(
             "transport",

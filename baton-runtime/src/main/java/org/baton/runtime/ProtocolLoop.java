@@ -18,7 +18,7 @@ final class ProtocolLoop implements Executor {
   private final TcpNetwork network;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean waiting = new AtomicBoolean();
-  private final WakeUpModerator moderator = new WakeUpModerator();
+
   private volatile boolean stopped;
 
   ProtocolLoop(TcpNetwork network) {
@@ -69,23 +69,11 @@ final class ProtocolLoop implements Executor {
 
   private void pollNetwork(StackMember member, long delayNanos) {
     try {
-      long deadlineNanos = System.nanoTime() + delayNanos;
-      long moderationNanos =
-          delayNanos > 0 && !network.hasHandshakeBacklog() ? moderator.getDelayNanos() : 0;
-      if (moderationNanos > 0) {
-        network.flush();
-        moderator.sleep(moderationNanos);
-        network.poll(0);
-        return;
-      }
+
       // The flag is set before the queue is read, so a concurrent task is seen or wakes the poll.
       waiting.set(true);
-      boolean waits = tasks.isEmpty() && delayNanos > 0;
-      network.poll(waits ? delayNanos : 0);
+      network.poll(tasks.isEmpty() ? delayNanos : 0);
       waiting.set(false);
-      if (waits) {
-        moderator.recordWakeUp(deadlineNanos);
-      }
     } catch (Throwable failure) {
       member.fail(failure);
     }

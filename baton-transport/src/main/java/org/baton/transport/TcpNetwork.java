@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
+import org.baton.core.platform.Network.Priority;
+import org.baton.core.platform.Network.Receiver;
 import org.baton.transport.Counters.Counter;
 import org.baton.transport.Handshake.Hello;
 import org.baton.transport.Handshake.Purpose;
@@ -163,11 +165,6 @@ public final class TcpNetwork implements Network, AutoCloseable {
     loop.runOnce(hasPendingConnects || !events.isEmpty() ? 0 : timeoutNanos);
     flush();
     events.dispatchTo(getSession().receiver());
-  }
-
-  /** Tells whether as many connections are being opened as one poll starts. More may wait. */
-  public boolean hasHandshakeBacklog() {
-    return setup.getHandshakeCount() >= setup.getMaxNewChannelsPerPoll();
   }
 
   /** Writes the frames that were sent since the last flush, control frames first. */

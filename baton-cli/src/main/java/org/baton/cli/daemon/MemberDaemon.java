@@ -153,6 +153,7 @@ public final class MemberDaemon implements AutoCloseable {
         config.archiveMembers(),
         config.snapshotIntervalBytes(),
         config.compression(),
-        config.sharedMemoryDirectory());
+        config.sharedMemoryDirectory(),
+        config.batchInterval());
   }
 }

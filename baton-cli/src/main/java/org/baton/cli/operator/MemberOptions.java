@@ -1,6 +1,7 @@
 package org.baton.cli.operator;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import org.baton.api.Baton;
 import org.baton.api.Compression;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
+import org.baton.cli.config.Units.DurationConverter;
 import org.baton.cli.config.Units.SizeConverter;
 import org.baton.runtime.BatonRuntime;
 import org.baton.transport.security.ReloadingCredentials;
@@ -128,6 +130,13 @@ final class MemberOptions {
   @Option(names = "--disable-shared-memory", description = "Receive every block over the network.")
   private boolean sharedMemoryDisabled;
 
+  @Option(
+      names = "--batch-interval",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Work in ticks this long, if members outnumber cores. Default: 0ms.")
+  private @Nullable Duration batchInterval;
+
   @Mixin private SecurityOptions security;
 
   boolean isFounder() {
@@ -192,6 +201,7 @@ final class MemberOptions {
     Optional.ofNullable(retentionBytes).ifPresent(config::retentionBytes);
     Optional.ofNullable(snapshotIntervalBytes).ifPresent(config::snapshotIntervalBytes);
     Optional.ofNullable(compression).ifPresent(config::compression);
+    Optional.ofNullable(batchInterval).ifPresent(config::batchInterval);
     Optional.ofNullable(sharedMemoryDirectory).ifPresent(config::sharedMemoryDirectory);
     if (sharedMemoryDisabled) {
       config.disableSharedMemory();

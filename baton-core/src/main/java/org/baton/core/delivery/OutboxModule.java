@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
   private static final int MAX_RUN_BYTES = 128 << 10;
-  private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
-  private static final long MIN_TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(250);
+  private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(35);
+  private static final long MIN_TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(150);
   private static final int LATENCY_TIMEOUT_FACTOR = 3;
   private static final int MAX_BACKOFF_SHIFT = 3;
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
@@ -44,6 +44,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final ReliableMulticast multicast;
   private final BlockStore store;
   private final Timer timer;
+  private final long batchIntervalNanos;
   private final Counters.Counter resentRuns;
   private final BatchPacer pacer = new BatchPacer();
   private final SendWindow window = new SendWindow();
@@ -65,6 +66,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public OutboxModule(ModuleContext context, LocalMember local, ApplicationPort application) {
     this.self = local.self();
     this.application = application;
+    this.batchIntervalNanos = local.config().batchInterval().toNanos();
     this.clock = context.require(Clock.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.store = context.require(BlockStore.SERVICE);
@@ -151,6 +153,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     long nowNanos = clock.getNanos();
     long previousNanos = lastExecutionNanos;
     lastExecutionNanos = nowNanos;
+    if (batchIntervalNanos > 0 && timer.isScheduled()) {
+      // This thread is awake anyway, and the run can still make the next slot.
+      timer.schedule(0);
+    }
     if (unacceptedRuns.isEmpty()) {
       return;
     }
@@ -158,10 +164,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     long timeoutNanos = Math.max(minTimeoutNanos, LATENCY_TIMEOUT_FACTOR * latencyNanos);
     long sinceNanos = Math.max(previousNanos, unacceptedRuns.element().sentNanos());
     waitedNanos += Math.min(nowNanos - sinceNanos, timeoutNanos / 2);
+
     if (waitedNanos > Math.min(timeoutNanos << backoffShift, MAX_WAIT_NANOS)) {
       backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
       lastResentSequence = unacceptedRuns.getLast().run().getLastSequence();
       if (resendCount++ % 2 == 0) {
+
         resend(multicast::multicast);
       } else {
         // After a second loss, use this member's own lane, which needs no multicast module.
@@ -187,7 +195,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       multicast.multicast(run);
       if (run.getByteCount() < MAX_RUN_BYTES / 2) {
         // Polling again later costs one wake-up. An empty poll now would cost two.
-        scheduleSend();
+        timer.scheduleIfIdle(Math.max(pacer.getDelayNanos(nowNanos), 2 * batchIntervalNanos));
         return;
       }
     }

@@ -1,15 +1,19 @@
 package org.baton.core.log;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
+import org.baton.spi.service.Timer;
 import org.baton.spi.service.TotalOrder;
 import org.baton.spi.service.Turn;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +23,32 @@ final class ProposalGate {
   private final TotalOrder order;
   private final Lanes lanes;
   private final CommandPool commands;
+  private final Clock clock;
+  private final Timer timer;
+  private final long intervalNanos;
+
+  private long earliestOfferNanos;
   private Turn offeredTurn = new Turn(Round.firstOf(0), 0);
   private Turn usedTurn = offeredTurn;
   private long usedByModuleId;
 
-  ProposalGate(ModuleContext context, Lanes lanes, CommandPool commands) {
+  /** A turn is offered no sooner than {@code interval} after the previous slot. */
+  ProposalGate(
+      ModuleContext context,
+      Lanes lanes,
+      CommandPool commands,
+      Duration interval,
+      Supplier<Replica> replica) {
+    this.clock = context.require(Clock.SERVICE);
+    this.timer = new Timer(context, () -> offerTurn(replica.get()));
+    this.intervalNanos = interval.toNanos();
     this.order = context.require(TotalOrder.SERVICE);
     this.lanes = lanes;
     this.commands = commands;
+  }
+
+  void recordSlot() {
+    earliestOfferNanos = clock.getNanos() + intervalNanos;
   }
 
   /** An epoch needs a first slot even without traffic, because that slot announces its view. */
@@ -35,7 +57,10 @@ final class ProposalGate {
     if (turn == null || turn.equals(offeredTurn)) {
       return;
     }
-    if (!commands.isEmpty()
+    if (clock.getNanos() < earliestOfferNanos) {
+      // An alarm that is a whole interval ahead could be as much late.
+      timer.scheduleIfIdle(Math.min(earliestOfferNanos - clock.getNanos(), intervalNanos / 2));
+    } else if (!commands.isEmpty()
         || replica.getLog().getLast().round().epoch() < replica.getEpoch()
         || !getAvailableCut(replica).lastBlocks().isEmpty()) {
       offeredTurn = turn;

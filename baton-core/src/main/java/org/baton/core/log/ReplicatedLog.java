@@ -61,7 +61,9 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     this.executionEvents = context.getNotifier(GroupLog.SERVICE);
     this.channel = new Channel<>(context, LogMessage.class, this::onMessage);
     this.commands = new CommandPool(clock);
-    this.gate = new ProposalGate(context, lanes, commands);
+    this.gate =
+        new ProposalGate(
+            context, lanes, commands, local.config().batchInterval(), this::getReplica);
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
     this.election =
         new Election(context, local, channel, repair, this::getReplica, () -> replica != null);
@@ -407,6 +409,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     @Override
     public void onAppended(Slot slot) {
       commands.removeAll(slot.commands());
+      gate.recordSlot();
       lanes.demand(slot.cut(), slot.proposerId());
       Peer nextProposer = getMember(slot.nextProposerId());
       if (!getReplica().getRoster().getCoordinators().contains(nextProposer)) {

@@ -3,6 +3,7 @@ package org.baton.core.system;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
@@ -24,7 +25,11 @@ public final class ClockModule implements ProtocolModule, Clock {
   private static final long MAX_OVERSLEEP_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_SLEEP_NANOS = SECONDS.toNanos(1);
 
-  private record PendingAlarm(long deadlineNanos, long serial, Listener<Alarm> listener)
+  /**
+   * The alarm may wait {@code slackNanos} beyond its deadline for another cause to wake the thread.
+   */
+  private record PendingAlarm(
+      long deadlineNanos, long slackNanos, long serial, Listener<Alarm> listener)
       implements Comparable<PendingAlarm> {
     @Override
     public int compareTo(PendingAlarm other) {
@@ -35,13 +40,16 @@ public final class ClockModule implements ProtocolModule, Clock {
 
   private final ModuleContext context;
   private final Platform platform;
+  private final long slackNanos;
   private final TreeSet<PendingAlarm> alarms = new TreeSet<>();
   private final Map<Listener<Alarm>, PendingAlarm> alarmsByListener = new HashMap<>();
   private long platformNanos;
   private long runningNanos;
   private long alarmCount;
 
-  public ClockModule(ModuleContext context, Platform platform) {
+  /** Alarms that are at least {@code slack} ahead may be that much late. */
+  public ClockModule(ModuleContext context, Platform platform, Duration slack) {
+    this.slackNanos = slack.toNanos();
     this.context = context;
     this.platform = platform;
     this.platformNanos = platform.nanoTime();
@@ -56,7 +64,9 @@ public final class ClockModule implements ProtocolModule, Clock {
 
   @Override
   public void schedule(long deadlineNanos, Listener<Alarm> listener) {
-    PendingAlarm alarm = new PendingAlarm(deadlineNanos, alarmCount++, listener);
+    boolean isDistant = deadlineNanos - runningNanos >= slackNanos;
+    PendingAlarm alarm =
+        new PendingAlarm(deadlineNanos, isDistant ? slackNanos : 0, alarmCount++, listener);
     PendingAlarm replaced = alarmsByListener.put(listener, alarm);
     if (replaced != null) {
       alarms.remove(replaced);
@@ -82,10 +92,13 @@ public final class ClockModule implements ProtocolModule, Clock {
 
   /** Returns the time until the next alarm. */
   public long getSleepNanos() {
-    if (alarms.isEmpty()) {
-      return MAX_SLEEP_NANOS;
+    long wakeUpNanos = runningNanos + MAX_SLEEP_NANOS;
+    for (PendingAlarm alarm : alarms) {
+      if (alarm.deadlineNanos() >= wakeUpNanos) {
+        break;
+      }
+      wakeUpNanos = Math.min(wakeUpNanos, alarm.deadlineNanos() + alarm.slackNanos());
     }
-    long deadlineNanos = Math.max(alarms.first().deadlineNanos(), runningNanos);
-    return Math.min(deadlineNanos - runningNanos, MAX_SLEEP_NANOS);
+    return Math.max(wakeUpNanos, runningNanos) - runningNanos;
   }
 }

@@ -17,6 +17,7 @@ public sealed interface Command {
    * @param archiveMembers 0 for a memory-only group, which ignores {@code dataDirectory}
    * @param clockOffsetNanos converts a local time to the clock of histories and payloads
    * @param sendIntervalNanos the minimum time between two wake-ups of a sender thread
+   * @param batchIntervalNanos the member setting of that name
    */
   record Configure(
       int memberIndex,
@@ -33,7 +34,8 @@ public sealed interface Command {
       String dataDirectory,
       long retentionBytes,
       long clockOffsetNanos,
-      long sendIntervalNanos)
+      long sendIntervalNanos,
+      long batchIntervalNanos)
       implements Command {}
 
   /** The second command. Founds or joins the group. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -133,6 +134,7 @@ public final class MemberMain {
             .name(MemberNames.formatName(settings.memberIndex()))
             .host(settings.group() + "-host-" + settings.memberIndex() / scenario.membersPerHost())
             .seeds(settings.seeds())
+            .batchInterval(Duration.ofNanos(settings.batchIntervalNanos()))
             .retentionBytes(settings.retentionBytes());
     scenario.modules().forEach((kind, name) -> builder.module(ModuleSpec.of(kind, name)));
     if (scenario.archiveMembers() == 0) {

@@ -42,7 +42,7 @@ final class MemberJvmOptions {
       // The optimizing compiler would take more CPU time from the members than its code saves.
       options.add("-XX:TieredStopAtLevel=1");
     }
-    if (membersPerCore > CROWDED_MEMBERS_PER_CORE) {
+    if (isCrowded(membersPerCore)) {
       options.add("@" + getOptionsFile("crowded"));
     }
     if (scenario.limits().resourceGrowth().isPresent()) {
@@ -55,6 +55,10 @@ final class MemberJvmOptions {
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     return options;
+  }
+
+  static boolean isCrowded(double membersPerCore) {
+    return membersPerCore > CROWDED_MEMBERS_PER_CORE;
   }
 
   private static boolean isLightLoadOnFewCores(Scenario scenario, double membersPerCore) {

@@ -23,7 +23,8 @@ import org.baton.scenario.workload.Workload;
 final class MemberLauncher {
   private static final long MIB = 1 << 20;
   private static final long SEND_INTERVAL_NANOS_PER_MEMBER = 500_000;
-  private static final long MAX_SEND_INTERVAL_NANOS = 5_000_000;
+  private static final long BATCH_INTERVAL_NANOS_PER_MEMBER = 4_000_000;
+  private static final long MAX_BATCH_INTERVAL_NANOS = 100_000_000;
 
   private final Workload workload;
   private final double rateFactor;
@@ -118,7 +119,8 @@ final class MemberLauncher {
             getDataDirectory(directory).resolve(MemberNames.formatName(index)).toString(),
             memoryBudgetBytes / 2,
             deployment.getClockOffsetNanos(),
-            computeSendIntervalNanos()));
+            computeSendIntervalNanos(),
+            computeBatchIntervalNanos()));
     return process;
   }
 
@@ -127,8 +129,16 @@ final class MemberLauncher {
    * wait counts as latency, which runs from the scheduled time (journal/harness-cost.md).
    */
   private long computeSendIntervalNanos() {
-    return Math.min(
-        MAX_SEND_INTERVAL_NANOS, Math.round(SEND_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore()));
+    return Math.max(
+        computeBatchIntervalNanos() / 2,
+        Math.round(SEND_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore()));
+  }
+
+  private long computeBatchIntervalNanos() {
+    long nanos = Math.round(BATCH_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore());
+    return MemberJvmOptions.isCrowded(getMembersPerCore())
+        ? Math.min(nanos, MAX_BATCH_INTERVAL_NANOS)
+        : 0;
   }
 
   private double getMembersPerCore() {

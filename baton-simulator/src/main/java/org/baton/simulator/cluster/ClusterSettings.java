@@ -1,6 +1,7 @@
 package org.baton.simulator.cluster;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.Compression;
@@ -63,6 +64,17 @@ public record ClusterSettings(
         archive);
   }
 
+  public ClusterSettings withHostCount(int newHostCount) {
+    return new ClusterSettings(
+        memberCount,
+        newHostCount,
+        modules,
+        sendBufferBytes,
+        retentionBytes,
+        snapshotBytes,
+        archive);
+  }
+
   public ClusterSettings withBuffers(int newSendBufferBytes, long newRetentionBytes) {
     return new ClusterSettings(
         memberCount,
@@ -104,6 +116,8 @@ public record ClusterSettings(
             .seeds(seeds)
             .sendBufferBytes(sendBufferBytes)
             .retentionBytes(retentionBytes)
+            // A group on one host stands for a machine with more members than cores.
+            .batchInterval(Duration.ofMillis(hostCount == 1 ? Math.min(memberCount, 50) : 0))
             .compression(Compression.values()[(nodeIndex + 1) % Compression.values().length])
             .disableSecurity();
     modules.forEach(builder::module);
