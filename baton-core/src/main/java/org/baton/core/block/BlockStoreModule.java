@@ -22,6 +22,7 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.BlockStore;
+import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.ReliableMulticast;
@@ -47,6 +48,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Lanes.Events events;
   private final BulkChannel<BlockFrame> channel;
   private final LaneWriter writer;
+  private final LaneAnnouncer announcer;
   private final SharedBlocks shared;
   private final Timer trialPollTimer;
   private final BlockRepair repair;
@@ -70,13 +72,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.events = context.getNotifier(Lanes.SERVICE);
     this.channel = new BulkChannel<>(context, BlockFrame.class, this::onFrame);
     this.writer = new LaneWriter(context, local, this::onWritten);
+    var announcements =
+        new Channel<>(context, Cut.class, (source, cut) -> demand(cut, source.id()));
+    this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
     this.shared =
-        new SharedBlocks(
-            context,
-            local,
-            channel.getModuleId(),
-            this::onFound,
-            (source, cut) -> demand(cut, source.id()));
+        new SharedBlocks(context, local, channel.getModuleId(), this::onFound, announcements);
     this.trialPollTimer = new Timer(context, this::pollAllLanes);
     this.repair = new BlockRepair(context, shared::getRepairDelayFactor, this::onRepairRequest);
     this.repairEnabled = repairEnabled;
@@ -90,6 +90,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (!(run instanceof SealedRun sealedRun)) {
       throw new ContractViolation("append was given a run that the stack did not create");
     }
+    sealedRun.setWriter(writerPeer);
     Block wrapped = Block.wrap(self.id(), sealedRun, allocator);
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
@@ -142,6 +143,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public void updateRoster(Roster roster) {
     repair.updateRoster(roster);
     shared.updateRoster(roster);
+    announcer.updateRoster(roster);
     if (!repairEnabled && !shared.getReaders().isEmpty()) {
       trialPollTimer.schedule(TRIAL_POLL_NANOS);
     }
@@ -176,6 +178,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       if (last.writerId() == self.id() && last.sequence() > lane.getOrderedPosition()) {
         long writtenNanos = requireNonNull(lane.find(last.sequence())).storedNanos;
         writer.getPacer().recordLatency(clock.getNanos() - writtenNanos);
+        announcer.recordOrdered(last.sequence());
       }
       lane.markOrdered(last.sequence());
       lanesWithUnorderedBlocks.remove(lane);
@@ -324,6 +327,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private void onWritten(Block block) {
     store(requireNonNull(lanes.get(self.id())), block);
     multicast.disseminate(block.getId());
+    announcer.recordWritten(block.getId().sequence());
   }
 
   private Lane.Entry storeFrame(Lane lane, ByteBuf body, Peer source) {

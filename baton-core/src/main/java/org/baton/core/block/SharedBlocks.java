@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.baton.api.Peer;
 import org.baton.core.platform.SharedMemory;
 import org.baton.core.system.Counters;
@@ -61,19 +60,19 @@ final class SharedBlocks {
 
   /**
    * @param storeId equal on all members, and different for a trial's store, which reuses block ids
-   * @param announcementHandler receives the blocks that another member has shared
+   * @param channel tells a member of blocks that it should obtain
    */
   SharedBlocks(
       ModuleContext context,
       LocalMember local,
       long storeId,
       Receiver receiver,
-      BiConsumer<Peer, Cut> announcementHandler) {
+      Channel<Cut> channel) {
     this.self = local.self();
     this.memory = local.platform().getSharedMemory().orElse(null);
     this.receiver = receiver;
     this.clock = context.require(Clock.SERVICE);
-    this.channel = new Channel<>(context, Cut.class, announcementHandler);
+    this.channel = channel;
     this.pollTimer = new Timer(context, this::pollIncompleteLanes);
     this.evictionTimer = new Timer(context, this::evictUnchanged);
     this.foundBlocks = local.counters().register("blocks_from_shared_memory");

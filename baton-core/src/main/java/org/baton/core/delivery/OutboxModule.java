@@ -169,6 +169,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
       lastResentSequence = unacceptedRuns.getLast().run().getLastSequence();
       if (resendCount++ % 2 == 0) {
+        unacceptedRuns.element().run().markOverdue();
 
         resend(multicast::multicast);
       } else {

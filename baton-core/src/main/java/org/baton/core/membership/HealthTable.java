@@ -277,6 +277,14 @@ final class HealthTable {
     }
   }
 
+  /** Pings a member that the group is waiting for, before any detector suspects it. */
+  void verifyResponsive(long memberId) {
+    Entry entry = entries.get(memberId);
+    if (entry != null) {
+      ping(entry);
+    }
+  }
+
   /** Returns true if the member was not yet known to be down. */
   boolean recordDown(long memberId) {
     Entry entry = entries.get(memberId);
@@ -356,7 +364,10 @@ final class HealthTable {
     if (!entry.unresponsive
         && entry.firstUnansweredPingNanos != NONE
         && entry.lastHeardNanos >= 0) {
-      pingTimeout.raiseTo(RESPONSE_TIME_FACTOR * (heardNanos - entry.firstUnansweredPingNanos));
+      // A busy member's last frame is up to a whole refresh interval later than its answer.
+      long answerNanos =
+          entry.statusNanos >= entry.firstUnansweredPingNanos ? entry.statusNanos : heardNanos;
+      pingTimeout.raiseTo(RESPONSE_TIME_FACTOR * (answerNanos - entry.firstUnansweredPingNanos));
     }
     if (entry.unresponsive) {
       entry.responsiveSinceNanos = heardNanos;

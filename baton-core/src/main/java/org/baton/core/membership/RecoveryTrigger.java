@@ -51,6 +51,10 @@ final class RecoveryTrigger {
     long standbyDelayNanos =
         STANDBY_DELAY_NANOS + roster.getMembers().size() * STALL_NANOS_PER_MEMBER;
     long stallNanos = getStallNanos(progress, nowNanos) - standbyIndex * standbyDelayNanos;
+    if (getStallNanos(progress, nowNanos) > health.getPingTimeoutNanos()
+        && progress.responsibleId() != self.id()) {
+      health.verifyResponsive(progress.responsibleId());
+    }
     boolean turnIsLost = health.isUnresponsive(progress.responsibleId());
     long sealedTerm = findSealedTerm(progress, nowNanos);
     if (sealedTerm < 0) {

@@ -44,6 +44,8 @@ final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
 
   @Override
   public void multicast(Run run) {
+    run.getOverdueWriter()
+        .ifPresent(writer -> writerSelector.avoidWriter(writer, clock.getNanos()));
     store.append(run, writerSelector.selectWriter(run.getByteCount(), clock.getNanos()));
   }
 

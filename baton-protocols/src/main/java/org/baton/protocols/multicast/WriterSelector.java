@@ -1,9 +1,11 @@
 package org.baton.protocols.multicast;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import org.baton.api.Peer;
+import org.baton.protocols.Rosters;
 
 /**
  * Spreads one sender's runs over as many writers as its rate needs. A sender below 2.6 MB/s uses
@@ -13,17 +15,32 @@ final class WriterSelector {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(50);
   private static final long WINDOW_BYTES_PER_WRITER = 128 << 10;
 
-  private final List<Peer> writers;
+  /** Longer than it takes to demote a writer that has stopped. */
+  private static final long AVOIDANCE_NANOS = SECONDS.toNanos(1);
+
+  private final List<Peer> allWriters;
+  private List<Peer> writers;
+  private long avoidanceEndNanos;
   private long windowIndex;
   private long windowBytes;
   private long previousWindowBytes;
   private int writerIndex;
 
   WriterSelector(List<Peer> writers) {
+    this.allWriters = writers;
     this.writers = writers;
   }
 
+  void avoidWriter(Peer writer, long nowNanos) {
+    List<Peer> others = Rosters.exclude(writers, writer.id());
+    writers = others.isEmpty() ? allWriters : others;
+    avoidanceEndNanos = nowNanos + AVOIDANCE_NANOS;
+  }
+
   Peer selectWriter(int byteCount, long nowNanos) {
+    if (nowNanos >= avoidanceEndNanos) {
+      writers = allWriters;
+    }
     long currentIndex = nowNanos / WINDOW_NANOS;
     if (currentIndex != windowIndex) {
       previousWindowBytes = currentIndex == windowIndex + 1 ? windowBytes : 0;
