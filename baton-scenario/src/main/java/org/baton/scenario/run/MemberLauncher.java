@@ -85,7 +85,6 @@ final class MemberLauncher {
     Path classes = Files.createDirectories(getClassPathDirectory(scratchDirectory, index));
     List<String> command = new ArrayList<>(testbed.getCommandPrefix(index));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(extraOptions.apply(index));
     command.addAll(
         MemberJvmOptions.listOptions(
             workload.scenario(),
@@ -94,6 +93,7 @@ final class MemberLauncher {
             directory.path().resolve("logs")));
     command.add("-cp");
     command.add(System.getProperty("java.class.path") + File.pathSeparator + classes);
+    command.addAll(extraOptions.apply(index));
     command.add(MemberMain.class.getName());
     Path log =
         directory
