@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 final class RuntimePlatform implements Platform {
   private static final Logger LOG = LoggerFactory.getLogger(RuntimePlatform.class);
   private static final Duration DISK_CLOSE_TIMEOUT = Duration.ofSeconds(3);
-  private static final long IDLE_THREAD_TIMEOUT_SECONDS = 10;
+  private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
+  private static final long IDLE_DELIVERY_THREAD_TIMEOUT_SECONDS = 10;
   private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
 
   private final TcpNetwork network;
@@ -64,12 +65,14 @@ final class RuntimePlatform implements Platform {
     deliveryExecutor =
         createSerialExecutor(
             task -> deliveryThreads.newThread(() -> ScopedValue.where(DELIVERING, this).run(task)));
+    deliveryExecutor.setKeepAliveTime(IDLE_DELIVERY_THREAD_TIMEOUT_SECONDS, SECONDS);
     resultExecutor =
         createSerialExecutor(createThreadBuilder("result", self).daemon(false).factory());
     // Unbounded, because a snapshot or a class initializer that blocks must not delay other work.
+    // One thread stays, because starting one blocks the protocol thread until it is scheduled.
     backgroundExecutor =
         new ThreadPoolExecutor(
-            0,
+            1,
             Integer.MAX_VALUE,
             IDLE_THREAD_TIMEOUT_SECONDS,
             SECONDS,

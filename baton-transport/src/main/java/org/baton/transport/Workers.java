@@ -23,7 +23,7 @@ final class Workers {
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
-            10,
+            1,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             createFactory("baton-tls-"));
