@@ -13,18 +13,12 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
-import org.baton.api.Peer;
 import org.baton.api.SwapRequest;
 import org.baton.core.member.StackMember;
 import org.baton.core.platform.ModuleLoader;
-import org.baton.core.stack.ModuleIdentity;
-import org.baton.core.stack.ServiceStack;
-import org.baton.core.state.GroupState;
+import org.baton.runtime.loader.DetachedInstance;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.baton.runtime.loader.SwapSigner;
-import org.baton.spi.ModuleFactory;
-import org.baton.spi.Parameters;
-import org.baton.spi.Roster;
 import org.baton.transport.security.CredentialGenerator;
 
 /** The implementation behind {@link Baton}, found through the {@link java.util.ServiceLoader}. */
@@ -84,23 +78,14 @@ public final class BatonRuntime implements Baton.Implementation {
     }
   }
 
-  /** Constructs the module in a stack that never starts, which also validates its parameters. */
   private static void validateFoundingModule(
       MemberConfig config, ModuleSpec spec, ModuleLoader loader) {
     String prefix = "cannot found a group with the " + spec.kind() + " module " + spec + ": ";
     if (spec.hasArtifact()) {
       throw new IllegalArgumentException(prefix + "a founding module must be on the class path");
     }
-    Peer founder = new Peer(1, config.name(), config.host(), config.advertisedAddress());
-    Roster roster = GroupState.found(founder, config.modules()).membership().createRoster(founder);
-    Parameters parameters = new Parameters(spec.parameters());
     try {
-      ModuleFactory factory = loader.load(spec, null, List.of());
-      new ServiceStack(() -> 0)
-          .install(
-              new ModuleIdentity(1, spec.name()),
-              context -> factory.create(context, roster, parameters));
-      parameters.requireAllRead();
+      DetachedInstance.construct(config, spec, loader.load(spec, null, List.of()));
     } catch (ModuleLoader.Refused | IllegalArgumentException e) {
       throw new IllegalArgumentException(prefix + e.getMessage(), e);
     }

@@ -14,7 +14,8 @@ public interface ModuleFactory {
 
   /**
    * Creates an instance that provides the service of its kind. The stack replaces the instance
-   * whenever the roster changes, so an algorithm never handles a membership change.
+   * whenever the roster changes, so an algorithm never handles a membership change. A member also
+   * creates one instance on another thread when it loads the module, and never starts it.
    *
    * @throws IllegalArgumentException if a parameter is invalid; the swap is then refused
    */

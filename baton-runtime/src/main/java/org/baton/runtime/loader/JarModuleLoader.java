@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 public final class JarModuleLoader implements ModuleLoader {
   private static final Duration INITIALIZATION_TIMEOUT = Duration.ofSeconds(15);
 
-  private final String group;
+  private final MemberConfig config;
 
   /** Empty if security is disabled. */
   private final Optional<ReloadingCredentials> credentials;
 
   public JarModuleLoader(MemberConfig config) {
-    group = config.group();
+    this.config = config;
     credentials = config.credentials().map(ReloadingCredentials::new);
   }
 
@@ -52,6 +52,13 @@ public final class JarModuleLoader implements ModuleLoader {
   @Override
   public ModuleFactory load(
       ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests) throws Refused {
+    ModuleFactory factory = loadFactory(spec, artifact, requests);
+    DetachedInstance.linkConstructor(config, spec, factory);
+    return factory;
+  }
+
+  private ModuleFactory loadFactory(
+      ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests) throws Refused {
     if (!spec.hasArtifact()) {
       return Factories.loadFromClassPath().find(spec);
     }
@@ -59,7 +66,8 @@ public final class JarModuleLoader implements ModuleLoader {
       throw new Refused("the jar with hash " + spec.artifactHash() + " is missing");
     }
     if (credentials.isPresent()) {
-      RequestSignature.verifyJar(artifact.getHash(), requests, credentials.get().get(), group);
+      RequestSignature.verifyJar(
+          artifact.getHash(), requests, credentials.get().get(), config.group());
     }
     JarContents contents = JarContents.read(artifact.copyBytes());
     return Factories.loadFromJar(contents, artifact.getHash(), INITIALIZATION_TIMEOUT).find(spec);
@@ -70,6 +78,6 @@ public final class JarModuleLoader implements ModuleLoader {
     if (credentials.isEmpty()) {
       return Optional.empty();
     }
-    return Optional.of(RequestSignature.verify(request, credentials.get().get(), group));
+    return Optional.of(RequestSignature.verify(request, credentials.get().get(), config.group()));
   }
 }

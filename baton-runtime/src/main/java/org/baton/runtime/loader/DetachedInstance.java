@@ -1,0 +1,54 @@
+package org.baton.runtime.loader;
+
+import java.time.Duration;
+import org.baton.api.MemberConfig;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.core.stack.ModuleIdentity;
+import org.baton.core.stack.ServiceStack;
+import org.baton.core.state.GroupState;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Parameters;
+import org.baton.spi.Roster;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Constructs a module for a group of one, in a stack that never starts. */
+public final class DetachedInstance {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DetachedInstance.class);
+  private static final Duration LINK_TIMEOUT = Duration.ofSeconds(1);
+
+  private DetachedInstance() {}
+
+  /** Throws what the constructor throws, or {@link IllegalArgumentException} for a parameter. */
+  public static void construct(MemberConfig config, ModuleSpec spec, ModuleFactory factory) {
+    Peer founder = new Peer(1, config.name(), config.host(), config.advertisedAddress());
+    Roster roster = GroupState.found(founder, config.modules()).membership().createRoster(founder);
+    Parameters parameters = new Parameters(spec.parameters());
+    new ServiceStack(() -> 0)
+        .install(
+            new ModuleIdentity(1, spec.name()),
+            context -> factory.create(context, roster, parameters));
+    parameters.requireAllRead();
+  }
+
+  /**
+   * Links the constructor's lambdas and generates its codecs, which would otherwise stall the
+   * protocol thread (journal/swap-cost.md). A failure is left for the trial to report.
+   */
+  static void linkConstructor(MemberConfig config, ModuleSpec spec, ModuleFactory factory) {
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("baton-module-linker")
+            .uncaughtExceptionHandler((_, e) -> LOGGER.debug("A module's constructor failed", e))
+            .start(() -> construct(config, spec, factory));
+    try {
+      thread.join(LINK_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      thread.interrupt();
+    }
+  }
+}
