@@ -20,14 +20,14 @@ final class PendingEntry implements AutoCloseable {
     this.position = position;
     this.slot = slot;
     blocks = new ArrayList<>(slot.listBlocks());
-    blocks.replaceAll(Block::retainDuplicate);
+    blocks.replaceAll(Block::retainSmallestForm);
   }
 
   long sumBlocks(ToLongFunction<Block> measure) {
     return blocks.stream().mapToLong(measure).sum();
   }
 
-  /** Also compresses the blocks that came uncompressed from the host's shared memory. */
+  /** Also compresses the blocks that their writer left uncompressed, while that pays. */
   void writeTo(ArchiveWriter writer, CompressionPolicy compression) throws IOException {
     blocks.replaceAll(compression::compressIfSmaller);
     writer.append(position, slot.encode(blocks));

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.baton.api.Compression;
 import org.baton.core.platform.Network;
@@ -48,6 +49,9 @@ public final class Block {
 
   /** Saves the member that shared this block a second decompression. */
   private volatile @Nullable Block sharedCopy;
+
+  /** The compressed form of a block from shared memory. It saves the archive a compression. */
+  private @Nullable ByteBuf compressedBytes;
 
   private Block(ByteBuf bytes, ByteBuffer view) {
     this.bytes = bytes;
@@ -129,21 +133,38 @@ public final class Block {
     return parse(HEAP_ALLOCATOR.buffer(bytes.remaining()).writeBytes(bytes));
   }
 
-  /**
-   * Takes ownership of what {@link #writeUncompressed} wrote on this host, without verifying it.
-   */
+  /** Takes ownership of what {@link #writeShared} wrote on this host, without verifying it. */
   static Block adopt(ByteBuf bytes) {
-    return new Block(bytes, bytes.nioBuffer().slice());
+    int end = bytes.readableBytes() - Integer.BYTES;
+    int uncompressedByteCount = bytes.getInt(end);
+    ByteBuf uncompressed = bytes.slice(0, uncompressedByteCount);
+    Block block = new Block(uncompressed, uncompressed.nioBuffer().slice());
+    if (uncompressedByteCount < end) {
+      block.compressedBytes = bytes.slice(uncompressedByteCount, end - uncompressedByteCount);
+    }
+    return block;
   }
 
-  /** Fills {@code target}, which has {@link #getUncompressedByteCount} bytes. */
-  void writeUncompressed(ByteBuffer target) {
-    target
+  /**
+   * Fills {@code target}, which has {@link #getSharedByteCount} bytes, with the uncompressed block,
+   * the compressed block if there is one, and the size of the former.
+   */
+  void writeShared(ByteBuffer target) {
+    ByteBuffer uncompressed = target.slice(0, getUncompressedByteCount());
+    uncompressed
         .put(0, view, 0, getMessagesOffset())
         .putInt(COMPRESSION_OFFSET, Compression.NONE.ordinal());
     Compressors.decompress(
-        compression, sliceMessages(), target.slice(getMessagesOffset(), getMessageBytes()));
-    target.putInt(0, computeChecksum(target));
+        compression, sliceMessages(), uncompressed.slice(getMessagesOffset(), getMessageBytes()));
+    uncompressed.putInt(0, computeChecksum(uncompressed));
+    if (isCompressed()) {
+      target.put(uncompressed.limit(), view, 0, getByteCount());
+    }
+    target.putInt(target.limit() - Integer.BYTES, uncompressed.limit());
+  }
+
+  int getSharedByteCount() {
+    return getUncompressedByteCount() + (isCompressed() ? getByteCount() : 0) + Integer.BYTES;
   }
 
   /** Returns a compressed copy of this uncompressed block. */
@@ -234,9 +255,10 @@ public final class Block {
     return sharedCopy;
   }
 
-  /** Returns a block with the same bytes, which stays valid until any thread releases it. */
-  public Block retainDuplicate() {
-    return new Block(bytes.retain(), view);
+  /** Returns the smallest form at hand, which stays valid until any thread releases it. */
+  public Block retainSmallestForm() {
+    ByteBuf smallest = Objects.requireNonNullElse(compressedBytes, bytes).retain();
+    return new Block(smallest, smallest.nioBuffer().slice());
   }
 
   public void release() {

@@ -161,7 +161,7 @@ final class SharedBlocks {
       return true;
     }
     var key = new SharedMemory.Key(namespace, block.getId());
-    ByteBuf bytes = memory.publish(key, block.getUncompressedByteCount(), block::writeUncompressed);
+    ByteBuf bytes = memory.publish(key, block.getSharedByteCount(), block::writeShared);
     if (bytes == null) {
       return false;
     }

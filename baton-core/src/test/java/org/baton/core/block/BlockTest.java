@@ -19,6 +19,7 @@ import org.baton.spi.service.BlockId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BlockTest {
   private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false);
@@ -79,6 +80,26 @@ class BlockTest {
             () ->
                 Compressors.decompress(compression, compressed, ByteBuffer.allocate(claimedBytes)))
         .isInstanceOf(MalformedMessageException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sharedBlockKeepsTheFormThatItHadOnTheWire(Compression compression) {
+    Block plain = wrap(1, 1, "a".repeat(4000));
+    Block sent =
+        new CompressionPolicy(compression, ALLOCATOR).compressIfSmaller(plain.retainSmallestForm());
+    ByteBuffer memory = ByteBuffer.allocate(sent.getSharedByteCount());
+    sent.writeShared(memory);
+    ByteBuf entry = Unpooled.wrappedBuffer(memory);
+
+    Block shared = Block.adopt(entry);
+    Block retained = shared.retainSmallestForm();
+    assertThat(shared.sliceBytes()).isEqualTo(plain.sliceBytes());
+    shared.release();
+    assertThat(entry.refCnt()).isOne();
+    assertThat(retained.sliceBytes()).isEqualTo(sent.sliceBytes());
+    retained.release();
+    assertThat(entry.refCnt()).isZero();
   }
 
   @Test
