@@ -12,6 +12,8 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.scenario.control.Command;
+import org.baton.scenario.control.LineCodec;
+import org.baton.scenario.control.Report;
 import org.baton.scenario.format.Scenario;
 import org.baton.scenario.workload.PayloadGenerator;
 import org.baton.scenario.workload.Workload;
@@ -68,7 +70,7 @@ final class WarmUp {
               new SeededState(0, 0),
               new Load(workload, settings, recorder),
               new DeliveryThrottle(workload),
-              _ -> {});
+              new LineCodec<>(Report.class)::encode);
       application.setSelf(new Peer(1, "", "", ""));
       return recorder.wrap(application);
     } catch (IOException e) {
