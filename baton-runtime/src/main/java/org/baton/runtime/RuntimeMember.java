@@ -88,12 +88,13 @@ final class RuntimeMember implements ManagedMember {
           createIdentity(
               config, network.getPort(), sharedMemory.map(MappedSharedMemory::getId).orElse(0L));
       ProtocolLoop loop = new ProtocolLoop(network);
-      RuntimePlatform platform =
-          new RuntimePlatform(self, network, disk, sharedMemory, loader, loop);
+      JarReleaseDetector jars = new JarReleaseDetector(loader);
+      RuntimePlatform platform = new RuntimePlatform(self, network, disk, sharedMemory, jars, loop);
       StackMember stackMember = createMember.apply(self, platform);
       RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
       network.setAdminHandler(new AdminServer(member));
       network.start(self, stackMember.getReceiver());
+      member.watchdog.replaceThreadWhen(jars::pollRelease, loop);
       member.watchdogThread.start();
       return member;
     } catch (RuntimeException | Error e) {

@@ -2,14 +2,17 @@ package org.baton.runtime;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts the protocol thread, and replaces it when a supervised handler does not return.
+ * Starts the protocol thread, and replaces it when a supervised handler does not return. It also
+ * replaces it after the release of a jar, whose thread-local values would pin its classes.
  *
  * <p>The watchdog counts its own ticks and never reads a clock. A stopped process or a long garbage
  * collection suspends both threads, and counts as one tick.
@@ -24,10 +27,17 @@ final class Watchdog implements Runnable {
   /** A handler cannot be abandoned during a call into the stack, but those calls are short. */
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(1);
 
+  /** Ends a protocol thread between two tasks. */
+  private static final class ReplacementSignal extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
   private final HandlerGuard guard;
   private final Thread.Builder protocolThreads;
   private final Runnable protocolLoop;
   private final AtomicLong abandonedThreadCount = new AtomicLong();
+  private Runnable tickListener = () -> {};
+  private volatile boolean replacementRequested;
 
   /** {@code protocolLoop} runs on each new protocol thread. */
   Watchdog(HandlerGuard guard, Thread.Builder.OfPlatform protocolThreads, Runnable protocolLoop) {
@@ -37,26 +47,43 @@ final class Watchdog implements Runnable {
     this.protocolLoop = protocolLoop;
   }
 
+  /** Call it before {@link #run}. {@code condition} is evaluated once for each tick. */
+  void replaceThreadWhen(BooleanSupplier condition, Executor protocolExecutor) {
+    tickListener =
+        () -> {
+          if (condition.getAsBoolean()) {
+            protocolExecutor.execute(
+                () -> {
+                  throw new ReplacementSignal();
+                });
+          }
+        };
+  }
+
   long getAbandonedThreadCount() {
     return abandonedThreadCount.get();
   }
 
-  /** Returns when a protocol thread that was not abandoned has ended. */
+  /** Returns when a protocol thread that was neither abandoned nor replaced has ended. */
   @Override
   public void run() {
     while (true) {
+      replacementRequested = false;
       Thread thread = protocolThreads.start(this::runProtocolLoop);
-      if (!watchThread(thread)) {
+      if (watchThread(thread)) {
+        abandonedThreadCount.incrementAndGet();
+        thread.interrupt();
+      } else if (!replacementRequested) {
         return;
       }
-      abandonedThreadCount.incrementAndGet();
-      thread.interrupt();
     }
   }
 
   private void runProtocolLoop() {
     try {
       protocolLoop.run();
+    } catch (ReplacementSignal _) {
+      replacementRequested = true;
     } catch (AbandonedThreadError e) {
       LOG.debug("an abandoned thread has ended", e);
     }
@@ -69,6 +96,7 @@ final class Watchdog implements Runnable {
     int starvedCount = 0;
     long cpuNanos = 0;
     while (!joinThread(thread, tickCount < TIMEOUT_TICKS ? TICK : RETRY_INTERVAL)) {
+      tickListener.run();
       HandlerGuard.Execution current = guard.getCurrentExecution();
       tickCount = current != null && current == observed ? tickCount + 1 : 0;
       observed = current;

@@ -48,6 +48,9 @@ public class JarSwapTest extends GroupTestBase {
 
   /** The only class in the test's jar. */
   public static final class PackagedFactory implements ModuleFactory {
+    /** Pins the jar's class loader for as long as a thread that has set it lives. */
+    private static final ThreadLocal<PackagedFactory> LAST_USED = new ThreadLocal<>();
+
     private final ModuleFactory delegate;
 
     /** A jar cannot link against the class path, so it reaches the test by reflection. */
@@ -67,6 +70,7 @@ public class JarSwapTest extends GroupTestBase {
 
     @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      LAST_USED.set(this);
       return delegate.create(context, roster, parameters);
     }
   }
