@@ -48,8 +48,8 @@ that long in this rare case.
 
 A plain `baton member` donates an empty snapshot, which a joiner would take for an empty state at a high
 index: a silent gap. A header added by the daemon would detect it, but embedded members could then not
-share the group. Instead a client declares that it has state, and an empty snapshot is an error in both
-directions.
+share the group. A client therefore declares that it has state. At first an empty snapshot was an error
+in both directions; now [the group checks the declaration](stateless-members.md).
 
 ## Authentication
 

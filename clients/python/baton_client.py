@@ -302,7 +302,7 @@ class Member:
         self._connection.write_frame(_FrameType.GET_STATUS, b"")
 
     def send_snapshot(self, request_id: int, snapshot: bytes) -> None:
-        """Answer a SnapshotRequest with at least one byte."""
+        """Answer a SnapshotRequest with the captured state."""
         prefix = _U64.pack(request_id)
         for offset in range(0, len(snapshot), _CHUNK_BYTES):
             chunk = snapshot[offset : offset + _CHUNK_BYTES]

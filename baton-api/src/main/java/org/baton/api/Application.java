@@ -26,20 +26,40 @@ public interface Application {
   default void onRestart(Restart restart) {}
 
   /**
+   * Tells whether this application has replicated state. By default it does if it overrides {@link
+   * #takeSnapshot}. The founder's answer holds for the life of the group: a member with the other
+   * answer can neither join nor restart it. The answer must not change.
+   */
+  default boolean hasState() {
+    try {
+      return !getClass().getMethod("takeSnapshot").getDeclaringClass().equals(Application.class);
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("Application.takeSnapshot is missing", e);
+    }
+  }
+
+  /**
    * Captures the state after all messages delivered so far, for a joining member or the archive.
    * Return quickly: the snapshot is written on another thread while delivery continues. If this
-   * method or the snapshot throws, this member continues, and the group asks another.
+   * method or the snapshot throws, this member continues, and the group asks another. Never called
+   * without {@link #hasState}.
    */
   default Snapshot takeSnapshot() {
-    return output -> {};
+    throw new UnsupportedOperationException(
+        getClass().getName() + " does not implement takeSnapshot");
   }
 
   /**
    * Replaces the state with a complete snapshot. Called once on a joining member, before any other
    * callback. The first delivery has the index {@code index + 1}. A member that restarts the group
    * restores its archived snapshot, and then receives the archived messages and events again.
+   * Without {@link #hasState}, the snapshot is empty.
    */
-  default void restore(long index, InputStream snapshot) throws IOException {}
+  default void restore(long index, InputStream snapshot) throws IOException {
+    if (snapshot.read() >= 0) {
+      throw new UnsupportedOperationException(getClass().getName() + " does not implement restore");
+    }
+  }
 
   /**
    * Tells whether {@code baton send} may multicast as this member. Such a message takes one of the

@@ -83,15 +83,23 @@ public final class ClientSession implements Application {
   }
 
   @Override
+  public boolean hasState() {
+    return hasState;
+  }
+
+  @Override
   public Snapshot takeSnapshot() {
     attachedMember.join();
-    return hasState ? snapshots.requestSnapshot() : Application.super.takeSnapshot();
+    return snapshots.requestSnapshot();
   }
 
   @Override
   public void restore(long index, InputStream snapshot) throws IOException {
-    if (hasState) {
-      forwardSnapshot(snapshot);
+    for (byte[] chunk = snapshot.readNBytes(RESTORE_CHUNK_BYTES);
+        chunk.length > 0;
+        chunk = snapshot.readNBytes(RESTORE_CHUNK_BYTES)) {
+      var frame = new FrameBuilder(FrameType.RESTORE_CHUNK);
+      getOutput().addEvent(frame.putBytes(ByteBuffer.wrap(chunk)));
     }
     getOutput().addEvent(new FrameBuilder(FrameType.RESTORE_END).putLong(index));
   }
@@ -118,18 +126,6 @@ public final class ClientSession implements Application {
   private FrameWriter getOutput() {
     attachedMember.join();
     return output;
-  }
-
-  private void forwardSnapshot(InputStream snapshot) throws IOException {
-    byte[] chunk = snapshot.readNBytes(RESTORE_CHUNK_BYTES);
-    if (chunk.length == 0) {
-      throw new IOException(
-          "the client has state, but the snapshot is empty: it came from a member without state");
-    }
-    for (; chunk.length > 0; chunk = snapshot.readNBytes(RESTORE_CHUNK_BYTES)) {
-      var frame = new FrameBuilder(FrameType.RESTORE_CHUNK);
-      getOutput().addEvent(frame.putBytes(ByteBuffer.wrap(chunk)));
-    }
   }
 
   private void readFrames(Member member) {

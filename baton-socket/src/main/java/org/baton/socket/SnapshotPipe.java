@@ -22,22 +22,16 @@ final class SnapshotPipe implements Snapshot {
   private static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(5);
 
   private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-  private boolean empty = true;
   private boolean complete;
   private @Nullable String failure;
 
   /** Waits while the pipe is full. Discards {@code chunk} if the snapshot has failed. */
   synchronized void addChunk(byte[] chunk) {
-    empty &= chunk.length == 0;
     waitUntil(() -> chunks.size() < MAX_QUEUED_CHUNKS, MEMBER_TIMEOUT, "the member read");
     if (failure == null) {
       chunks.add(chunk);
       notifyAll();
     }
-  }
-
-  synchronized boolean isEmpty() {
-    return empty;
   }
 
   synchronized void markComplete() {

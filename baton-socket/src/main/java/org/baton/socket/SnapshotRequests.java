@@ -36,9 +36,6 @@ final class SnapshotRequests {
     long requestId = frame.getLong();
     frame.requireEnd();
     SnapshotPipe pipe = getPipe(requestId);
-    if (pipe.isEmpty()) {
-      throw new ProtocolException("snapshot " + requestId + " is empty; it needs at least 1 byte");
-    }
     pipe.markComplete();
     pipes.remove(requestId);
   }

@@ -136,13 +136,14 @@ class ClientSessionTest extends SocketTestBase {
   }
 
   @Test
-  void refusesAnEmptySnapshotFromTheClient() throws IOException {
+  void snapshotMayBeEmpty() throws IOException {
     startFounderSession();
     Snapshot snapshot = requestSnapshot(1);
     client.writeFrames(new FrameBuilder(FrameType.SNAPSHOT_END).putLong(1));
 
-    client.assertClosedWith(ErrorCode.PROTOCOL_VIOLATION, "snapshot 1 is empty");
-    assertSnapshotFails(snapshot, "disconnected");
+    var output = new ByteArrayOutputStream();
+    snapshot.writeTo(output);
+    assertThat(output.size()).isZero();
   }
 
   @Test
@@ -154,7 +155,7 @@ class ClientSessionTest extends SocketTestBase {
     Frame termination = client.readFrame();
     assertThat(termination.type()).isEqualTo(FrameType.TERMINATED);
     assertThat(termination.getString()).isEqualTo("FAILED");
-    assertThat(termination.getString()).contains("a member without state");
+    assertThat(termination.getString()).contains("has state, but the group has none");
     assertThat(client.readFrame()).isNull();
   }
 

@@ -219,7 +219,7 @@ public final class HistoryRecorder {
     public Snapshot takeSnapshot() {
       recordEvent(new HistoryEvent.SnapshotTaken(clock.getAsLong(), deliveries.getLastIndex()));
       byte[] state = deliveries.saveState();
-      Snapshot snapshot = application.takeSnapshot();
+      Snapshot snapshot = application.hasState() ? application.takeSnapshot() : _ -> {};
       return output -> {
         output.write(state);
         snapshot.writeTo(output);

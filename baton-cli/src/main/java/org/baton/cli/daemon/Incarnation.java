@@ -52,6 +52,11 @@ final class Incarnation implements Application {
   }
 
   @Override
+  public boolean hasState() {
+    return delegate.hasState();
+  }
+
+  @Override
   public Snapshot takeSnapshot() {
     return delegate.takeSnapshot();
   }

@@ -120,7 +120,8 @@ final class ArchiveSession {
               throw new IllegalStateException(
                   "the application is at " + actual + ", not at " + position);
             }
-            PendingSnapshot taken = new PendingSnapshot(position, header, state.takeSnapshot());
+            PendingSnapshot taken =
+                new PendingSnapshot(position, header, local.takeSnapshot(state));
             protocolExecutor.execute(() -> onSnapshotTaken(taken));
           } catch (RuntimeException cause) {
             protocolExecutor.execute(() -> onSnapshotFailed(cause));

@@ -15,12 +15,18 @@ import org.baton.spi.codec.MalformedMessageException;
  * What a data directory knows apart from its archive.
  *
  * @param formatVersion the layout of this record and of the archive's entries and snapshots
+ * @param hasState whether the group's applications have state
  * @param memberIds the members that have used this directory, oldest first
  * @param promise the highest restart to which the earlier ones of them have agreed
  */
 public record MemberRecord(
-    int formatVersion, String group, List<Long> memberIds, Ballot promise, ViewRecord view) {
-  private static final int FORMAT_VERSION = 1;
+    int formatVersion,
+    String group,
+    boolean hasState,
+    List<Long> memberIds,
+    Ballot promise,
+    ViewRecord view) {
+  private static final int FORMAT_VERSION = 2;
   private static final String FILE_NAME = "view";
   private static final Codec<MemberRecord> CODEC = Codec.of(MemberRecord.class);
 
@@ -30,8 +36,9 @@ public record MemberRecord(
   /** One member's attempt to start a generation. */
   public record Ballot(long generation, long founderId) {}
 
-  static MemberRecord create(String group, long memberId, ViewRecord view) {
-    return new MemberRecord(FORMAT_VERSION, group, List.of(memberId), new Ballot(0, 0), view);
+  static MemberRecord create(String group, boolean hasState, long memberId, ViewRecord view) {
+    return new MemberRecord(
+        FORMAT_VERSION, group, hasState, List.of(memberId), new Ballot(0, 0), view);
   }
 
   public static Optional<MemberRecord> read(Disk disk) throws IOException {
@@ -60,7 +67,7 @@ public record MemberRecord(
   }
 
   MemberRecord withPromise(Ballot ballot) {
-    return new MemberRecord(formatVersion, group, memberIds, ballot, view);
+    return new MemberRecord(formatVersion, group, hasState, memberIds, ballot, view);
   }
 
   MemberRecord withView(long memberId, ViewRecord next) {
@@ -73,6 +80,6 @@ public record MemberRecord(
       listedIds.addAll(DurableView.listIds(next.listArchiveMembers()));
       ids.subList(0, ids.size() - RECENT_ID_COUNT).retainAll(listedIds);
     }
-    return new MemberRecord(formatVersion, group, List.copyOf(ids), promise, next);
+    return new MemberRecord(formatVersion, group, hasState, List.copyOf(ids), promise, next);
   }
 }

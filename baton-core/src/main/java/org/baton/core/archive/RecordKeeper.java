@@ -62,7 +62,7 @@ public final class RecordKeeper {
   void recordView(ViewRecord view) {
     long memberId = local.self().id();
     if (latest == null) {
-      latest = MemberRecord.create(local.config().group(), memberId, view);
+      latest = MemberRecord.create(local.config().group(), local.hasState(), memberId, view);
     } else if (view.version().isAfter(latest.view().version())
         || (view.version().equals(latest.view().version())
             && !latest.memberIds().contains(memberId))) {

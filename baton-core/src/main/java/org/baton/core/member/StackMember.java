@@ -162,16 +162,18 @@ public final class StackMember implements ManagedMember {
   /** Creates the first member of a new group. Its start is a task of the protocol executor. */
   public static StackMember found(
       Peer self, MemberConfig config, Application application, Platform platform) {
-    return start(new LocalMember(self, config, platform, new Counters()), true, application);
+    return start(self, config, application, platform, true);
   }
 
   /** Creates a member that joins its seeds. Its start is a task of the protocol executor. */
   public static StackMember join(
       Peer self, MemberConfig config, Application application, Platform platform) {
-    return start(new LocalMember(self, config, platform, new Counters()), false, application);
+    return start(self, config, application, platform, false);
   }
 
-  private static StackMember start(LocalMember local, boolean founder, Application application) {
+  private static StackMember start(
+      Peer self, MemberConfig config, Application application, Platform platform, boolean founder) {
+    var local = new LocalMember(self, config, application.hasState(), platform, new Counters());
     StackMember member = new StackMember(local, application);
     member.executeOnProtocolThread(
         () -> {

@@ -37,6 +37,7 @@ final class Admission {
   record Welcome(int checksum) {}
 
   private final Peer self;
+  private final boolean hasState;
   private final Clock clock;
   private final Group group;
   private final Channel<AdmissionMessage> channel;
@@ -49,6 +50,7 @@ final class Admission {
 
   Admission(ModuleContext context, LocalMember local, Consumer<Termination> terminator) {
     this.self = local.self();
+    this.hasState = local.hasState();
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
     this.channel = new Channel<>(context, AdmissionMessage.class, this::onMessage);
@@ -82,6 +84,9 @@ final class Admission {
   private void onMessage(Peer source, AdmissionMessage message) {
     if (membership == null) {
       localApplicant.onMessage(source, message);
+    } else if (message instanceof AdmissionMessage.Apply apply && apply.hasState() != hasState) {
+      channel.send(
+          source, new AdmissionMessage.Refuse(false, LocalMember.describeStateMismatch(hasState)));
     } else if (message instanceof AdmissionMessage.Apply) {
       answer(source, membership);
     } else if (message instanceof AdmissionMessage.Probe) {

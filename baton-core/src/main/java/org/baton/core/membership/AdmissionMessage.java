@@ -5,7 +5,7 @@ import org.baton.api.Peer;
 
 /** A joiner's request, and the answers that do not admit it. */
 sealed interface AdmissionMessage {
-  record Apply() implements AdmissionMessage {}
+  record Apply(boolean hasState) implements AdmissionMessage {}
 
   /**
    * The sender founds a group unless a seed knows of one. {@code seed} is its name for this one.

@@ -28,6 +28,7 @@ public final class Applicant {
   private static final int RETRIES_PER_WARNING = 50;
 
   private final Peer self;
+  private final AdmissionMessage.Apply request;
   private final Clock clock;
   private final Channel<AdmissionMessage> channel;
   private final Timer retryTimer;
@@ -49,6 +50,7 @@ public final class Applicant {
       Channel<AdmissionMessage> channel,
       Consumer<Termination> terminator) {
     this.self = local.self();
+    this.request = new AdmissionMessage.Apply(local.hasState());
     this.clock = context.require(Clock.SERVICE);
     this.channel = channel;
     this.retryTimer = new Timer(context, this::retry);
@@ -86,7 +88,7 @@ public final class Applicant {
 
   /** Also asks {@code member}, once. */
   public void applyTo(Peer member) {
-    channel.send(member, new AdmissionMessage.Apply());
+    channel.send(member, request);
   }
 
   /** Ignores any admission from now on. */
@@ -173,7 +175,7 @@ public final class Applicant {
   private void applyToSeed(String seed) {
     channel.send(
         new Peer(Network.ANY_ID, seed, seed, seed),
-        foundGroup != null ? new AdmissionMessage.Probe(seed) : new AdmissionMessage.Apply());
+        foundGroup != null ? new AdmissionMessage.Probe(seed) : request);
   }
 
   /** Of two founders that ask each other, the one with the lower address founds the group. */

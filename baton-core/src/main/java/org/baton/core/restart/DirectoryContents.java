@@ -24,6 +24,9 @@ record DirectoryContents(
       throw new IOException(
           "it belongs to the group '" + record.get().group() + "', not '" + group + "'");
     }
+    if (record.isPresent() && record.get().hasState() != local.hasState()) {
+      throw new IOException(LocalMember.describeStateMismatch(record.get().hasState()));
+    }
     Optional<ArchiveCatalog.Restorable> archive =
         new ArchiveCatalog(disk)
             .findRestorable(warning -> LOG.warn("{}: {}", local.self(), warning));

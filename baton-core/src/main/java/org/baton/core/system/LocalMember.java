@@ -1,8 +1,27 @@
 package org.baton.core.system;
 
+import org.baton.api.Application;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
+import org.baton.api.Snapshot;
 import org.baton.core.platform.Platform;
 
-/** What the fixed modules of one member are constructed with. */
-public record LocalMember(Peer self, MemberConfig config, Platform platform, Counters counters) {}
+/**
+ * What the fixed modules of one member are constructed with.
+ *
+ * @param hasState see {@link Application#hasState}
+ */
+public record LocalMember(
+    Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
+  /** Runs on the delivery thread. */
+  public Snapshot takeSnapshot(Application application) {
+    return hasState ? application.takeSnapshot() : _ -> {};
+  }
+
+  /** Explains why a group whose {@code hasState} is {@code groupHasState} refuses a member. */
+  public static String describeStateMismatch(boolean groupHasState) {
+    return groupHasState
+        ? "this application has no state, but the group has; implement takeSnapshot and restore, or give 'baton member --socket' a client with state"
+        : "this application has state, but the group has none, and so no snapshot to restore; found a new group with this application";
+  }
+}

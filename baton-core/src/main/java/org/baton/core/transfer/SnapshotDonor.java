@@ -34,6 +34,7 @@ final class SnapshotDonor {
     }
   }
 
+  private final LocalMember local;
   private final ChunkTransfer transfer;
   private final SnapshotPort application;
   private final Executor protocolExecutor;
@@ -49,6 +50,7 @@ final class SnapshotDonor {
       Executor protocolExecutor,
       ChunkTransfer transfer,
       SnapshotPort application) {
+    this.local = local;
     this.transfer = transfer;
     this.application = application;
     this.protocolExecutor = protocolExecutor;
@@ -93,7 +95,7 @@ final class SnapshotDonor {
       return;
     }
     try {
-      Snapshot snapshot = state.takeSnapshot();
+      Snapshot snapshot = local.takeSnapshot(state);
       protocolExecutor.execute(() -> writeSnapshot(entry, position, snapshot));
     } catch (RuntimeException cause) {
       protocolExecutor.execute(() -> entry.content.failProduction(cause));

@@ -23,6 +23,7 @@ import org.baton.api.Peer;
 import org.baton.core.delivery.Group;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
+import org.baton.core.platform.Network.Receiver;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.stack.ModuleIdentity;
@@ -59,7 +60,7 @@ final class FakeMember implements Platform {
     this.network = network;
     int id = network.members.size() + 1;
     self = new Peer(id, "m" + id, "host", "host:" + id);
-    local = new LocalMember(self, CONFIG, this, new Counters());
+    local = new LocalMember(self, CONFIG, true, this, new Counters());
     stack = new ServiceStack(network::getNanos);
     services = install(Services::new);
     network.members.put(self, this);

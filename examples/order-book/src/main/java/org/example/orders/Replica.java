@@ -3,7 +3,6 @@ package org.example.orders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.lang.System.Logger.Level;
@@ -20,9 +19,6 @@ import org.example.orders.OrderBook.Trade;
 final class Replica implements Application {
   /** {@code index} is the command's position in the group's order, and a new order's id. */
   record Execution(long index, Command command, List<Trade> trades) {}
-
-  /** Distinguishes an empty book from the empty snapshot of a member that has no book. */
-  private static final String SNAPSHOT_HEADER = "order book, version 1";
 
   private static final System.Logger LOG = System.getLogger(Replica.class.getName());
 
@@ -53,7 +49,6 @@ final class Replica implements Application {
   public Snapshot takeSnapshot() {
     List<RestingOrder> orders = listOrders();
     return output -> {
-      output.write((SNAPSHOT_HEADER + "\n").getBytes(UTF_8));
       for (RestingOrder order : orders) {
         output.write((order + "\n").getBytes(UTF_8));
       }
@@ -61,11 +56,8 @@ final class Replica implements Application {
   }
 
   @Override
-  public synchronized void restore(long index, InputStream snapshot) throws IOException {
+  public synchronized void restore(long index, InputStream snapshot) {
     var reader = new BufferedReader(new InputStreamReader(snapshot, UTF_8));
-    if (!SNAPSHOT_HEADER.equals(reader.readLine())) {
-      throw new IOException("the snapshot does not start with '" + SNAPSHOT_HEADER + "'");
-    }
     reader.lines().map(RestingOrder::parse).forEach(book::addOrder);
   }
 
