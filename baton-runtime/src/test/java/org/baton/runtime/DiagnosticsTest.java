@@ -71,8 +71,8 @@ class DiagnosticsTest extends GroupTestBase {
   }
 
   @Test
-  void namesWhoSuspectedAPausedMember() throws Exception {
-    List<RecordingApplication> members = group.startMembers(2);
+  void namesTheAccusersAndTheSilenceOfAPausedMemberWithoutAMajority() throws Exception {
+    List<RecordingApplication> members = group.startMembers(1);
     Member paused = group.addPausableMember().getMember();
     AdminClient client = createClient(members.getFirst().getMember());
     CompletableFuture<Void> resume = group.pauseMember(paused);
@@ -86,6 +86,14 @@ class DiagnosticsTest extends GroupTestBase {
                       .flatMap(Suspicion::firstAccusers)
                       .containsAnyElementsOf(
                           members.stream().map(it -> it.getMember().getSelf()).toList()));
+      waitUntil(
+          () ->
+              client
+                  .getStatus()
+                  .diagnostics()
+                  .findHealth(paused.getSelf())
+                  .filter(it -> it.silenceMillis() > 2500)
+                  .isPresent());
     } finally {
       resume.complete(null);
     }

@@ -100,7 +100,7 @@ public final class HealthInspector {
     return new MemberHealth(
         classifyEntry(entry),
         NANOSECONDS.toMillis(getLagNanos(entry)),
-        NANOSECONDS.toMillis(entry.getSilenceNanos(clock.getNanos())),
+        NANOSECONDS.toMillis(getSilenceNanos(entry)),
         status == null ? 0 : status.retainedBytes(),
         status == null ? 0 : status.executedSlot(),
         Optional.ofNullable(throttleCauses.get(entry.peer)));
@@ -117,6 +117,14 @@ public final class HealthInspector {
       return State.SUSPECTED;
     }
     return entry.status != null && entry.status.leaving() ? State.LEAVING : State.HEALTHY;
+  }
+
+  /** Unlike the silence that evicts, this does not restart while there is no majority. */
+  private long getSilenceNanos(HealthTable.Entry entry) {
+    long nowNanos = clock.getNanos();
+    return entry.lastHeardNanos > 0
+        ? nowNanos - entry.lastHeardNanos
+        : entry.getSilenceNanos(nowNanos);
   }
 
   /** An unresponsive member is assumed to have consumed nothing since its last report. */
