@@ -2,6 +2,7 @@ package org.baton.runtime.admin;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -27,8 +28,10 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.diagnostics.MessageTap;
+import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
+import org.slf4j.LoggerFactory;
 
 /** Sends an operator's requests to a group, through whichever member answers. Not thread-safe. */
 public final class AdminClient {
@@ -107,6 +110,15 @@ public final class AdminClient {
     this.addresses = new LinkedHashSet<>(addresses);
     this.group = group;
     this.credentials = credentials;
+    preloadLibraries();
+  }
+
+  /** In a new JVM, overlapping these with the parsing of the credentials saves about 0.15 s. */
+  private static void preloadLibraries() {
+    // SLF4J prints a warning if one thread logs while another initializes it.
+    var _ = LoggerFactory.getILoggerFactory();
+    Thread.ofPlatform().daemon().start(OpenSsl::isAvailable);
+    Thread.ofPlatform().daemon().start(() -> Codec.of(AdminMessage.class));
   }
 
   /**
