@@ -79,6 +79,21 @@ class MonitorTest extends MonitorTestBase {
     assertSuccess(promtool);
   }
 
+  /** Runs the sample of docs/monitoring.md. */
+  @Test
+  void reusesThePortOfAClosedMonitor() throws IOException {
+    Member member = addMember("a", _ -> {});
+    int port = this.monitor.getPort();
+    this.monitor.close();
+
+    Monitor monitor = Monitor.start(MonitorConfig.onLoopback(port));
+    monitor.attach(member); // Again after each rejoin.
+
+    try (monitor) {
+      awaitResponse("/livez", 200, "ok");
+    }
+  }
+
   @Test
   void alertRulesFireOnlyOnTheirConditions() throws Exception {
     assertSuccess(startPromtool("test", "rules", "src/test/resources/alerts-test.yml"));
