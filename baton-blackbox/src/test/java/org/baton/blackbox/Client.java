@@ -164,10 +164,12 @@ final class Client implements Callable<Integer> {
     if (outcome instanceof Terminated) {
       requests.pollOffers(true);
       Waits.waitUntil(Duration.ofSeconds(10), requests::haveAllResults);
-    } else {
-      log.accept(outcome);
     }
     log.accept(new Settled());
+    if (!(outcome instanceof Terminated)) {
+      // Last, because the driver kills the clients as soon as all have finished.
+      log.accept(outcome);
+    }
     return outcome;
   }
 
