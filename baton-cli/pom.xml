@@ -11,6 +11,11 @@
   <name>Baton command line</name>
   <description>The baton command.</description>
 
+  <properties>
+    <!-- Leaves the cores to the member processes that the tests start. -->
+    <surefire.module.options>-XX:TieredStopAtLevel=1</surefire.module.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.baton</groupId>

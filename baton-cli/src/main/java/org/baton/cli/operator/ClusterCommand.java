@@ -119,7 +119,10 @@ public final class ClusterCommand {
               "--credentials=" + directory.getCredentialsDirectory(),
               "--identity=" + Role.MEMBER,
               "--rate=" + rate / memberCount);
-      processes.add(MemberProcess.start(name, options, directory));
+      // On few cores, the optimizing compilers would double the CPU time of the start.
+      boolean hasFewCores = 2 * memberCount >= Runtime.getRuntime().availableProcessors();
+      List<String> jvmOptions = hasFewCores ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+      processes.add(MemberProcess.start(name, jvmOptions, options, directory));
       // Recorded at once, so that 'down' finds it even if this command is interrupted.
       directory.writeMembers(processes);
       return processes.getLast();

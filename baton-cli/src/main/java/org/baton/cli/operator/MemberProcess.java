@@ -17,7 +17,8 @@ import org.baton.cli.BatonCommand;
 record MemberProcess(String name, long pid, String token) {
   private static final String TOKEN_OPTION = "-Dbaton.process.token=";
 
-  static MemberProcess start(String name, List<String> options, ClusterDirectory directory)
+  static MemberProcess start(
+      String name, List<String> jvmOptions, List<String> options, ClusterDirectory directory)
       throws IOException {
     String token = UUID.randomUUID().toString();
     List<String> command = new ArrayList<>();
@@ -27,6 +28,7 @@ record MemberProcess(String name, long pid, String token) {
     for (String optionsFile : List.of("jvm.options", "member.options")) {
       command.add("@" + Path.of(System.getProperty("baton.home"), "bin", optionsFile));
     }
+    command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(List.of(BatonCommand.class.getName(), "member", "--json", "--name", name));
     command.addAll(options);
