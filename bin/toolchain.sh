@@ -8,10 +8,15 @@ fail() {
   exit 2
 }
 
-# Prints the major version of the JDK in directory $1, or nothing if it is not a JDK.
-get_jdk_version() {
+# Sets "version" to the major version of the JDK in directory $1, or to 0 if it is not a JDK. It starts
+# no process, because every command calls it several times.
+read_jdk_version() {
+  local line
+  version=0
   if [[ -x $1/bin/javac && -r $1/release ]]; then
-    sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release"
+    while read -r line || [[ -n $line ]]; do
+      [[ ! $line =~ ^JAVA_VERSION=\"([0-9]+) ]] || version=${BASH_REMATCH[1]}
+    done <"$1/release"
   fi
 }
 
@@ -19,7 +24,8 @@ get_jdk_version() {
 select_jdk() {
   local candidates=("${JAVA_HOME:-}") javac candidate version newer_jdk=
   while read -r javac; do
-    candidates+=("$(dirname "$(dirname "$(readlink -f "$javac")")")")
+    javac=$(readlink -f "$javac")
+    candidates+=("${javac%/*/*}")
   done < <(type -aP javac)
   candidates+=(
     /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk*
@@ -28,11 +34,11 @@ select_jdk() {
     "${SDKMAN_DIR:-${HOME:-}/.sdkman}"/candidates/java/* "${HOME:-}"/.jdks/*
   )
   for candidate in "${candidates[@]}"; do
-    version=$(get_jdk_version "$candidate")
-    if ((${version:-0} == REQUIRED_JAVA_VERSION)); then
+    read_jdk_version "$candidate"
+    if ((version == REQUIRED_JAVA_VERSION)); then
       export JAVA_HOME=$candidate
       return
-    elif ((${version:-0} > REQUIRED_JAVA_VERSION)); then
+    elif ((version > REQUIRED_JAVA_VERSION)); then
       newer_jdk=${newer_jdk:-$candidate}
     fi
   done
