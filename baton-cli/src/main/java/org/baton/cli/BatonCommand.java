@@ -65,7 +65,7 @@ public final class BatonCommand {
   boolean versionRequested;
 
   public static void main(String[] arguments) {
-    // The models of the other subcommands would take a quarter of a short command's time.
+    // The models of the other subcommands would add about 150 ms to the start.
     List<Class<?>> named =
         SUBCOMMANDS.stream()
             .filter(

@@ -118,7 +118,7 @@ class RollingUpgradeTest {
     }
   }
 
-  /** Gives {@code installation} the only content that depends on the project's version. */
+  /** Rewrites the resource into which a build writes its version. */
   private static void setVersion(Installation installation, String version) throws IOException {
     Path jar = installation.resolve("lib/baton-api-" + Baton.getVersion() + ".jar");
     try (FileSystem content = FileSystems.newFileSystem(jar)) {

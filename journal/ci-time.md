@@ -1,0 +1,36 @@
+# The time of the checks
+
+## Problem
+
+`bin/verify` took 15 min on two shared cores, before three more modules and their tests arrived.
+
+| Part | Time |
+| --- | --- |
+| Tests on real time: transport, runtime, scenarios, commands, black box | 420 s |
+| Simulator tests | 225 s |
+| Compilation with Error Prone, and the format check | 190 s |
+| Model check | 55 s |
+
+## Options
+
+Other work shared the cores, so CPU seconds are the better measure. Each figure is one run.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Maven's JVM with C1 alone | 255 CPU s | 147 CPU s | Yes |
+| Simulator tests with C2 thresholds 20 times as high, and the parallel collector | 330 CPU s | 277 CPU s | The thresholds |
+| Simulator tests with the parallel collector alone | 330 CPU s | 332 CPU s | No |
+| Simulator tests with C1 alone | 330 CPU s | 392 CPU s | No |
+| `cluster up` of four members on two cores with C1 alone | 26 s | 15 s | Yes |
+
+A profile of the simulator tests has no hot spot. C2 itself took a third of their CPU time, partly because each
+planted bug loads the whole stack again.
+
+Two changes only fill idle cores. Modules compile in parallel, before any test starts. The model check and
+the simulator's long searches (JUnit tag `search`) then run at the lowest priority beside the other tests.
+Tests that use `HandlerWatchdog` must not have that tag: it measures real time, so a starved handler would
+look stuck.
+
+Not done: running the tests on real time in parallel with each other. They check time bounds, and two
+cores cannot carry two groups. The tests of the core, the transport and the runtime keep C2, because its
+reorderings can expose data races.
