@@ -63,6 +63,7 @@ final class OverloadTest {
           cluster.runFor(Duration.ofSeconds(1));
           SimulatedMember joiner = cluster.getFaults().join();
           limitConsumer(cluster, joiner);
+          cluster.getFaults().delay(joiner, Duration.ofMillis(350), Duration.ofSeconds(10));
           cluster.runFor(Duration.ofSeconds(10));
           assertThat(Scripts.getLeader(cluster).getStatus().view().members()).hasSize(8);
 

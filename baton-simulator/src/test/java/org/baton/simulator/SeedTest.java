@@ -42,8 +42,10 @@ final class SeedTest {
   /** A change to the stack changes a seed's timing, but not its settings or its kinds of fault. */
   @ParameterizedTest
   @CsvFileSource(resources = "regression-seeds.csv")
-  void regressionSeedPasses(long seed, String bug) {
-    assertThat(RandomRun.run(seed, 0, null).violations()).as(bug).isEmpty();
+  void regressionSeedPasses(long seed, boolean hasArchive, String bug) {
+    Outcome outcome =
+        hasArchive ? RandomRun.runWithArchive(seed, 0, null) : RandomRun.run(seed, 0, null);
+    assertThat(outcome.violations()).as(bug).isEmpty();
   }
 
   @Test

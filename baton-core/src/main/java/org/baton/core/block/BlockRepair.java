@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ final class BlockRepair {
   private static final int MAX_REQUESTS_PER_LANE = 16;
   private static final int MAX_SCAN_LENGTH = 1024;
   private static final int LATE_RETRY_FACTOR = 4;
+  private static final int MAX_REDRAW_COUNT = 4;
 
   private static final long NEIGHBOR_SILENCE_NANOS = MILLISECONDS.toNanos(800);
 
@@ -61,6 +63,7 @@ final class BlockRepair {
   private final Timer timer;
   private final AdaptiveTimeout timeout;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
+  private final Map<Peer, Long> firstUnansweredNanos = new HashMap<>();
   private @Nullable Roster roster;
   private @Nullable RepairSources sources;
   private long unansweredSinceNanos = Long.MIN_VALUE;
@@ -79,6 +82,7 @@ final class BlockRepair {
 
   void updateRoster(Roster roster) {
     this.roster = roster;
+    firstUnansweredNanos.clear();
     unansweredSinceNanos = Long.MIN_VALUE;
     sources = new RepairSources(roster, randomness, false);
     timeout.setMemberCount(roster.getMembers().size());
@@ -170,7 +174,21 @@ final class BlockRepair {
       return candidates.selectAnyVoter();
     }
     Peer holder = requireNonNull(roster).findMember(gap.holderId);
-    return candidates.select(attempt, holder, gap.lane.getWriterId());
+    Peer source;
+    int redrawCount = 0;
+    do {
+      source = candidates.select(attempt, holder, gap.lane.getWriterId());
+    } while (isSilent(source, nowNanos) && redrawCount++ < MAX_REDRAW_COUNT);
+    firstUnansweredNanos.putIfAbsent(source, nowNanos);
+    return source;
+  }
+
+  /** A running member answers every request, even if it has none of the blocks. */
+  private boolean isSilent(Peer source, long nowNanos) {
+    Long requestNanos =
+        firstUnansweredNanos.computeIfPresent(
+            source, (_, nanos) -> transport.getLastHeardNanos(source) < nanos ? nanos : null);
+    return requestNanos != null && nowNanos - requestNanos > NEIGHBOR_SILENCE_NANOS;
   }
 
   private void requestMissingBlocks(Gap gap) {

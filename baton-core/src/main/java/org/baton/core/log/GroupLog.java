@@ -52,6 +52,7 @@ public interface GroupLog {
       Round decidedRound,
       long responsibleId,
       long lastProgressNanos,
+      long lastMajorityNanos,
       long lastRecoveryNanos) {}
 
   /** The notifications. */

@@ -23,7 +23,7 @@ sealed interface LogMessage {
    *
    * @param decision the last of the slots that is decided, or an earlier slot
    * @param last the end of the sender's log in this epoch, which may be beyond {@code slots}
-   * @param decisionAgeNanos the time since the sender's log last made progress
+   * @param decisionAgeNanos the time since the sender last knew of a running majority
    */
   record Chain(List<Slot> slots, Position decision, Position last, long decisionAgeNanos)
       implements LogMessage {

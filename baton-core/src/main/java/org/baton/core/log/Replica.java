@@ -1,6 +1,7 @@
 package org.baton.core.log;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import org.baton.api.Peer;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Replica {
   /** Bounds the suffix that a recovery has to transfer. */
   private static final int MAX_UNDECIDED_SLOTS = 128;
+
+  /** A slot that takes longer may be decided by the votes of members that have since stopped. */
+  private static final long MAX_VOTING_NANOS = SECONDS.toNanos(1);
 
   /** Learns of each change, synchronously. */
   interface Observer {
@@ -43,8 +47,10 @@ final class Replica {
   private Roster roster;
   private VoteTally tally;
   private Position highestDecision;
+  private long highestDecisionNanos;
   private long executedIndex;
   private long lastProgressNanos;
+  private long lastMajorityNanos;
 
   Replica(Position base, long epoch, Roster roster, Clock clock, Lanes lanes, Observer observer) {
     this.self = roster.getSelf();
@@ -53,6 +59,7 @@ final class Replica {
     this.observer = observer;
     this.log = new SlotLog(base);
     this.lastProgressNanos = clock.getNanos();
+    this.lastMajorityNanos = clock.getNanos();
     enterEpoch(epoch, base, roster);
   }
 
@@ -156,7 +163,7 @@ final class Replica {
             cut,
             commands);
     log.append(slot);
-    observer.onAppended(slot);
+    recordAppended(slot);
     return slot;
   }
 
@@ -165,19 +172,24 @@ final class Replica {
     promise(chain.last().round());
     Position decision = chain.decision();
     long decidedIndex = decision.round().epoch() == epoch ? decision.index() : 0;
-    log.merge(chain.slots(), chain.last(), decidedIndex).forEach(observer::onAppended);
+    log.merge(chain.slots(), chain.last(), decidedIndex).forEach(this::recordAppended);
     learnDecision(decision, chain.decisionAgeNanos());
     learnDecision(highestDecision, chain.decisionAgeNanos());
     vote();
   }
 
   LogMessage.Chain readChain(long chainEpoch, long firstIndex) {
-    return log.readChain(chainEpoch, firstIndex, clock.getNanos() - lastProgressNanos);
+    return log.readChain(chainEpoch, firstIndex, clock.getNanos() - lastMajorityNanos);
   }
 
   /** Returns when a majority last decided a slot, as far as this member knows. */
   long getLastProgressNanos() {
     return lastProgressNanos;
+  }
+
+  /** Returns when a majority was last running, which a late decision does not show. */
+  long getLastMajorityNanos() {
+    return lastMajorityNanos;
   }
 
   /** Votes for the last slot whose blocks are all held, if it belongs to the promised round. */
@@ -216,17 +228,29 @@ final class Replica {
     if (decision.round().epoch() != epoch) {
       return;
     }
+    long decisionNanos = clock.getNanos() - ageNanos;
     if (decision.index() > highestDecision.index()) {
       highestDecision = decision;
+      highestDecisionNanos = decisionNanos;
+    } else if (ageNanos == 0) {
+      // The sender gave no age, and the decision is at least as old as a later one that is known.
+      decisionNanos = highestDecisionNanos;
     }
     if (log.decide(decision, clock.getNanos())) {
       Slot slot = requireNonNull(log.find(log.getDecidedIndex()));
       // A module that only ever holds elections is not making progress.
       if (!slot.isOpening() || slot.round().attempt() == 0) {
+        long votedNanos = log.getAppendedNanos(slot.index()) + MAX_VOTING_NANOS;
         lastProgressNanos = Math.max(lastProgressNanos, clock.getNanos() - ageNanos);
+        lastMajorityNanos = Math.max(lastMajorityNanos, Math.min(decisionNanos, votedNanos));
       }
       observer.onDecided();
     }
+  }
+
+  private void recordAppended(Slot slot) {
+    log.recordAppendTime(slot.index(), clock.getNanos());
+    observer.onAppended(slot);
   }
 
   private void countVotes(boolean includesOwnVote) {

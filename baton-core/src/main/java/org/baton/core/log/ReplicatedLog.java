@@ -224,6 +224,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
         state.getDecidedRound(),
         state.isElectionPending() ? promised.ownerId() : state.getNextProposerId(),
         state.getLastProgressNanos(),
+        state.getLastMajorityNanos(),
         election.getLastRecoveryNanos());
   }
 

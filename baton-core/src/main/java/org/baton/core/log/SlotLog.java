@@ -27,6 +27,7 @@ final class SlotLog {
 
   private static final class Entry {
     final Slot slot;
+    long appendedNanos;
     long decidedNanos;
     boolean relayed;
 
@@ -166,6 +167,14 @@ final class SlotLog {
   boolean wasDecidedBefore(long index, long timeNanos) {
     Entry entry = entries.get(index);
     return index <= decidedIndex && (entry == null || entry.decidedNanos < timeNanos);
+  }
+
+  void recordAppendTime(long index, long nowNanos) {
+    requireNonNull(entries.get(index)).appendedNanos = nowNanos;
+  }
+
+  long getAppendedNanos(long index) {
+    return requireNonNull(entries.get(index)).appendedNanos;
   }
 
   /** Returns true the first time that it is called for a slot. */

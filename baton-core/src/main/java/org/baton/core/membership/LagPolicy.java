@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class LagPolicy {
 
   record Assessment(long stableSlot, boolean throttled, List<Removal> removals) {}
 
-  private final HealthTable health;
+  private final Collection<HealthTable.Entry> entries;
   private final long retentionBytes;
   private final TreeMap<Long, Sample> samples = new TreeMap<>();
   private final Map<Long, Long> evictionNanos = new HashMap<>();
@@ -52,8 +53,9 @@ final class LagPolicy {
   private long unthrottledNanos;
   private long unblockedNanos;
 
-  LagPolicy(HealthTable health, long retentionBytes) {
-    this.health = health;
+  /** {@code entries} is a live view. */
+  LagPolicy(Collection<HealthTable.Entry> entries, long retentionBytes) {
+    this.entries = entries;
     this.retentionBytes = retentionBytes;
   }
 
@@ -91,7 +93,7 @@ final class LagPolicy {
     boolean retentionExceeded = own.retainedBytes() > retentionBytes;
     List<Removal> removals = new ArrayList<>();
 
-    for (HealthTable.Entry entry : health.getEntries()) {
+    for (HealthTable.Entry entry : entries) {
       stableSlot = Math.min(stableSlot, entry.status == null ? 0 : entry.status.executedSlot());
       Status status = entry.getFreshStatus(nowNanos);
       if (!roster.isVoter(entry.peer.id())) {

@@ -86,7 +86,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.health = new HealthTable(context, platform, channel, inheritedSilences);
     this.reporter = new StatusReporter(context, application, channel, health);
     this.admission = new Admission(context, local, this::terminate);
-    this.lagPolicy = new LagPolicy(health, local.config().retentionBytes());
+    this.lagPolicy = new LagPolicy(health.getEntries(), local.config().retentionBytes());
     this.leadership = new Leadership(context, self, health, lagPolicy, admission);
     this.recovery = new RecoveryTrigger(context, self, health);
     this.audit = new ModuleAudit(context, health);
@@ -312,7 +312,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
 
   /** Uses the platform's clock: the bound on refusing sends holds for a starved member too. */
   private void updateMajority() {
-    long progressNanos = log.getProgress().lastProgressNanos();
+    long progressNanos = log.getProgress().lastMajorityNanos();
     if (progressNanos != seenProgressNanos) {
       seenProgressNanos = progressNanos;
       long ageNanos = clock.getNanos() - progressNanos;

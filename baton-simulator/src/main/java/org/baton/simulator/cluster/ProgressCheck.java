@@ -23,7 +23,7 @@ public final class ProgressCheck {
     CONVERGED,
     LAST_MEMBER_LEFT,
     MAJORITY_CRASHED,
-    MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED
+    MAJORITY_CRASHED_AFTER_UNANNOUNCED_EVICTION
   }
 
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
@@ -66,9 +66,9 @@ public final class ProgressCheck {
       if (hasLastMemberLeft()) {
         return Ending.LAST_MEMBER_LEFT;
       }
-      return hasCrashedMajority(getLastAnnouncedView())
+      return hasCrashedMajority(getLastAnnouncedView()) || !hasUnannouncedEviction()
           ? Ending.MAJORITY_CRASHED
-          : Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED;
+          : Ending.MAJORITY_CRASHED_AFTER_UNANNOUNCED_EVICTION;
     }
     for (SimulatedMember member : cluster.listRunning()) {
       long result = member.send(new byte[PROBE_BYTES]);
@@ -92,6 +92,13 @@ public final class ProgressCheck {
         .filter(member -> members.equals(List.of(member.getSelf())))
         .flatMap(member -> Stream.ofNullable(member.getApplication().getTermination()))
         .anyMatch(termination -> termination.cause() == Termination.Cause.LEFT);
+  }
+
+  private boolean hasUnannouncedEviction() {
+    List<Peer> announced = getLastAnnouncedView().members();
+    return cluster.getIncarnations().stream()
+        .flatMap(member -> member.getStatus().departures().stream())
+        .anyMatch(departure -> !departure.voluntary() && announced.contains(departure.member()));
   }
 
   private View getLastAnnouncedView() {

@@ -97,8 +97,8 @@ public final class Simulation {
     ProgressCheck.Ending ending = progress.demandProgress();
     cluster.getTotals().add("runs", ending.name(), 1);
     cluster.listRunning().forEach(SimulatedMember::finishHistory);
-    // The checker knows only the views that applications saw, so it would expect progress.
-    checksLiveness = ending != ProgressCheck.Ending.MAJORITY_OF_UNANNOUNCED_VIEW_CRASHED;
+    // The checker cannot foresee an eviction, so it would expect progress.
+    checksLiveness = ending != ProgressCheck.Ending.MAJORITY_CRASHED_AFTER_UNANNOUNCED_EVICTION;
   }
 
   private void checkHistories() {

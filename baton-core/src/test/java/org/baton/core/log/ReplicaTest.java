@@ -1,0 +1,81 @@
+package org.baton.core.log;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.baton.api.Peer;
+import org.baton.api.Roles;
+import org.baton.core.block.Lanes;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.Round;
+import org.junit.jupiter.api.Test;
+
+class ReplicaTest {
+  private static final Round ROUND = Round.firstOf(1);
+
+  private static final List<Peer> VOTERS =
+      IntStream.rangeClosed(1, 3).mapToObj(id -> new Peer(id, "m", "h", "h:" + id)).toList();
+
+  private long nowNanos;
+  private final Replica replica =
+      new Replica(
+          new Position(ROUND, 0),
+          1,
+          new Roster(VOTERS.getFirst(), VOTERS, List.of(), new Roles(VOTERS, List.of())),
+          createStub(Clock.class, () -> nowNanos),
+          createStub(Lanes.class, () -> true),
+          createStub(Replica.Observer.class, () -> null));
+
+  @Test
+  void voteOfAnEarlierRoundCompletesNoQuorum() {
+    Round laterRound = new Round(1, 1, 0, 1);
+    List<VoteTally.Vote> votes = List.of(new VoteTally.Vote(1, 1));
+    replica.promise(laterRound);
+    replica.propose(1, Cut.EMPTY, List.of());
+    replica.vote();
+
+    replica.addVotes(ROUND, votes);
+    assertThat(replica.getLog().getDecidedIndex()).isZero();
+    replica.addVotes(laterRound, votes);
+    assertThat(replica.getLog().getDecidedIndex()).isOne();
+  }
+
+  /** Otherwise members that exchange old slots would keep each other from refusing sends. */
+  @Test
+  void decisionIsProgressWhenItIsHeardAndNotWhenItsSlotArrives() {
+
+    Slot slot = new Slot(ROUND, 1, ROUND, 2, 2, Cut.EMPTY, List.of());
+    nowNanos = 100;
+    replica.learnDecision(slot.getPosition());
+
+    nowNanos = 900;
+    replica.merge(new LogMessage.Chain(List.of(slot), slot.getPosition(), slot.getPosition(), 0));
+
+    assertThat(replica.getLog().getDecidedIndex()).isOne();
+    assertThat(replica.getLastMajorityNanos()).isEqualTo(100);
+  }
+
+  @Test
+  void lateVoteDoesNotShowThatTheEarlierVotersStillRun() {
+    replica.propose(1, Cut.EMPTY, List.of());
+    replica.addVotes(ROUND, List.of(new VoteTally.Vote(1, 1)));
+
+    nowNanos = SECONDS.toNanos(4);
+    replica.vote();
+
+    assertThat(replica.getLog().getDecidedIndex()).isOne();
+    assertThat(replica.getLastMajorityNanos()).isEqualTo(SECONDS.toNanos(1));
+  }
+
+  private static <T> T createStub(Class<T> type, Supplier<Object> result) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(), new Class<?>[] {type}, (_, _, _) -> result.get()));
+  }
+}

@@ -1,0 +1,60 @@
+# Eviction
+
+## Problem
+
+A crashed member must leave the view within 5 s, a pause of 1 s must never evict, and overload must not shrink the
+view. The baseline missed the 5 s in 5 of 100,000 seeds, and once on real processes (`detector_storm.json`, 5.7 s).
+An overloaded run of `faults_at_peak.json` evicted 11 running members.
+
+## Silences across failovers
+
+Each new coordinator inherited at most 1.8 s of a silence, only once, and could confirm nothing for 1.5 s. The time
+without a leader was lost as well. The seeds understated this: aimed crashes broke the bound in most runs.
+
+| Option | Outcome |
+| --- | --- |
+| Count all the time since the last checkpoint | Rejected on paper. A pause, a failover and a second pause look like 3 s of silence |
+| Fixed witnesses for each member | Not built. They add steady traffic, and can crash too |
+| A listed member refutes by broadcast | Not built. 100 resuming members would open 40,000 connections during a stall |
+| Inherit in full, and count a gap only with evidence | Chosen |
+
+There are two kinds of evidence. A silence of 1.5 s is no tolerated pause, so from then on it runs on real time, through
+failovers and the observer's own stalls. Before that, the gap counts only for a member that pinged throughout it: the 16
+lowest ranks do so while they hear no coordinator. A new leader still waits about 200 ms for an answer of its own.
+
+Time to remove one silent crash among 30 members, while coordinators crash silently; 100 simulated runs each:
+
+| Coordinators that crash together, and the mean interval | Before: median / maximum / runs over 5 s | After |
+| --- | --- | --- |
+| None | 2.28 / 2.32 s / 0 | 2.24 / 2.31 s / 0 |
+| 1 every 0.3 s | 4.72 / 5.42 s / 15 | 2.31 / 2.54 s / 0 |
+| 2 every 0.6 s | 4.27 / 5.13 s / 2 | 2.41 / 3.15 s / 0 |
+| All 3 every 2 s | 5.51 / 7.44 s / 68 | 2.73 / 4.42 s / 0 |
+| All 3 every 1.3 s, up to four times | 6.50 / 7.44 s / 95 | 3.47 / 5.67 s / 4 |
+
+In the last row the group has no leader for most of the time. We accept that limit.
+
+Full inheritance has a trap. A leader in an even partition appends checkpoints that list the other side, and they are
+decided after the heal. So a leader without a responsive majority adds nobody to the list, and a list expires after 3.5 s.
+
+The storm had a second cause. Running time omits every stall of the observer, so a starved leader's 2.3 s take much
+longer. With stalls of up to 70 ms on all members, the baseline missed the bound in 1 of 6 simulated storms. The first
+1.5 s still use running time, because a starved observer usually has starved subjects. With stalls of up to 120 ms, 3 of 6
+storms therefore still miss it; without the real-time rule, all 6 do.
+
+## Overload
+
+The old rule spared laggards only while most members lagged. In the simulator, ten members of unequal speed under
+sustained overload lost one in three ways:
+
+- The faster half finished a backlog, and the others were then a lagging minority.
+- The first member to lag by 1.3 s was over the byte limit, one report before the others.
+- Progress was counted in slots, and one large slot could take longer than the timeout.
+
+Overload is now a period, which ends 10 s after the last throttling. In it, only a member that consumes no message, or is
+over four times slower than the majority, is evicted. The old rule also never evicted a hung member during overload.
+
+We did not keep the histories of the 11 evictions, so their cause is inferred. The run had a join that never finished,
+and the scenario divides the *view*. With an odd view, such as 12 and 11, one side has a majority and rightly evicts the
+other. A learner had to come within 500 ms of the leader, which it cannot in a group at its capacity. It is now promoted
+3 s after its restore.
