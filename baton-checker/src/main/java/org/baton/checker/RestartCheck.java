@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
@@ -69,59 +68,76 @@ final class RestartCheck {
     }
   }
 
-  /** A voter can have taken part if it had been started again, or had never been killed. */
+  /** The view on disk may be a later one that was never announced, with more voters. */
   private void checkMajority(Restarted restart) {
-    timeline
-        .findLastView(restart.generation() - 1)
-        .ifPresent(
-            view -> {
-              majority.addChecked(1);
-              long firstStartNanos =
-                  timeline.getMembers().stream()
-                      .filter(member -> member.getGeneration() == restart.generation())
-                      .mapToLong(member -> member.getHistory().getStartNanos())
-                      .min()
-                      .orElseThrow();
-              Set<Long> present =
-                  view.memberIds().stream()
-                      .filter(
-                          id ->
-                              timeline
-                                  .findMember(id)
-                                  .filter(
-                                      voter ->
-                                          voter.getKillNanos() <= firstStartNanos
-                                              && timeline
-                                                  .findMemberAt(
-                                                      voter.getMemberIndex(), restart.timeNanos())
-                                                  .equals(Optional.of(voter)))
-                                  .isEmpty())
-                      .collect(Collectors.toSet());
-              if (!view.isMajority(present)) {
-                majority.addViolation(
-                    "generation",
-                    restart.generation(),
-                    "started at",
-                    timeline.formatTime(restart.timeNanos()),
-                    "with only",
-                    present.size(),
-                    "of the",
-                    view.memberIds().size(),
-                    "members of view",
-                    view.id());
-              }
-            });
+    GroupView view = timeline.findLastView(restart.generation() - 1).orElse(null);
+    if (view == null) {
+      return;
+    }
+    majority.addChecked(1);
+    long firstStartNanos =
+        timeline.getMembers().stream()
+            .filter(member -> member.getGeneration() == restart.generation())
+            .mapToLong(member -> member.getHistory().getStartNanos())
+            .min()
+            .orElseThrow();
+    int voterCount = view.memberIds().size();
+    int absentCount = 0;
+    for (Incarnation member : timeline.getMembers()) {
+      // A voter can have taken part if it had been started again, or had never been killed.
+      boolean isAbsent =
+          member.getKillNanos() <= firstStartNanos
+              && timeline
+                  .findMemberAt(member.getMemberIndex(), restart.timeNanos())
+                  .equals(Optional.of(member));
+      if (isAbsent && view.contains(member)) {
+        absentCount++;
+      } else if (!isAbsent && isJoinerAfter(member, view)) {
+        voterCount++;
+      }
+    }
+    if (2 * absentCount >= voterCount) {
+      majority.addViolation(
+          "generation",
+          restart.generation(),
+          "started at",
+          timeline.formatTime(restart.timeNanos()),
+          "with only",
+          view.memberIds().size() - absentCount,
+          "of the",
+          view.memberIds().size(),
+          "members of view",
+          view.id());
+    }
+  }
+
+  /** Tells whether {@code member} restored a snapshot while a member of {@code view} still ran. */
+  private boolean isJoinerAfter(Incarnation member, GroupView view) {
+    long endNanos =
+        timeline.getMembers().stream()
+            .filter(view::contains)
+            .mapToLong(Incarnation::getStopNanos)
+            .max()
+            .orElseThrow();
+    return timeline.findAdmission(member).isEmpty()
+        && member.getGeneration() == view.getGeneration()
+        && member.getStopNanos() > view.timeNanos()
+        && member
+            .getHistory()
+            .findFirst(HistoryEvent.Restored.class)
+            .filter(restored -> restored.timeNanos() < endNanos)
+            .isPresent();
   }
 
   /** A swap is certainly recovered if a message after it is. A later one may or may not be. */
   private void checkModules(Incarnation survivor) {
     Map<ModuleKind, Set<ModuleSpec>> allowed = new EnumMap<>(ModuleKind.class);
-    List<Map.Entry<Long, SwapReported>> installations =
+    List<Map.Entry<Incarnation, SwapReported>> installations =
         timeline.getMembers().stream()
             .flatMap(
                 member ->
-                    member.getSwapReports().stream()
-                        .map(report -> Map.entry(member.getGeneration(), report)))
+                    member.getHistory().getEvents(SwapReported.class).stream()
+                        .map(report -> Map.entry(member, report)))
             .filter(e -> SwapCheck.installsModules(e.getValue().swap()))
             .sorted(Comparator.comparingLong(e -> e.getValue().timeNanos()))
             .toList();
@@ -129,7 +145,10 @@ final class RestartCheck {
     for (var installation : installations) {
       SwapRecord swap = installation.getValue().swap();
       for (ModuleSpec module : seen.add(swap) ? swap.modules() : List.<ModuleSpec>of()) {
-        if (generations.isRetained(installation.getKey(), swap.index() + 1)) {
+        Incarnation member = installation.getKey();
+        // A power loss can come before any callback, so that only a replay reports the swap.
+        boolean isReplayed = !member.getSwapReports().contains(installation.getValue());
+        if (!isReplayed && generations.isRetained(member.getGeneration(), swap.index() + 1)) {
           allowed.put(module.kind(), new HashSet<>());
         }
         Optional.ofNullable(allowed.get(module.kind())).ifPresent(modules -> modules.add(module));
