@@ -38,9 +38,10 @@ Full inheritance has a trap. A leader in an even partition appends checkpoints t
 decided after the heal. So a leader without a responsive majority adds nobody to the list, and a list expires after 3.5 s.
 
 The storm had a second cause. Running time omits every stall of the observer, so a starved leader's 2.3 s take much
-longer. With stalls of up to 70 ms on all members, the baseline missed the bound in 1 of 6 simulated storms. The first
-1.5 s still use running time, because a starved observer usually has starved subjects. With stalls of up to 120 ms, 3 of 6
-storms therefore still miss it; without the real-time rule, all 6 do.
+longer. With stalls of up to 70 ms on all members, the baseline missed the bound in 1 of 6 simulated storms. With stalls
+of up to 120 ms, inheritance alone missed it in all 6, and the real-time rule still in 3. So up to 60 ms of each stall
+now count from the first unanswered ping on. Longer stalls do not, because a starved observer usually has starved
+subjects.
 
 ## Overload
 

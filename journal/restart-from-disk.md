@@ -32,8 +32,10 @@ must rejoin. A survivor is stopped only once a quorum is in reach.
   6 of 12 restarts in a model-labelled review. Such a directory now counts as missing.
 - Random seeds were a weaker test than their count suggested. With the first schedule, nearly all
   directories returned within the grace period, which hides a wrong quorum. The schedule now also
-  delays members beyond it, but the planted bugs were not run against that version. The scripts in
-  `RestartTest` were written for them.
+  delays members beyond it, which still found none of four bugs in 150 three-member seeds. What works
+  is to let some disks fall behind, cut all power, and return those disks first. That finds "one copy"
+  in 44 of 800 seeds, "no archive majority" in 17 of 600, "view not synced" in 38 of 1,000, and "no
+  voter majority" in 5 of 1,000. The scripts in `RestartTest` were written for these bugs.
 
 | Planted bug | Failures in 400 seeds, first schedule | Found by `RestartTest` |
 | --- | --- | --- |

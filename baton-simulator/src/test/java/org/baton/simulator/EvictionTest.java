@@ -144,7 +144,7 @@ final class EvictionTest {
           SeededRandom random = cluster.getWorld().splitRandom();
           FaultInjector faults = cluster.getFaults();
           List<SimulatedMember> members = cluster.getMembers();
-          members.forEach(it -> faults.starve(it, Duration.ofMillis(100), Duration.ofSeconds(10)));
+          members.forEach(it -> faults.starve(it, Duration.ofMillis(120), Duration.ofSeconds(10)));
           for (int second = 0; second < 9; second += 3) {
             for (SimulatedMember member : random.sample(members, members.size() / 4)) {
               cluster.schedule(

@@ -43,6 +43,9 @@ final class HealthTable {
   /** Longer than a tolerated pause, and shorter than any silence that evicts. */
   static final long CONTACT_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** How much of each own stall counts toward a silence that may still be a tolerated pause. */
+  private static final long MAX_COUNTED_STALL_NANOS = MILLISECONDS.toNanos(60);
+
   private static final long CONGESTED_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
   private static final int CONGESTED_PINGS_PER_REFRESH = 4;
   private static final long NONE = Long.MIN_VALUE / 2;
@@ -308,9 +311,10 @@ final class HealthTable {
     clockOffsetNanos += omittedNanos;
     int contactCount = 0;
     for (Entry entry : entries.values()) {
-      if (entry.unresponsive && entry.getSilenceNanos(nowNanos) >= CONTACT_NANOS) {
-        // This is no tolerated pause, so this member's own stalls no longer extend the timeout.
-        entry.unobservedNanos += omittedNanos;
+      if (entry.firstUnansweredPingNanos != NONE) {
+        boolean exceedsPause = entry.getSilenceNanos(nowNanos) >= CONTACT_NANOS;
+        entry.unobservedNanos +=
+            exceedsPause ? omittedNanos : Math.min(omittedNanos, MAX_COUNTED_STALL_NANOS);
       }
       refresh(entry, nowNanos);
       if (nowNanos - entry.lastHeardNanos < CONTACT_NANOS && roster.isVoter(entry.peer.id())) {
