@@ -7,8 +7,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,7 +171,12 @@ public final class FileDisk implements Disk, Closeable {
     // Only close() takes the write lock, and never releases it.
     long stamp = closed.get() ? 0 : runningCalls.tryReadLock();
     if (stamp == 0) {
-      throw new IOException("data directory " + directory + " is closed");
+      throw new ClosedChannelException() {
+        @Override
+        public String getMessage() {
+          return "data directory " + directory + " is closed";
+        }
+      };
     }
     return () -> runningCalls.unlockRead(stamp);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,6 +24,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
   @TempDir private Path directory;
+
+  @Test
+  void interruptedInspectionReportsNoDamage() throws IOException {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      var archive = new Archive(disk, "g1");
+      try (var snapshot = archive.createSnapshot(ArchivePosition.ORIGIN)) {
+        snapshot.commit();
+      }
+
+      Thread.currentThread().interrupt();
+      try {
+        assertThatThrownBy(archive::inspect).isInstanceOf(ClosedChannelException.class);
+      } finally {
+        Thread.interrupted();
+      }
+    }
+  }
 
   @Test
   void readOnlyDiskReadsBesideWriter() throws IOException {

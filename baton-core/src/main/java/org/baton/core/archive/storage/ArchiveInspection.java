@@ -3,8 +3,10 @@ package org.baton.core.archive.storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,7 @@ final class ArchiveInspection {
 
   ArchiveState inspectFiles() throws IOException {
     List<ArchivePosition> snapshots = archive.listSnapshots();
-    Optional<ArchivePosition> snapshot =
-        snapshots.reversed().stream().filter(this::isSnapshotIntact).findFirst();
+    Optional<ArchivePosition> snapshot = findIntactSnapshot(snapshots);
     String snapshotErrors = String.join("; ", warnings);
     if (snapshot.isPresent()) {
       verifyEntries(snapshot.get());
@@ -35,18 +36,21 @@ final class ArchiveInspection {
     return new ArchiveState(snapshot, end, Optional.ofNullable(damage), List.copyOf(warnings));
   }
 
-  private boolean isSnapshotIntact(ArchivePosition position) {
-    try (InputStream input = archive.openSnapshot(position)) {
-      input.transferTo(OutputStream.nullOutputStream());
-      return true;
-    } catch (IOException e) {
-      warnings.add("the snapshot at " + position + " is unusable: " + e.getMessage());
-      return false;
+  private Optional<ArchivePosition> findIntactSnapshot(List<ArchivePosition> snapshots)
+      throws ClosedChannelException {
+    for (ArchivePosition position : snapshots.reversed()) {
+      try (InputStream input = archive.openSnapshot(position)) {
+        input.transferTo(OutputStream.nullOutputStream());
+        return Optional.of(position);
+      } catch (IOException e) {
+        warnings.add("the snapshot at " + position + " is unusable: " + describeDamage(e));
+      }
     }
+    return Optional.empty();
   }
 
   /** A snapshot can be ahead of the synced entries, and is then the end. */
-  private void verifyEntries(ArchivePosition snapshot) {
+  private void verifyEntries(ArchivePosition snapshot) throws ClosedChannelException {
     end = snapshot;
     try (ArchiveReader reader = archive.readAfterSlot(snapshot.slotIndex())) {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
@@ -58,7 +62,15 @@ final class ArchiveInspection {
                 .formatted(archive.getName(), reader.getTornBytes(), reader.getPosition()));
       }
     } catch (IOException e) {
-      damage = String.valueOf(e.getMessage());
+      damage = describeDamage(e);
     }
+  }
+
+  /** Rethrows {@code failure} if the member has closed its disk, which is not damage. */
+  private static String describeDamage(IOException failure) throws ClosedChannelException {
+    if (failure instanceof ClosedChannelException closed) {
+      throw closed;
+    }
+    return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 }
