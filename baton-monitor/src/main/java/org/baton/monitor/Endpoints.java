@@ -90,7 +90,11 @@ final class Endpoints implements HttpHandler {
     String path = exchange.getRequestURI().getPath();
     // Load balancers send no credential, and a probe reveals no name or address.
     if (path.equals("/livez")) {
-      collectReport(getMember(), Coverage.NONE);
+      // A daemon that waits for a client has no member, and a restart would not help it.
+      Optional<ManagedMember> member = attachedMember.get();
+      if (member.isPresent()) {
+        collectReport(member.get(), Coverage.NONE);
+      }
       return Response.ofText(HTTP_OK, "ok");
     }
     if (path.equals("/readyz")) {

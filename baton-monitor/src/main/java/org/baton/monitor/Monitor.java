@@ -84,6 +84,11 @@ public final class Monitor implements AutoCloseable {
     attachedMember = Optional.of(managed);
   }
 
+  /** Reports that the process is live but not ready, until the next {@link #attach}. */
+  public void detach() {
+    attachedMember = Optional.empty();
+  }
+
   public int getPort() {
     return server.getAddress().getPort();
   }

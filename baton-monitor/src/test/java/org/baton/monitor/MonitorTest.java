@@ -27,7 +27,8 @@ class MonitorTest extends MonitorTestBase {
 
   @Test
   void isReadyOnlyWhileCaughtUpInAMajorityAndLiveUntilTerminated() throws Exception {
-    awaitResponse("/livez", 503, "no member is attached");
+    awaitResponse("/livez", 200, "ok");
+    awaitResponse("/readyz", 503, "no member is attached");
     CompletableFuture<Void> release = new CompletableFuture<>();
     Member other = addMember("a", _ -> {});
     Member member = addMember("b", _ -> release.join());
@@ -49,6 +50,10 @@ class MonitorTest extends MonitorTestBase {
 
     member.close();
     awaitResponse("/livez", 503, "terminated");
+
+    monitor.detach();
+    awaitResponse("/livez", 200, "ok");
+    awaitResponse("/readyz", 503, "no member is attached");
   }
 
   @Test
