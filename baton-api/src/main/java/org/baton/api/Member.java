@@ -20,6 +20,9 @@ public interface Member extends AutoCloseable {
    */
   CompletableFuture<View> whenJoined();
 
+  /** Completes when {@link Application#onTerminated} has returned. Never fails. */
+  CompletableFuture<Termination> whenTerminated();
+
   /**
    * Sends a copy of the remaining bytes of {@code payload} to the group, without blocking and
    * without changing the buffer's position. The future never fails.

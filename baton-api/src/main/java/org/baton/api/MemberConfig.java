@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,39 @@ public record MemberConfig(
 
   public static Builder builder(String group, String bindAddress) {
     return new Builder(group, bindAddress);
+  }
+
+  /**
+   * Returns the settings for the next incarnation of {@code previous}, which ran with these. They
+   * keep the port that was selected for port 0. The last view precedes the seeds, because a founder
+   * may have none, and the configured ones may have left.
+   */
+  public MemberConfig createRejoinConfig(Member previous) {
+    String address = previous.getSelf().address();
+    String port = address.substring(address.lastIndexOf(':'));
+    Stream<String> lastView = previous.getStatus().view().members().stream().map(Peer::address);
+    List<String> nextSeeds =
+        Stream.concat(lastView, seeds.stream())
+            .filter(seed -> !seed.equals(address))
+            .distinct()
+            .toList();
+    return new MemberConfig(
+        group,
+        name.equals(advertisedAddress) ? address : name,
+        host,
+        bindAddress.replaceFirst(":0+$", port),
+        address,
+        nextSeeds,
+        modules,
+        credentials,
+        sendBufferBytes,
+        retentionBytes,
+        dataDirectory,
+        archiveMembers,
+        snapshotIntervalBytes,
+        compression,
+        sharedMemoryDirectory,
+        batchInterval);
   }
 
   private static void requireAddress(String setting, String address) {

@@ -25,6 +25,7 @@ import org.baton.api.Restart;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.diagnostics.LatencyHistogram;
@@ -141,6 +142,11 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public CompletableFuture<View> whenJoined() {
     return member.whenJoined();
+  }
+
+  @Override
+  public CompletableFuture<Termination> whenTerminated() {
+    return member.whenTerminated();
   }
 
   @Override

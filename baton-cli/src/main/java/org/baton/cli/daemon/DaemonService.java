@@ -26,6 +26,9 @@ public interface DaemonService extends AutoCloseable {
   /** Receives each incarnation as soon as it has started, which may be before it has joined. */
   void attach(Member member);
 
+  /** Called when that incarnation ends. The next one may have to wait for a client. */
+  default void detach() {}
+
   /** Called after the last incarnation has stopped. */
   @Override
   void close();

@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
@@ -59,19 +60,20 @@ public final class MemberDaemon implements AutoCloseable {
       if (stopRequested.isDone()) {
         return Optional.empty();
       }
-      var incarnation = new Incarnation(client.join().application());
-      try (Member member =
-          isFounder ? Baton.found(config, incarnation) : Baton.join(config, incarnation)) {
+      Application application = client.join().application();
+      Member member =
+          isFounder ? Baton.found(config, application) : Baton.join(config, application);
+      try (member) {
         services.forEach(service -> service.attach(member));
-        serve(member, incarnation, client.join());
-        leaveGroup(member, incarnation);
-        config = createRejoinConfig(config, member.getSelf(), incarnation.members);
+        serve(member, client.join());
+        leaveGroup(member);
+        services.forEach(DaemonService::detach);
       }
       if (stopRequested.isDone()) {
         return Optional.empty();
       }
       // There is no termination yet if a callback waits for a client that has stopped reading.
-      Termination end = incarnation.termination.isDone() ? incarnation.termination.join() : null;
+      Termination end = member.whenTerminated().getNow(null);
       if (end != null && end.cause() == Termination.Cause.FAILED) {
         return Optional.of(end.detail());
       }
@@ -81,7 +83,8 @@ public final class MemberDaemon implements AutoCloseable {
         LOGGER.info("The member has stopped, because its client has disconnected");
       }
       // A founder's client can disconnect before the first view.
-      isFounder &= incarnation.members.isEmpty();
+      isFounder &= member.whenJoined().state() != Future.State.SUCCESS;
+      config = config.createRejoinConfig(member);
     }
     return Optional.of("the memory-only group has ended, because its last member has left");
   }
@@ -102,9 +105,9 @@ public final class MemberDaemon implements AutoCloseable {
   }
 
   /** Returns when the member has terminated or has to leave. */
-  private void serve(Member member, Incarnation incarnation, Client client) {
+  private void serve(Member member, Client client) {
     CompletableFuture<?> end =
-        CompletableFuture.anyOf(incarnation.termination, stopRequested, client.disconnected());
+        CompletableFuture.anyOf(member.whenTerminated(), stopRequested, client.disconnected());
     CompletableFuture<Boolean> joined = member.whenJoined().handle((_, error) -> error == null);
     CompletableFuture.anyOf(joined, end).join();
     if (joined.getNow(false)) {
@@ -114,8 +117,8 @@ public final class MemberDaemon implements AutoCloseable {
     end.join();
   }
 
-  private void leaveGroup(Member member, Incarnation incarnation) {
-    if (incarnation.termination.isDone() || !member.getStatus().hasMajority()) {
+  private void leaveGroup(Member member) {
+    if (member.whenTerminated().isDone() || !member.getStatus().hasMajority()) {
       return;
     }
     try {
@@ -123,37 +126,5 @@ public final class MemberDaemon implements AutoCloseable {
     } catch (CompletionException e) {
       LOGGER.warn("Stopping without a graceful leave: {}", PlainText.escape(e.getCause()));
     }
-  }
-
-  /**
-   * Keeps the port that was selected for port 0, which operators may have recorded. Adds the last
-   * view to the seeds, because a founder has none and the configured ones may have left.
-   */
-  private MemberConfig createRejoinConfig(MemberConfig config, Peer self, List<Peer> lastView) {
-    Stream<String> learnedSeeds =
-        lastView.isEmpty() ? config.seeds().stream() : lastView.stream().map(Peer::address);
-    List<String> seeds =
-        Stream.concat(initialConfig.seeds().stream(), learnedSeeds)
-            .filter(address -> !address.equals(self.address()))
-            .distinct()
-            .toList();
-    String port = self.address().substring(self.address().lastIndexOf(':'));
-    return new MemberConfig(
-        config.group(),
-        config.name(),
-        config.host(),
-        config.bindAddress().replaceFirst(":0$", port),
-        self.address(),
-        seeds,
-        config.modules(),
-        config.credentials(),
-        config.sendBufferBytes(),
-        config.retentionBytes(),
-        config.dataDirectory(),
-        config.archiveMembers(),
-        config.snapshotIntervalBytes(),
-        config.compression(),
-        config.sharedMemoryDirectory(),
-        config.batchInterval());
   }
 }

@@ -20,6 +20,11 @@ final class MonitorOptions implements DaemonService.Factory {
     }
 
     @Override
+    public void detach() {
+      monitor.detach();
+    }
+
+    @Override
     public void close() {
       monitor.close();
     }

@@ -87,6 +87,7 @@ public final class StackMember implements ManagedMember {
   private final Network.Receiver receiver = new GuardedReceiver();
   private final CompletableFuture<View> joined = new CompletableFuture<>();
   private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private final CompletableFuture<Termination> callbacksEnded = new CompletableFuture<>();
   private final CompletableFuture<IllegalStateException> terminated = new CompletableFuture<>();
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
 
@@ -294,7 +295,13 @@ public final class StackMember implements ManagedMember {
       if (cause.cause() != Termination.Cause.LEFT) {
         completeFuture(() -> left.completeExceptionally(error));
       }
-      deliveryQueue.finish(cause, stack::close, this::completeLeave);
+      deliveryQueue.finish(
+          cause,
+          stack::close,
+          () -> {
+            completeLeave();
+            callbacksEnded.complete(cause);
+          });
     }
   }
 
@@ -342,6 +349,11 @@ public final class StackMember implements ManagedMember {
   @Override
   public CompletableFuture<View> whenJoined() {
     return joined.copy();
+  }
+
+  @Override
+  public CompletableFuture<Termination> whenTerminated() {
+    return callbacksEnded.copy();
   }
 
   @Override

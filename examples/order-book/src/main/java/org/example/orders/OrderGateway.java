@@ -31,8 +31,8 @@ final class OrderGateway implements AutoCloseable {
     UNKNOWN
   }
 
-  private final MemberConfig config;
   private final Consumer<Execution> executionListener;
+  private MemberConfig config;
   private Replica replica;
   private volatile Member member;
 
@@ -99,8 +99,9 @@ final class OrderGateway implements AutoCloseable {
 
   /** Each incarnation starts with an empty book, and restores a snapshot into it. */
   private synchronized void startMember(BiFunction<MemberConfig, Application, Member> start) {
-    replica = new Replica(executionListener, this::onTerminated);
+    replica = new Replica(executionListener);
     member = start.apply(config, replica);
+    var _ = member.whenTerminated().thenAccept(this::onTerminated);
   }
 
   private synchronized void onTerminated(Termination termination) {
@@ -109,6 +110,7 @@ final class OrderGateway implements AutoCloseable {
       return;
     }
     try {
+      config = config.createRejoinConfig(member);
       startMember(Baton::join);
     } catch (RuntimeException e) {
       stopReason = "cannot rejoin: " + e.getMessage();

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
-import org.baton.api.Termination;
 import org.example.orders.OrderBook.RestingOrder;
 import org.example.orders.OrderBook.Trade;
 
@@ -24,11 +23,9 @@ final class Replica implements Application {
 
   private final OrderBook book = new OrderBook();
   private final Consumer<Execution> executionListener;
-  private final Consumer<Termination> terminationListener;
 
-  Replica(Consumer<Execution> executionListener, Consumer<Termination> terminationListener) {
+  Replica(Consumer<Execution> executionListener) {
     this.executionListener = executionListener;
-    this.terminationListener = terminationListener;
   }
 
   @Override
@@ -59,11 +56,6 @@ final class Replica implements Application {
   public synchronized void restore(long index, InputStream snapshot) {
     var reader = new BufferedReader(new InputStreamReader(snapshot, UTF_8));
     reader.lines().map(RestingOrder::parse).forEach(book::addOrder);
-  }
-
-  @Override
-  public void onTerminated(Termination termination) {
-    terminationListener.accept(termination);
   }
 
   synchronized List<RestingOrder> listOrders() {
