@@ -34,8 +34,8 @@ final class WarmUpGroup implements AutoCloseable {
   /** Three coordinators, a member that shares blocks, and one that reads them. */
   private static final List<String> HOSTS = List.of("a", "b", "c", "c", "c");
 
-  /** With five members, a method that runs once for each slot reaches the last compiler tier. */
-  private static final int ROUND_COUNT = Integer.getInteger("baton.warmUpRounds", 800);
+  /** Enough to compile the methods that run for each message, block or frame. */
+  private static final int ROUND_COUNT = 240;
 
   private static final int SWAP_COUNT = 3;
   private static final int MAX_RUN_LENGTH = 40;
@@ -123,7 +123,7 @@ final class WarmUpGroup implements AutoCloseable {
     await(members.getLast().whenJoined());
   }
 
-  /** The last swap installs the first module of each kind, which is the default. */
+  /** The swaps install the first three modules of each kind in turn. */
   private SwapRequest createSwapRequest(int swapIndex) {
     List<ModuleSpec> specs = new ArrayList<>();
     for (ModuleKind kind : ModuleKind.values()) {

@@ -2,6 +2,8 @@ package org.baton.cli.daemon;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,13 @@ public final class MemberDaemon implements AutoCloseable {
     this.rate = rate;
     this.leaveTimeout = leaveTimeout;
     this.joinListener = joinListener;
+  }
+
+  /** Calls {@link Baton#warmUp} with the daemon's own application. */
+  public static void warmUp(MemberConfig config) throws IOException, InterruptedException {
+    LOGGER.info("Warming up in a private group, whose members are named warm-up-N");
+    Baton.warmUp(
+        config, EmptyApplication::new, () -> ByteBuffer.allocate(SyntheticLoad.PAYLOAD_BYTES));
   }
 
   /** Adds a service before {@link #run}. The daemon closes it. */

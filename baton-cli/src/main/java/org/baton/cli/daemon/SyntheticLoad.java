@@ -9,7 +9,7 @@ import org.baton.api.Member;
 /** Gives a group traffic to swap under. It is not a benchmark: a refused message is not retried. */
 public final class SyntheticLoad {
   private static final int MAX_RATE = 1_000_000;
-  private static final int PAYLOAD_BYTES = 200;
+  static final int PAYLOAD_BYTES = 200;
   private static final long TICK_NANOS = 1_000_000;
 
   /** The load that is due after a pause is limited to this interval. */

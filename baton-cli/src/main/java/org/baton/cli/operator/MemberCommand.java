@@ -77,15 +77,28 @@ public final class MemberCommand implements Callable<Integer> {
       description = "Multicast this many synthetic messages per second. Default: 0.")
   private double rate;
 
+  /**
+   * Spares a member seconds of lag when it joins at full load. It is off by default, because it
+   * delays every start, after an outage too, by about 10 s. Turn it on if the group carries tens of
+   * thousands of messages per second. See journal/member-jvm.md.
+   */
+  @Option(
+      names = "--warm-up",
+      description = "Compile the member's code in a private group first, for about 10 s.")
+  private boolean warmsUp;
+
   @Mixin private Console console;
   @Spec private CommandSpec command;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     MemberConfig config = loadSettings();
     if (checkOnly) {
       printSettings();
       return ExitCode.OK;
+    }
+    if (warmsUp) {
+      MemberDaemon.warmUp(config);
     }
     return runDaemon(config);
   }

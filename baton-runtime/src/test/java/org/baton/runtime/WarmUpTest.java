@@ -1,0 +1,42 @@
+package org.baton.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.baton.api.Baton;
+import org.baton.api.MemberConfig;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@link LocalGroup} checks that the warm-up leaves no thread. */
+class WarmUpTest extends GroupTestBase {
+  @Test
+  void warmUpRunsTheApplicationAndTouchesNothingOfTheRealGroup(@TempDir Path directory)
+      throws Exception {
+    try (var seed = ServerSocketChannel.open()) {
+      seed.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      seed.configureBlocking(false);
+      String occupiedAddress = "localhost:" + seed.socket().getLocalPort();
+      MemberConfig config =
+          MemberConfig.builder("orders", occupiedAddress)
+              .seeds(List.of(occupiedAddress))
+              .dataDirectory(directory)
+              .sharedMemoryDirectory(directory)
+              .disableSecurity()
+              .build();
+      var deliveryCount = new LongAdder();
+
+      Baton.warmUp(config, () -> _ -> deliveryCount.increment(), () -> ByteBuffer.allocate(100));
+
+      assertThat(deliveryCount.sum()).isGreaterThan(50_000);
+      assertThat(seed.accept()).isNull();
+      assertThat(directory).isEmptyDirectory();
+    }
+  }
+}
