@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>org.baton</groupId>
+      <artifactId>baton-monitor</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.baton</groupId>
       <artifactId>baton-checker</artifactId>
     </dependency>
     <dependency>

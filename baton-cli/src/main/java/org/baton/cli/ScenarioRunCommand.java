@@ -8,12 +8,14 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import org.baton.cli.operator.MonitorOptions;
 import org.baton.scenario.deployment.ClusterOptions;
 import org.baton.scenario.run.RunOptions;
 import org.baton.scenario.run.ScenarioRunner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -67,6 +69,8 @@ final class ScenarioRunCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Replaces the file's archive_members. 0 keeps messages in memory only.")
   private @Nullable Integer archiveMembers;
+
+  @Mixin private MonitorOptions monitorOptions;
 
   @ArgGroup(exclusive = false, heading = "%nOn several machines, run this on each:%n")
   private @Nullable ClusterArguments cluster;
@@ -135,7 +139,8 @@ final class ScenarioRunCommand implements Callable<Integer> {
             rateFactor,
             archiveMembers == null ? OptionalInt.empty() : OptionalInt.of(archiveMembers),
             Optional.ofNullable(cluster).map(ClusterArguments::toOptions),
-            Optional.empty());
+            Optional.empty(),
+            monitorOptions.findConfig());
     return ScenarioRunner.runAndCheck(options, command.commandLine().getOut());
   }
 }

@@ -11,8 +11,8 @@ import org.baton.monitor.MonitorConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code baton member} for its {@link Monitor}. */
-final class MonitorOptions implements DaemonService.Factory {
+/** The options for a member's {@link Monitor}. */
+public final class MonitorOptions implements DaemonService.Factory {
   private record MonitorService(Monitor monitor) implements DaemonService {
     @Override
     public void attach(Member member) {
@@ -43,16 +43,18 @@ final class MonitorOptions implements DaemonService.Factory {
       description = "The secret that HTTP clients present. Required unless HOST is loopback.")
   private @Nullable Path tokenFile;
 
-  @Override
-  public void validate(MemberConfig config) {
+  /** Returns the validated settings, or empty if nothing is to be served. */
+  public Optional<MonitorConfig> findConfig() {
     if (bindAddress == null) {
       if (tokenFile != null) {
         throw new IllegalArgumentException("--http-token-file requires --http-bind");
       }
-      return;
+      return Optional.empty();
     }
     try {
-      createConfig(bindAddress).validate();
+      var config = new MonitorConfig(bindAddress, Optional.ofNullable(tokenFile));
+      config.validate();
+      return Optional.of(config);
     } catch (IOException e) {
       throw new IllegalArgumentException("--http-token-file is not readable: " + e, e);
     } catch (IllegalArgumentException e) {
@@ -62,13 +64,15 @@ final class MonitorOptions implements DaemonService.Factory {
   }
 
   @Override
-  public Optional<DaemonService> start(MemberConfig config) throws IOException {
-    return bindAddress == null
-        ? Optional.empty()
-        : Optional.of(new MonitorService(Monitor.start(createConfig(bindAddress))));
+  public void validate(MemberConfig config) {
+    var _ = findConfig();
   }
 
-  private MonitorConfig createConfig(String address) {
-    return new MonitorConfig(address, Optional.ofNullable(tokenFile));
+  @Override
+  public Optional<DaemonService> start(MemberConfig config) throws IOException {
+    Optional<MonitorConfig> monitor = findConfig();
+    return monitor.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new MonitorService(Monitor.start(monitor.get())));
   }
 }

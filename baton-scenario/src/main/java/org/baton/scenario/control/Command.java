@@ -8,23 +8,23 @@ import org.baton.api.SwapRequest;
 /** A line from the orchestrator to a member process. Times are {@link System#nanoTime} values. */
 public sealed interface Command {
   /**
-   * The first command, answered by {@link Report.Prepared}. Paths are absolute.
+   * The first command. Paths are absolute.
    *
    * @param incarnation the number of earlier processes with this index
-   * @param seeds empty for the member that founds the group
    * @param credentialsDirectory empty without TLS
    * @param payloadFile empty for generated payloads
    * @param archiveMembers 0 for a memory-only group, which ignores {@code dataDirectory}
    * @param clockOffsetNanos converts a local time to the clock of histories and payloads
    * @param sendIntervalNanos the minimum time between two wake-ups of a sender thread
    * @param batchIntervalNanos the member setting of that name
+   * @param httpBind empty unless the member serves the web page
+   * @param httpTokenFile empty if the page needs no token
    */
   record Configure(
       int memberIndex,
       int incarnation,
       String group,
       String address,
-      List<String> seeds,
       String credentialsDirectory,
       String runDirectory,
       long seed,
@@ -35,11 +35,16 @@ public sealed interface Command {
       long retentionBytes,
       long clockOffsetNanos,
       long sendIntervalNanos,
-      long batchIntervalNanos)
+      long batchIntervalNanos,
+      String httpBind,
+      String httpTokenFile)
       implements Command {}
 
-  /** The second command. Founds or joins the group. */
-  record Join() implements Command {}
+  /** Warms the process up if the load needs it. Answered by {@link Report.Prepared}. */
+  record Prepare() implements Command {}
+
+  /** Joins the group, or founds it if {@code seeds} is empty. Precedes all commands below. */
+  record Join(List<String> seeds) implements Command {}
 
   /** Starts sending, once the member has joined. {@code startNanos} is the scenario's time 0. */
   record StartLoad(long startNanos) implements Command {}

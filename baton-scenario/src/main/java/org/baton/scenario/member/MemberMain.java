@@ -9,6 +9,8 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,8 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.checker.history.FileHistorySink;
 import org.baton.checker.history.HistoryRecorder;
+import org.baton.monitor.Monitor;
+import org.baton.monitor.MonitorConfig;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.LineCodec;
 import org.baton.scenario.control.MemberNames;
@@ -41,7 +45,6 @@ import org.baton.scenario.workload.Workload;
  * output, and exits when its input ends, which it does when the orchestrator dies.
  */
 public final class MemberMain {
-
   private final Command.Configure settings;
   private final Consumer<Report> reports;
   private final HistoryRecorder recorder;
@@ -53,7 +56,8 @@ public final class MemberMain {
   private final AtomicInteger pendingSwapCount = new AtomicInteger();
   private long startNanos;
 
-  private MemberMain(Command.Configure settings, Workload workload, Consumer<Report> reports)
+  private MemberMain(
+      Command.Configure settings, List<String> seeds, Workload workload, Consumer<Report> reports)
       throws IOException {
     this.settings = settings;
     this.reports = reports;
@@ -66,13 +70,17 @@ public final class MemberMain {
     var state = new SeededState(scenario.seed(), scenario.application().stateBytes());
     application = new ScenarioApplication(state, load, throttle, reports);
     unknownSends = new UnknownSends(directory.getHistoryFile(index, settings.incarnation() - 1));
-    MemberConfig config = buildConfig(settings, scenario);
+    MemberConfig config = configureMember(settings, scenario).seeds(seeds).build();
     member =
-        settings.seeds().isEmpty()
+        seeds.isEmpty()
             ? Baton.found(config, recorder.wrap(application))
             : Baton.join(config, recorder.wrap(application));
     recorder.attach(member);
     application.setSelf(member.getSelf());
+    if (!settings.httpBind().isEmpty()) {
+      Monitor.start(new MonitorConfig(settings.httpBind(), findPath(settings.httpTokenFile())))
+          .attach(member);
+    }
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -90,12 +98,17 @@ public final class MemberMain {
         input.lines().map(line -> codec.decode(line).orElseThrow()).iterator();
     var settings = (Command.Configure) commands.next();
     Workload workload = readWorkload(settings);
-    WarmUp.runIfLoaded(buildConfig(settings, workload.scenario()), workload, settings);
-    reports.accept(new Report.Prepared());
-    if (commands.hasNext() && commands.next() instanceof Command.Join) {
-      var process = new MemberMain(settings, workload, reports);
-      while (commands.hasNext()) {
-        process.executeCommand(commands.next());
+    MemberMain process = null;
+    while (commands.hasNext()) {
+      switch (commands.next()) {
+        case Command.Prepare() -> {
+          WarmUp.runIfLoaded(
+              configureMember(settings, workload.scenario()).build(), workload, settings);
+          reports.accept(new Report.Prepared());
+        }
+        case Command.Join(List<String> seeds) ->
+            process = new MemberMain(settings, seeds, workload, reports);
+        case Command command -> Objects.requireNonNull(process).executeCommand(command);
       }
     }
     System.exit(0);
@@ -128,12 +141,12 @@ public final class MemberMain {
             });
   }
 
-  private static MemberConfig buildConfig(Command.Configure settings, Scenario scenario) {
+  private static MemberConfig.Builder configureMember(
+      Command.Configure settings, Scenario scenario) {
     MemberConfig.Builder builder =
         MemberConfig.builder(settings.group(), settings.address())
             .name(MemberNames.formatName(settings.memberIndex()))
             .host(settings.group() + "-host-" + settings.memberIndex() / scenario.membersPerHost())
-            .seeds(settings.seeds())
             .batchInterval(Duration.ofNanos(settings.batchIntervalNanos()))
             .retentionBytes(settings.retentionBytes());
     scenario.modules().forEach((kind, name) -> builder.module(ModuleSpec.of(kind, name)));
@@ -148,7 +161,7 @@ public final class MemberMain {
         .ifPresentOrElse(
             directory -> builder.credentials(Credentials.inDirectory(directory, "member")),
             builder::disableSecurity);
-    return builder.build();
+    return builder;
   }
 
   private static Optional<Path> findPath(String text) {
@@ -159,7 +172,7 @@ public final class MemberMain {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void executeCommand(Command command) throws IOException {
     switch (command) {
-      case Command.Configure _, Command.Join _ ->
+      case Command.Configure _, Command.Prepare _, Command.Join _ ->
           throw new IllegalStateException("the member has started");
       case Command.StartLoad(long timeNanos) -> {
         startNanos = timeNanos;

@@ -20,9 +20,6 @@ import org.baton.scenario.workload.Workload;
 
 /** Warms a member process up as a gateway would, with throwaway recorders and applications. */
 final class WarmUp {
-  /** A cold JVM keeps up with fewer deliveries a second in the whole group than this. */
-  private static final int MIN_DELIVERY_RATE = 1_000_000;
-
   /** No sender has this stream, so the run repeats none of the payloads. */
   private static final int PAYLOAD_STREAM = -1;
 
@@ -38,10 +35,7 @@ final class WarmUp {
 
   static void runIfLoaded(MemberConfig config, Workload workload, Command.Configure settings)
       throws IOException, InterruptedException {
-    Scenario scenario = workload.scenario();
-    if (scenario.rate().stream()
-        .anyMatch(
-            segment -> segment.messagesPerSecond() * scenario.members() >= MIN_DELIVERY_RATE)) {
+    if (workload.needsWarmUp()) {
       new WarmUp(workload, settings).run(config);
     }
   }

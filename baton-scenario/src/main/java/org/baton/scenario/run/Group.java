@@ -3,6 +3,7 @@ package org.baton.scenario.run;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,6 +31,7 @@ import org.baton.scenario.control.Command;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.deployment.Deployment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The member processes, and the state of their group as they report it. One monitor guards the
@@ -55,6 +58,7 @@ final class Group implements Closeable {
   private final Consumer<List<ModuleSpec>> activationListener;
   private final List<MemberProcess> allProcesses = new CopyOnWriteArrayList<>();
   private final Map<Integer, MemberProcess> currentProcesses = new TreeMap<>();
+  private final Map<Integer, Queue<MemberProcess>> preparedProcesses = new TreeMap<>();
   private final Map<String, SwapProgress> swaps = new LinkedHashMap<>();
   private final Set<String> reportedOutcomes = new HashSet<>();
   private Report.ViewInstalled newestView = new Report.ViewInstalled(0, 0, new long[0], false);
@@ -78,30 +82,34 @@ final class Group implements Closeable {
     activationListener = onActivation;
   }
 
-  /**
-   * Starts the next incarnation of {@code index}. The first process of index 0 founds the group.
-   */
-  MemberProcess startMember(int index) throws IOException {
+  /** Starts and warms up the process that the next {@link #startMember} of {@code index} uses. */
+  void prepareMember(int index) throws IOException {
     MemberProcess process = launchProcess(index);
+    process.sendCommand(new Command.Prepare());
     synchronized (this) {
-      process.sendCommand(new Command.Join());
+      preparedProcesses.computeIfAbsent(index, _ -> new ArrayDeque<>()).add(process);
+    }
+  }
+
+  /** Starts the next incarnation of {@code index}. The first one of index 0 founds the group. */
+  void startMember(int index) throws IOException {
+    MemberProcess prepared = pollPreparedProcess(index);
+    MemberProcess process = prepared == null ? launchProcess(index) : prepared;
+    boolean isFounder = index == 0 && process.getIncarnation() == 0;
+    synchronized (this) {
+      process.sendCommand(launcher.createJoinCommand(isFounder ? List.of() : selectSeeds(index)));
       loadCommands.forEach(process::sendCommand);
       currentProcesses.put(index, process);
     }
-    return process;
   }
 
-  /** Starts a process that waits for {@link Command.Join}. Only before the load starts. */
-  void prepareMember(int index) throws IOException {
-    MemberProcess process = launchProcess(index);
-    synchronized (this) {
-      currentProcesses.put(index, process);
-    }
+  private synchronized @Nullable MemberProcess pollPreparedProcess(int index) {
+    return preparedProcesses.getOrDefault(index, new ArrayDeque<>()).poll();
   }
 
   private MemberProcess launchProcess(int index) throws IOException {
-    int incarnation = findProcess(index).map(old -> old.getIncarnation() + 1).orElse(0);
-    MemberProcess process = launcher.launchMember(index, incarnation, selectSeeds(index));
+    int incarnation = (int) allProcesses.stream().filter(old -> old.getIndex() == index).count();
+    MemberProcess process = launcher.launchMember(index, incarnation);
     allProcesses.add(process);
     if (closed) {
       process.kill();
@@ -112,10 +120,7 @@ final class Group implements Closeable {
   }
 
   private synchronized List<Integer> selectSeeds(int index) {
-    if (index == 0 && currentProcesses.isEmpty()) {
-      return List.of();
-    }
-    // The list is never empty again, or a restarted member would found a second group.
+    // The list is never empty, or a restarted member would found a second group.
     return Stream.of(listView(), view.stream().boxed().toList(), List.of(0))
         .flatMap(List::stream)
         .distinct()

@@ -37,6 +37,8 @@ final class GroupRun {
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(90);
 
   private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(10);
+  private static final int START_CONCURRENCY =
+      Math.max(4, Runtime.getRuntime().availableProcessors());
 
   private final RunOptions options;
   private final Workload workload;
@@ -78,16 +80,11 @@ final class GroupRun {
       Files.write(directory.getScenarioFile(), Files.readAllBytes(options.scenarioFile()));
       var launcher =
           new MemberLauncher(
-              workload,
-              options.rateFactor(),
-              directory,
-              deployment,
-              testbed,
-              scratchDirectory,
-              jvmOptions);
+              workload, options, directory, deployment, testbed, scratchDirectory, jvmOptions);
       cleanup.register(GroupRun::deleteAbandonedSharedMemory);
       Group group =
           cleanup.register(new Group(launcher, deployment, display, planner::recordActivation));
+      prepareProcesses(group, listPreparedIndexes(indexCount, launcher));
       formGroup(group);
       warmUp(events, launcher);
       var swaps = new SwapDriver(scenario, group, planner, launcher, display);
@@ -105,24 +102,40 @@ final class GroupRun {
     }
   }
 
+  /** Returns the initial members, then a spare process for each index that may start later. */
+  private int[] listPreparedIndexes(int indexCount, MemberLauncher launcher) {
+    boolean hasRestart =
+        scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Restart);
+    IntStream spares =
+        workload.needsWarmUp() && !launcher.isCrowded()
+            ? IntStream.range(hasRestart ? 0 : scenario.members(), indexCount)
+            : IntStream.empty();
+    return IntStream.concat(IntStream.range(0, scenario.members()), spares)
+        .filter(deployment::isLocal)
+        .toArray();
+  }
+
   /** No process joins until all have warmed up, so that starting JVMs do not starve the group. */
-  private void formGroup(Group group) throws IOException, InterruptedException {
-    int[] indexes = IntStream.range(0, scenario.members()).filter(deployment::isLocal).toArray();
+  private void prepareProcesses(Group group, int[] indexes)
+      throws IOException, InterruptedException {
     display.printLine("Starting %d member processes ...", indexes.length);
     long beginNanos = System.nanoTime();
-    int concurrency = Math.max(4, Runtime.getRuntime().availableProcessors());
     for (int rank = 0; rank < indexes.length; rank++) {
-      awaitPrepared(group, rank + 1 - concurrency);
+      awaitPrepared(group, rank + 1 - START_CONCURRENCY);
       group.prepareMember(indexes[rank]);
     }
     awaitPrepared(group, indexes.length);
     display.printLine(
         "The processes started in %.1f s.", (double) (System.nanoTime() - beginNanos) / 1e9);
-    beginNanos = System.nanoTime();
+  }
+
+  private void formGroup(Group group) throws IOException, InterruptedException {
+    int[] indexes = IntStream.range(0, scenario.members()).filter(deployment::isLocal).toArray();
+    long beginNanos = System.nanoTime();
     for (int rank = 0; rank < indexes.length; rank++) {
-      int requiredCount = rank == 0 ? 0 : Math.max(1, rank + 1 - concurrency);
+      int requiredCount = rank == 0 ? 0 : Math.max(1, rank + 1 - START_CONCURRENCY);
       awaitFormation(group, () -> group.listLocalView().size() >= requiredCount);
-      group.listAllProcesses().get(rank).sendCommand(new Command.Join());
+      group.startMember(indexes[rank]);
     }
     awaitFormation(group, () -> group.getViewSize() == scenario.members() && group.isViewStable());
     display.printLine(

@@ -8,9 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.baton.api.Credentials;
 import org.baton.api.SwapRequest;
+import org.baton.monitor.MonitorConfig;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.deployment.Deployment;
@@ -27,7 +30,7 @@ final class MemberLauncher {
   private static final long MAX_BATCH_INTERVAL_NANOS = 100_000_000;
 
   private final Workload workload;
-  private final double rateFactor;
+  private final RunOptions options;
   private final RunDirectory directory;
   private final Testbed testbed;
   private final Path scratchDirectory;
@@ -39,7 +42,7 @@ final class MemberLauncher {
 
   MemberLauncher(
       Workload workload,
-      double rateFactor,
+      RunOptions options,
       RunDirectory directory,
       Deployment deployment,
       Testbed testbed,
@@ -48,7 +51,7 @@ final class MemberLauncher {
       throws IOException {
     this.extraOptions = extraOptions;
     this.workload = workload;
-    this.rateFactor = rateFactor;
+    this.options = options;
     this.directory = directory;
     this.deployment = deployment;
     this.testbed = testbed;
@@ -79,9 +82,17 @@ final class MemberLauncher {
         .orElse(request);
   }
 
-  /** Starts a member that joins through {@code seedIndexes}, or founds the group without any. */
-  MemberProcess launchMember(int index, int incarnation, List<Integer> seedIndexes)
-      throws IOException {
+  Command.Join createJoinCommand(List<Integer> seedIndexes) {
+    return new Command.Join(seedIndexes.stream().map(testbed::getAddress).toList());
+  }
+
+  /** Returns whether the machine has too little memory and CPU time for spare processes. */
+  boolean isCrowded() {
+    return MemberJvmOptions.isCrowded(getMembersPerCore());
+  }
+
+  /** Starts a process that waits for {@link Command.Join}. */
+  MemberProcess launchMember(int index, int incarnation) throws IOException {
     Path classes = Files.createDirectories(getClassPathDirectory(scratchDirectory, index));
     List<String> command = new ArrayList<>(testbed.getCommandPrefix(index));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -102,6 +113,8 @@ final class MemberLauncher {
     var builder = new ProcessBuilder(command).redirectError(log.toFile());
     builder.environment().put("MALLOC_ARENA_MAX", "2");
 
+    Optional<MonitorConfig> monitor =
+        options.monitor().filter(_ -> IntStream.range(0, index).noneMatch(deployment::isLocal));
     var process = new MemberProcess(index, incarnation, builder.start(), log);
     process.sendCommand(
         new Command.Configure(
@@ -109,18 +122,22 @@ final class MemberLauncher {
             incarnation,
             identity.name(),
             testbed.getAddress(index),
-            seedIndexes.stream().map(testbed::getAddress).toList(),
             identity.credentialsDirectory().map(Path::toString).orElse(""),
             directory.path().toString(),
             workload.scenario().seed(),
-            rateFactor,
+            options.rateFactor(),
             workload.payloadFile().map(Path::toString).orElse(""),
             workload.scenario().archiveMembers(),
             getDataDirectory(directory).resolve(MemberNames.formatName(index)).toString(),
             memoryBudgetBytes / 2,
             deployment.getClockOffsetNanos(),
             computeSendIntervalNanos(),
-            computeBatchIntervalNanos()));
+            computeBatchIntervalNanos(),
+            monitor.map(MonitorConfig::bindAddress).orElse(""),
+            monitor
+                .flatMap(MonitorConfig::tokenFile)
+                .map(file -> file.toAbsolutePath().toString())
+                .orElse("")));
     return process;
   }
 

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import org.baton.monitor.MonitorConfig;
 import org.baton.scenario.deployment.ClusterOptions;
 
 /** What to run. An empty value leaves the scenario file's own in force. */
@@ -15,7 +16,8 @@ public record RunOptions(
     double rateFactor,
     OptionalInt archiveMembers,
     Optional<ClusterOptions> cluster,
-    Optional<BenchmarkOptions> benchmark) {
+    Optional<BenchmarkOptions> benchmark,
+    Optional<MonitorConfig> monitor) {
 
   public RunOptions {
     if (archiveMembers.orElse(0) < 0) {
@@ -36,6 +38,7 @@ public record RunOptions(
         1,
         OptionalInt.empty(),
         Optional.empty(),
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -48,6 +51,7 @@ public record RunOptions(
         rateFactor,
         archiveMembers,
         cluster,
-        Optional.of(options));
+        Optional.of(options),
+        monitor);
   }
 }

@@ -25,6 +25,16 @@ public record Workload(Scenario scenario, Optional<Path> payloadFile) {
   private static final int SAMPLE_BLOCK_BYTES = 16 << 10;
   private static final int SAMPLE_BLOCK_COUNT = 64;
 
+  /** Cold JVMs keep up with fewer deliveries per second in the whole group than this. */
+  private static final int MIN_WARM_UP_DELIVERY_RATE = 1_000_000;
+
+  public boolean needsWarmUp() {
+    return scenario.rate().stream()
+        .anyMatch(
+            segment ->
+                segment.messagesPerSecond() * scenario.members() >= MIN_WARM_UP_DELIVERY_RATE);
+  }
+
   /** Throws if the scenario and the payload file cannot produce payloads together. */
   public void validate() throws IOException {
     if (payloadFile.isPresent()) {

@@ -145,6 +145,7 @@ class ScenarioRunnerTest {
                 1,
                 OptionalInt.empty(),
                 Optional.of(cluster),
+                Optional.empty(),
                 Optional.empty());
         runs.add(() -> ScenarioRunner.runAndCheck(options, new PrintWriter(output)));
       }
