@@ -95,7 +95,7 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  private static void syncPath(Path path) throws IOException {
+  static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }
@@ -136,7 +136,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void deleteFile(String name) throws IOException {
     try (Call _ = beginCall()) {
-      Files.deleteIfExists(resolveForWriting(name));
+      GradualDeletion.deleteIfExists(resolveForWriting(name));
     }
   }
 

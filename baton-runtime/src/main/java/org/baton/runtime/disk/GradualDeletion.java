@@ -1,0 +1,78 @@
+package org.baton.runtime.disk;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes a file's name at once, and frees its space in small steps. Freeing 64 MiB in one call
+ * delays every sync on the file system by up to 50 ms (journal/archive-acceptance.md).
+ */
+final class GradualDeletion {
+  private static final Logger LOG = LoggerFactory.getLogger(GradualDeletion.class);
+  private static final long MIN_STEP_BYTES = 1 << 20;
+  private static final int MAX_STEP_COUNT = 256;
+  private static final long STEP_INTERVAL_MILLIS = 20;
+  private static final ScheduledThreadPoolExecutor SCHEDULER =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().daemon().name("baton-deletion").factory());
+
+  static {
+    SCHEDULER.setKeepAliveTime(1, MINUTES);
+    SCHEDULER.allowCoreThreadTimeOut(true);
+  }
+
+  private GradualDeletion() {}
+
+  static void deleteIfExists(Path path) throws IOException {
+    if (!isOnlyName(path) || Files.size(path) <= MIN_STEP_BYTES || !Files.isWritable(path)) {
+      Files.deleteIfExists(path);
+      return;
+    }
+    FileChannel file = FileChannel.open(path, WRITE);
+    try {
+      Files.delete(path);
+      // Otherwise a power loss could restore the name of a truncated file.
+      FileDisk.syncPath(path.resolveSibling("."));
+      truncateInSteps(file, Math.max(MIN_STEP_BYTES, file.size() / MAX_STEP_COUNT));
+    } catch (IOException e) {
+      try (file) {
+        throw e;
+      }
+    }
+  }
+
+  /** Truncation would also destroy the target of a symbolic link, or a backup by hard link. */
+  private static boolean isOnlyName(Path path) throws IOException {
+    return Files.isRegularFile(path, NOFOLLOW_LINKS)
+        && Files.getAttribute(path, "unix:nlink").equals(1);
+  }
+
+  private static void truncateInSteps(FileChannel file, long stepBytes) {
+    try {
+      if (file.size() > stepBytes) {
+        file.truncate(file.size() - stepBytes);
+        var _ =
+            SCHEDULER.schedule(
+                () -> truncateInSteps(file, stepBytes), STEP_INTERVAL_MILLIS, MILLISECONDS);
+        return;
+      }
+    } catch (IOException e) {
+      LOG.debug("the rest of a deleted file is freed at once", e);
+    }
+    try {
+      file.close();
+    } catch (IOException e) {
+      LOG.debug("cannot close a deleted file", e);
+    }
+  }
+}
