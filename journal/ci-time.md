@@ -31,6 +31,11 @@ the simulator's long searches (JUnit tag `search`) then run at the lowest priori
 Tests that use `HandlerWatchdog` must not have that tag: it measures real time, so a starved handler would
 look stuck.
 
+Two Maven processes may download the same file. `.mvn/jvm.config` disables resumable downloads, so that they
+do not share a partial file.
+
+With all of this, the larger suite takes 12 min 10 s on the same two cores.
+
 Not done: running the tests on real time in parallel with each other. They check time bounds, and two
 cores cannot carry two groups. The tests of the core, the transport and the runtime keep C2, because its
 reorderings can expose data races.

@@ -30,6 +30,8 @@ other cores were overloaded. The first series ran `java` directly on 2 cores. Th
 - Picocli's classes are still loaded from its jar on every start, probably because of their old class file
   version. Building the models of all subcommands took about 150 ms more, so `main` builds only the one that
   is named. That gain was not timed by itself.
+- The launcher's search for a JDK started two processes for each candidate. Without them, the launcher takes
+  29 ms instead of 75. The table predates that.
 - Wrong guess: that extracting Netty's native libraries was the main cost. Avoiding them was slower.
 
 ## What remains
