@@ -90,6 +90,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (!(run instanceof SealedRun sealedRun)) {
       throw new ContractViolation("append was given a run that the stack did not create");
     }
+    if (sealedRun.isReleased()) {
+      return;
+    }
     sealedRun.setWriter(writerPeer);
     Block wrapped = Block.wrap(self.id(), sealedRun, allocator);
     if (writerPeer.equals(self)) {

@@ -1,5 +1,6 @@
 package org.baton.core.block;
 
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.spi.service.Run;
@@ -12,13 +13,14 @@ public final class SealedRun implements Run {
 
   private final long firstSequence;
   private final int messageCount;
-  private final byte[] messages;
+  private final ByteBuffer messages;
 
   private @Nullable Peer writer;
   private boolean overdue;
+  private boolean released;
 
-  /** Takes ownership of {@code messages}. */
-  public SealedRun(long firstSequence, int messageCount, byte[] messages) {
+  /** {@code messages} must not change before {@link #release}. */
+  public SealedRun(long firstSequence, int messageCount, ByteBuffer messages) {
     this.firstSequence = firstSequence;
     this.messageCount = messageCount;
     this.messages = messages;
@@ -39,7 +41,7 @@ public final class SealedRun implements Run {
 
   @Override
   public int getByteCount() {
-    return messages.length;
+    return messages.remaining();
   }
 
   @Override
@@ -57,7 +59,16 @@ public final class SealedRun implements Run {
     overdue = false;
   }
 
-  byte[] getMessages() {
-    return messages;
+  /** The run is accepted, and its memory may be reused. A module may still hold this object. */
+  public void release() {
+    released = true;
+  }
+
+  boolean isReleased() {
+    return released;
+  }
+
+  ByteBuffer getMessages() {
+    return messages.duplicate();
   }
 }

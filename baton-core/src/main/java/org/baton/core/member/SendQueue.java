@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,11 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbers this member's messages, and holds them until the protocol thread takes them in runs. */
 final class SendQueue {
-  private static final int INITIAL_STAGING_BYTES = 16 << 10;
-  private static final int MAX_IDLE_STAGING_BYTES = 256 << 10;
-
-  private record TakenRun(long lastSequence, int byteCount) {}
-
   private record PendingResult(MessageId id, CompletableFuture<SendResult> future) {}
 
   private final long senderId;
@@ -33,20 +27,12 @@ final class SendQueue {
   private final LongSupplier clock;
   private final Executor resultExecutor;
   private final Runnable wakeConsumer;
-  private final ArrayDeque<TakenRun> takenRuns = new ArrayDeque<>();
+  private final RunBuffer runs = new RunBuffer();
   private final ArrayDeque<PendingResult> pendingResults = new ArrayDeque<>();
   private final long[] refusalCounts = new long[Refusal.values().length];
 
-  /**
-   * Holds the messages not taken yet, in the format of a run, from {@code head} to {@code tail}.
-   */
-  private ByteBuffer staging = ByteBuffer.allocate(INITIAL_STAGING_BYTES);
-
-  private int head;
-  private int tail;
   private long unacceptedBytes;
   private long lastSequence;
-  private long takenSequence;
   private volatile long acceptedSequence;
   private boolean consumerIdle = true;
   private boolean opened;
@@ -90,17 +76,13 @@ final class SendQueue {
         refusalCounts[refusal.ordinal()]++;
         return refusal.code();
       }
-      int byteCount = SealedRun.LENGTH_BYTES + length;
-      reserveStaging(byteCount);
-      staging.putInt(tail, length);
-      staging.put(tail + SealedRun.LENGTH_BYTES, payload, payload.position(), length);
+      runs.appendMessage(payload);
       sequence = lastSequence + 1;
       if (future != null) {
         pendingResults.add(new PendingResult(new MessageId(senderId, sequence), future));
       }
       lastSequence = sequence;
-      tail += byteCount;
-      unacceptedBytes += byteCount;
+      unacceptedBytes += SealedRun.LENGTH_BYTES + length;
       wasIdle = consumerIdle;
       consumerIdle = false;
     }
@@ -127,21 +109,6 @@ final class SendQueue {
     return fits ? null : Refusal.BACKPRESSURE;
   }
 
-  /** Leaves a third of the buffer free, so that each byte moves a constant number of times. */
-  private void reserveStaging(int byteCount) {
-    if (staging.capacity() - tail >= byteCount) {
-      return;
-    }
-    int stagedBytes = tail - head;
-    int requiredBytes = (int) Math.min((stagedBytes + byteCount) * 3L / 2, Integer.MAX_VALUE - 8);
-    ByteBuffer target =
-        requiredBytes > staging.capacity() ? ByteBuffer.allocate(requiredBytes) : staging;
-    System.arraycopy(staging.array(), head, target.array(), 0, stagedBytes);
-    staging = target;
-    head = 0;
-    tail = stagedBytes;
-  }
-
   synchronized boolean awaitCapacity(int payloadBytes, Duration timeout)
       throws InterruptedException {
     long remainingNanos = NANOSECONDS.convert(timeout);
@@ -158,45 +125,14 @@ final class SendQueue {
 
   /** See {@link ApplicationPort#pollRun}. */
   synchronized @Nullable SealedRun pollRun(int maxBytes) {
-    if (head == tail) {
-      consumerIdle = true;
-      return null;
-    }
-    int end = head;
-    int messageCount = 0;
-    while (end < tail) {
-      int nextEnd = end + SealedRun.LENGTH_BYTES + staging.getInt(end);
-      if (messageCount > 0 && nextEnd - head > maxBytes) {
-        break;
-      }
-      end = nextEnd;
-      messageCount++;
-    }
-    SealedRun run =
-        new SealedRun(
-            takenSequence + 1, messageCount, Arrays.copyOfRange(staging.array(), head, end));
-    takenSequence = run.getLastSequence();
-    takenRuns.add(new TakenRun(takenSequence, run.getByteCount()));
-    head = end;
-    if (head == tail) {
-      resetStaging();
-    }
+    SealedRun run = runs.pollRun(maxBytes);
+    consumerIdle |= run == null;
     return run;
-  }
-
-  private void resetStaging() {
-    head = 0;
-    tail = 0;
-    if (staging.capacity() > MAX_IDLE_STAGING_BYTES) {
-      staging = ByteBuffer.allocate(INITIAL_STAGING_BYTES);
-    }
   }
 
   synchronized void acceptUpTo(long sequence) {
     acceptedSequence = Math.max(acceptedSequence, sequence);
-    while (!takenRuns.isEmpty() && takenRuns.getFirst().lastSequence() <= sequence) {
-      unacceptedBytes -= takenRuns.removeFirst().byteCount();
-    }
+    unacceptedBytes -= runs.releaseRuns(sequence);
     completeResults(sequence, SendResult.Accepted::new);
     notifyAll();
   }
@@ -204,7 +140,7 @@ final class SendQueue {
   /** Closes the queue, and reports every message that is not accepted as unknown. */
   synchronized void terminate() {
     close();
-    resetStaging();
+    runs.discardAll();
     completeResults(lastSequence, SendResult.Unknown::new);
   }
 

@@ -138,7 +138,7 @@ sealed interface TrialDriver extends ProtocolModule {
       ByteBuffer message =
           ByteBuffer.allocate(PROBE_BYTES).putInt(PROBE_BYTES - SealedRun.LENGTH_BYTES);
       // The delivery filter drops sequence 0, even if a module passes a probe to a live instance.
-      multicast.multicast(new SealedRun(0, 1, message.array()));
+      multicast.multicast(new SealedRun(0, 1, message.clear()));
       timer.schedule(PROBE_INTERVAL_NANOS);
     }
   }

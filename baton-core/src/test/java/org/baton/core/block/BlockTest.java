@@ -108,7 +108,8 @@ class BlockTest {
     byte[] randomBytes = new byte[4000];
     new Random(1).nextBytes(randomBytes);
     for (int count = 0; count < 300; count++) {
-      Block incompressible = Block.wrap(1, new SealedRun(1, 1, randomBytes), ALLOCATOR);
+      Block incompressible =
+          Block.wrap(1, new SealedRun(1, 1, ByteBuffer.wrap(randomBytes)), ALLOCATOR);
       assertThat(policy.compressIfSmaller(incompressible)).isSameAs(incompressible);
     }
 
@@ -143,6 +144,6 @@ class BlockTest {
     byte[] payload = text.getBytes(StandardCharsets.UTF_8);
     byte[] message =
         ByteBuffer.allocate(4 + payload.length).putInt(payload.length).put(payload).array();
-    return Block.wrap(senderId, new SealedRun(sequence, 1, message), ALLOCATOR);
+    return Block.wrap(senderId, new SealedRun(sequence, 1, ByteBuffer.wrap(message)), ALLOCATOR);
   }
 }

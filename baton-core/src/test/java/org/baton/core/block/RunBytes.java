@@ -5,6 +5,8 @@ public final class RunBytes {
   private RunBytes() {}
 
   public static byte[] getMessages(SealedRun run) {
-    return run.getMessages();
+    byte[] bytes = new byte[run.getByteCount()];
+    run.getMessages().get(bytes);
+    return bytes;
   }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -66,33 +67,37 @@ class SendQueueTest {
   }
 
   @Test
-  void payloadsSurviveGrowthAndCompaction() {
+  void runsKeepTheirPayloadsUntilAccepted() {
     queue.open();
     Random random = new Random(1);
     ByteBuf expected = Unpooled.buffer();
     ByteBuf actual = Unpooled.buffer();
+    var unacceptedRuns = new ArrayDeque<SealedRun>();
     for (int step = 0; step < 5000; step++) {
-      byte[] bytes = new byte[3 + random.nextInt(2000)];
+      byte[] bytes = new byte[3 + random.nextInt(step % 100 == 0 ? 300_000 : 4000)];
       random.nextBytes(bytes);
       ByteBuffer payload = ByteBuffer.wrap(bytes).position(3);
       assertThat(queue.offer(payload)).isEqualTo(step + 1);
       assertThat(payload.position()).isEqualTo(3);
       expected.writeInt(payload.remaining()).writeBytes(payload);
       if (random.nextInt(4) == 0) {
-        takeRun(random.nextInt(10_000), actual);
+        Stream.ofNullable(queue.pollRun(random.nextInt(20_000))).forEach(unacceptedRuns::add);
+      }
+      if (unacceptedRuns.size() > (step / 500 % 2) * 50) {
+        acceptRun(unacceptedRuns.remove(), actual);
       }
     }
-    takeRun(Integer.MAX_VALUE, actual);
+    Stream.generate(() -> queue.pollRun(Integer.MAX_VALUE))
+        .takeWhile(Objects::nonNull)
+        .forEach(unacceptedRuns::add);
+    unacceptedRuns.forEach(run -> acceptRun(run, actual));
 
     assertThat(ByteBufUtil.getBytes(actual)).isEqualTo(ByteBufUtil.getBytes(expected));
   }
 
-  private void takeRun(int maxBytes, ByteBuf output) {
-    SealedRun run = queue.pollRun(maxBytes);
-    if (run != null) {
-      output.writeBytes(RunBytes.getMessages(run));
-      queue.acceptUpTo(run.getLastSequence());
-    }
+  private void acceptRun(SealedRun run, ByteBuf output) {
+    output.writeBytes(RunBytes.getMessages(run));
+    queue.acceptUpTo(run.getLastSequence());
   }
 
   @Test

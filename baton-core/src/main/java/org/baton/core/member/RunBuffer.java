@@ -1,0 +1,127 @@
+package org.baton.core.member;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.baton.core.block.SealedRun;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a sender's messages, in the format of a run, until they are accepted. A run is a view of
+ * one chunk, and chunks are reused, so a busy sender creates no work for the garbage collector.
+ */
+final class RunBuffer {
+  private static final int CHUNK_BYTES = 128 << 10;
+  private static final int MAX_FREE_CHUNK_COUNT = 64;
+
+  /** The messages from {@code head} to the position of {@code bytes} are in no run yet. */
+  private static final class Chunk {
+    final ByteBuffer bytes;
+    int head;
+    int runCount;
+
+    Chunk(int capacity) {
+      bytes = ByteBuffer.allocate(capacity);
+    }
+
+    int getUntakenBytes() {
+      return bytes.position() - head;
+    }
+  }
+
+  private record TakenRun(SealedRun run, Chunk chunk) {}
+
+  /** The chunks that have untaken messages, in order. The last one may have none. */
+  private final ArrayDeque<Chunk> openChunks = new ArrayDeque<>();
+
+  private final ArrayDeque<Chunk> freeChunks = new ArrayDeque<>();
+  private final ArrayDeque<TakenRun> takenRuns = new ArrayDeque<>();
+  private long takenSequence;
+
+  void appendMessage(ByteBuffer payload) {
+    int length = payload.remaining();
+    ByteBuffer bytes = reserveBytes(SealedRun.LENGTH_BYTES + length).bytes;
+    int start = bytes.position();
+    bytes.putInt(start, length);
+    bytes.put(start + SealedRun.LENGTH_BYTES, payload, payload.position(), length);
+    bytes.position(start + SealedRun.LENGTH_BYTES + length);
+  }
+
+  private Chunk reserveBytes(int byteCount) {
+    Chunk last = openChunks.peekLast();
+    if (last != null && last.bytes.remaining() >= byteCount) {
+      return last;
+    }
+    Chunk next =
+        byteCount > CHUNK_BYTES || freeChunks.isEmpty()
+            ? new Chunk(Math.max(byteCount, CHUNK_BYTES))
+            : freeChunks.removeLast();
+    if (last != null && last.getUntakenBytes() + byteCount <= next.bytes.capacity()) {
+      // The untaken messages move along, or they would become a short run of their own.
+      next.bytes.put(last.bytes.array(), last.head, last.getUntakenBytes());
+      last.bytes.position(last.head);
+      recycleIfUnused(openChunks.removeLast());
+    }
+    openChunks.addLast(next);
+    return next;
+  }
+
+  /** Returns the next messages: at least one, and otherwise at most {@code maxBytes}. */
+  @Nullable SealedRun pollRun(int maxBytes) {
+    Chunk chunk = openChunks.peekFirst();
+    if (chunk == null || chunk.getUntakenBytes() == 0) {
+      return null;
+    }
+    int end = chunk.head;
+    int messageCount = 0;
+    while (end < chunk.bytes.position()) {
+      int nextEnd = end + SealedRun.LENGTH_BYTES + chunk.bytes.getInt(end);
+      if (messageCount > 0 && nextEnd - chunk.head > maxBytes) {
+        break;
+      }
+      end = nextEnd;
+      messageCount++;
+    }
+    var run =
+        new SealedRun(
+            takenSequence + 1, messageCount, chunk.bytes.slice(chunk.head, end - chunk.head));
+    takenSequence = run.getLastSequence();
+    takenRuns.addLast(new TakenRun(run, chunk));
+    chunk.runCount++;
+    chunk.head = end;
+    if (chunk.getUntakenBytes() == 0 && openChunks.size() > 1) {
+      openChunks.removeFirst();
+    }
+    return run;
+  }
+
+  /** Releases the runs that end at or before {@code sequence}, and returns their byte count. */
+  long releaseRuns(long sequence) {
+    long byteCount = 0;
+    while (!takenRuns.isEmpty() && takenRuns.getFirst().run().getLastSequence() <= sequence) {
+      TakenRun taken = takenRuns.removeFirst();
+      byteCount += taken.run().getByteCount();
+      taken.run().release();
+      taken.chunk().runCount--;
+      recycleIfUnused(taken.chunk());
+    }
+    return byteCount;
+  }
+
+  void discardAll() {
+    openChunks.clear();
+    freeChunks.clear();
+    takenRuns.clear();
+  }
+
+  /** Runs are taken in order, so only the first open chunk can have any. */
+  private void recycleIfUnused(Chunk chunk) {
+    if (chunk.runCount == 0
+        && !chunk.equals(openChunks.peekFirst())
+        && chunk.bytes.capacity() == CHUNK_BYTES
+        && freeChunks.size() < MAX_FREE_CHUNK_COUNT) {
+      chunk.bytes.clear();
+      chunk.head = 0;
+      freeChunks.addLast(chunk);
+    }
+  }
+}
