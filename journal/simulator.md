@@ -79,7 +79,38 @@ all in one change. Its seeds that found each bug, of about 75 before and about 1
 
 The counts are small, and the gain is at most about twofold. The stale-vote bug was never found, so it is not
 in `PlantedBugTest`. It probably needs a late vote for the same index and then a second failure before the real
-votes arrive. The simulator gives no evidence about that rule.
+votes arrive. `ReplicaTest` checks that rule directly.
+
+## Removing excuses
+
+A model-labelled review of the relaxations removed each one in turn, and kept what 100,000 seeds then justified.
+
+| Relaxation | Outcome |
+| --- | --- |
+| Any fault but a short pause restarted the 5 s for a removal | Long pauses, other members' slow callbacks and a loss of up to 5% no longer do. Four seeds then failed, all because the checker ignored an outage that the observer's own pause caused |
+| No timing checks after the majority of an unannounced view crashed | Needed only if that view evicts someone: 11 seeds, of about 150 with such a view |
+| A crashed joiner excused a stall until the next acceptance | That acceptance shows that it never voted, so it now excuses nothing |
+| A queued eviction excused the whole blocked span | It needs a cause, and a majority after that cause |
+
+The stricter checks and the restarts from stale disks then found three more bugs:
+
+| Bug | Seeds | Fix |
+| --- | --- | --- |
+| A new archive had its snapshot before its jars, so a restart lost the module | 3 of 20,400 | The snapshot waits |
+| Members without a majority refused sends late. Each slot that arrived for an old decision, and each late vote that joined those of crashed members, restarted the timeout | 7 of about 220,000 | A decision shows a majority when it is first heard, and at most 1 s after its slot arrived |
+| A recovery took 2 s, because a voter kept asking a crashed neighbor for blocks | 1 of 100,000 | A source that has not answered for 800 ms is drawn again |
+
+Our first fix for the late refusals covered only the late slots. The next sweep found the late votes, and the
+third found decisions that had waited in the network or for a later epoch. No timestamp can date those, so
+decisions after a gap now count only when a later one follows.
+
+That third sweep also found a learner that was promoted 1.4 s after its crash, and a joiner that failed for
+good when a partition kept it from a jar. Both are fixed.
+
+Seeds 6 and 10 of 20 at 400 members missed the removal bound, by 0.3 and 1.4 s, and are **not** fixed. About half of
+the members had crashed, so each commit needed nearly every survivor. Block repair mostly asks four neighbors, and
+recoveries replaced each other while their votes were still rising. Asking the holder more often might help, but
+opens the connections that [dense machines](dense-machines.md) cannot afford.
 
 ## Speed
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.baton.api.Artifact;
 import org.baton.api.Termination;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -12,6 +13,8 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +142,27 @@ final class JoinTest {
               .run(Cluster::startAllAsFounders, _ -> {});
       assertThat(outcome.violations()).as("violations with seed %d", seed).isEmpty();
     }
+  }
+
+  @Test
+  void joinerThatIsCutOffFromAJarJoinsAgain() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          ModuleFactory factory = ModuleCatalog.getBuiltInFactories().getFirst();
+          Artifact jar = cluster.getCatalog().createJar(List.of(factory));
+          Scripts.swap(
+              cluster, jar.selectModule(factory.describe().kind(), factory.describe().name()), jar);
+          SimulatedMember joiner = cluster.getFaults().join();
+          while (!isAdmitted(joiner)) {
+            cluster.runEvents(1, TIMEOUT);
+          }
+          cluster.getFaults().partition(List.of(joiner), false, Duration.ofSeconds(7));
+          cluster.runFor(Duration.ofSeconds(7));
+
+          assertThat(joiner.getApplication().getTermination().detail())
+              .contains("no member supplied");
+        });
   }
 
   /** The simulation fails if a member keeps a spool file after its shutdown. */

@@ -192,6 +192,14 @@ final class Replica {
     return lastMajorityNanos;
   }
 
+  /** Runs {@code handler} on messages that have waited, and so show no running majority. */
+  void handleDeferredMessages(Runnable handler) {
+    long majorityNanos = lastMajorityNanos;
+    handler.run();
+    lastMajorityNanos = majorityNanos;
+    highestDecisionNanos = majorityNanos;
+  }
+
   /** Votes for the last slot whose blocks are all held, if it belongs to the promised round. */
   void vote() {
     if (log.advanceHeld(lanes::holds)) {

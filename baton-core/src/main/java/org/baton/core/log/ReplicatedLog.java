@@ -162,10 +162,13 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     sentDecisions.clear();
     election.enterEpoch(roster);
     updateRepairSources(roster);
-    for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
-      Deferred<LogMessage> deferred = futureMessages.remove();
-      onMessage(deferred.source(), deferred.message());
-    }
+    replica.handleDeferredMessages(
+        () -> {
+          for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
+            Deferred<LogMessage> deferred = futureMessages.remove();
+            onMessage(deferred.source(), deferred.message());
+          }
+        });
     gate.offerTurn(replica);
     repair.continueCatchUp();
   }

@@ -109,6 +109,6 @@ final class InheritedSilences {
 
   /** After the loss of a majority, every member gets the full timeout to connect again. */
   private boolean isExpired() {
-    return platform.nanoTime() - checkpointPlatformNanos > MembershipModule.MAJORITY_TIMEOUT_NANOS;
+    return platform.nanoTime() - checkpointPlatformNanos > MajorityTimeout.TIMEOUT_NANOS;
   }
 }

@@ -153,7 +153,10 @@ final class Leadership {
         }
       } else if (status != null && status.leaving()) {
         removals.add(new Removal(memberId, true, "it left"));
-      } else if (status != null && status.ready() && lagPolicy.isPromotable(entry, nowNanos)) {
+      } else if (status != null
+          && status.ready()
+          && hasJustReported(entry, roster, nowNanos)
+          && lagPolicy.isPromotable(entry, nowNanos)) {
         readyLearnerIds.add(memberId);
       }
     }
@@ -176,6 +179,11 @@ final class Leadership {
         state,
         roster,
         nowNanos);
+  }
+
+  /** Promoting a learner that has crashed can cost the group its majority. */
+  private static boolean hasJustReported(HealthTable.Entry entry, Roster roster, long nowNanos) {
+    return nowNanos - entry.statusNanos < 2 * StatusReporter.getIntervalNanos(roster);
   }
 
   /**

@@ -37,9 +37,6 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private static final Logger LOG = PlainTextLogger.getLogger(MembershipModule.class);
   private static final long COORDINATOR_TICK_NANOS = MILLISECONDS.toNanos(20);
 
-  /** A slot needs a majority, and the leader proposes one every 100 ms. */
-  static final long MAJORITY_TIMEOUT_NANOS = MILLISECONDS.toNanos(3500);
-
   private final Peer self;
   private final Platform platform;
   private final ApplicationPort application;
@@ -67,7 +64,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private long establishedEpoch;
   private long executedSlot;
   private long seenProgressNanos = -1;
-  private long majorityDeadlineNanos;
+  private @Nullable MajorityTimeout majorityTimeout;
   private boolean hasMajority = true;
   private boolean leaving;
   private boolean terminated;
@@ -310,15 +307,17 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
         new Termination(voluntary ? Termination.Cause.LEFT : Termination.Cause.EVICTED, reason));
   }
 
-  /** Uses the platform's clock: the bound on refusing sends holds for a starved member too. */
   private void updateMajority() {
+    if (majorityTimeout == null) {
+      majorityTimeout = new MajorityTimeout(platform.nanoTime());
+    }
     long progressNanos = log.getProgress().lastMajorityNanos();
     if (progressNanos != seenProgressNanos) {
       seenProgressNanos = progressNanos;
       long ageNanos = clock.getNanos() - progressNanos;
-      majorityDeadlineNanos = platform.nanoTime() - ageNanos + MAJORITY_TIMEOUT_NANOS;
+      majorityTimeout.recordMajority(platform.nanoTime() - ageNanos);
     }
-    boolean value = platform.nanoTime() - majorityDeadlineNanos < 0;
+    boolean value = !majorityTimeout.hasExpired(platform.nanoTime());
     if (hasMajority != value) {
       hasMajority = value;
       LOG.warn("{} has {} contact with a majority", self, value ? "regained" : "lost");

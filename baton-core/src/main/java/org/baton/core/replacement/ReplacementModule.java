@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * handles a swap, a rollback, a new roster and a join, at whichever step a crash interrupted them.
  */
 public final class ReplacementModule implements ProtocolModule, Replacement, Group.Events {
+  private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(1500);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final long RESUBMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final int MAX_PROPOSAL_BYTES = 12 << 10;
@@ -52,6 +53,8 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private Map<Command, Long> submissionNanos = Map.of();
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
+  private long checkpointNanos;
+  private boolean hadOutage;
 
   public ReplacementModule(
       FixedModuleContext context,
@@ -102,6 +105,9 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   @Override
   public void onState(GroupState state, Roster newRoster) {
     deployment = state.deployment();
+    if (roster == null) {
+      checkpointNanos = clock.getNanos();
+    }
     roster = newRoster;
     loaded.retainOnly(deployment.getRetainedModules());
     reconcile();
@@ -109,7 +115,13 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
 
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
+    updateOutage();
     running.retire(checkpoint.stableSlot());
+  }
+
+  private void updateOutage() {
+    hadOutage |= clock.getNanos() - checkpointNanos > OUTAGE_NANOS;
+    checkpointNanos = clock.getNanos();
   }
 
   private void reconcile() {
@@ -121,7 +133,11 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     boolean isLearner = !roster.isVoter(roster.getSelf().id());
     if (isLearner && loadFailure != null) {
       // A joiner that cannot run the group's modules must not make the group roll them back.
-      terminator.accept(new Termination(Termination.Cause.FAILED, loadFailure));
+      // After an outage the jar may only have been unreachable, so the application should rejoin.
+      updateOutage();
+      terminator.accept(
+          new Termination(
+              hadOutage ? Termination.Cause.EVICTED : Termination.Cause.FAILED, loadFailure));
       return;
     }
     List<Command> commands = new ArrayList<>(running.listFaultReports(deployment));

@@ -73,6 +73,17 @@ class ReplicaTest {
     assertThat(replica.getLastMajorityNanos()).isEqualTo(SECONDS.toNanos(1));
   }
 
+  @Test
+  void deferredDecisionShowsNoRunningMajority() {
+    nowNanos = 900;
+    Slot slot = replica.propose(1, Cut.EMPTY, List.of());
+
+    replica.handleDeferredMessages(() -> replica.learnDecision(slot.getPosition()));
+
+    assertThat(replica.getLog().getDecidedIndex()).isOne();
+    assertThat(replica.getLastMajorityNanos()).isZero();
+  }
+
   private static <T> T createStub(Class<T> type, Supplier<Object> result) {
     return type.cast(
         Proxy.newProxyInstance(
