@@ -12,9 +12,9 @@ every member derives the durable index from the log. The log also orders a repor
 the archive members, so there is no race to handle. Telling each sender directly would save the
 second ordering round, but costs up to 3 x 400 frames per sync. That option was not built.
 
-**The archive copies its runs.** Holding blocks until they are written would avoid one copy on the
-protocol thread of three members. But a hung disk would then look like a lagging member and get it
-evicted, and a closing member could not release its blocks. With a copy, the backlog has its own
+**The archive retains whole blocks.** The first version copied each run, because a block store that
+waited for a hung disk would look like a lagging member. That cost 2 KB of allocation per message.
+A reference count on the block's buffer gives the same independence, and the backlog keeps its own
 limit. Archiving on the delivery thread was rejected, because a slow application would delay
 everyone's acceptance.
 
@@ -56,3 +56,44 @@ delivery by 128 to 188 ms at p99 with the archive, and by at most 80 ms without.
 20% more CPU. The comparison needs repeating on an idle machine, and at 400 members.
 
 The archive is the default, because a memory-only group loses everything with its majority.
+
+## At 300,000 messages/s
+
+`baton benchmark --rate 300000 --payload fix` on an idle 32-core machine, with TLS and three archive
+members on one ext4 disk. Messages have 395 B and compress 2.9 times. Each change was timed against the
+commit before it, three times in turn. Latencies are p99 in ms.
+
+| Change | Members | Delivered, before | Accepted, before | Delivered, after | Accepted, after |
+| --- | --- | --- | --- | --- | --- |
+| Write compressed blocks from their buffers | 8 | 10,939 (overloaded), 10.9, 11.2 | 11,274, 71.8, 60.6 | 7.5, 7.9, 7.8 | 40.9, 41.7, 32.9 |
+| Put the compressed form in shared memory too | 24 on 3 hosts | 18.5, 11.8, 10.9 | 69.7, 62.7, 49.6 | 10.9, 9.8, 10.7 | 39.1, 41.2, 41.2 |
+| Free deleted segments gradually | 24 on 3 hosts | 15.7, 11.8, 10.2 | 46.7, 45.6, 48.2 | 12.1, 11.9, 10.1 | 22.2, 20.3, 16.7 |
+
+The second comparison also includes five small changes to swaps and JVM options.
+
+**Whole blocks.** An archive member's young collections fell from about 180 to between 23 and 33. The
+group's CPU time rose, from 5.0 to 5.6 s per million deliveries, probably because batches shrink with
+the latency, whose median halved. A block is written again if one of its runs is held back until a later
+slot, which added 11% in one run. Archiving took about a quarter of a core, mostly in `fdatasync` and
+`writev`.
+
+**Shared memory.** An archive member that read uncompressed blocks from its host compressed them again,
+which took 0.29 cores at 100,000 messages/s. The compressed form adds a third to a shared entry.
+
+**Deletion.** The remaining tail was not the sync itself. A script with three writers of 42 MB/s and
+segments of 64 MiB measured the time from a byte's arrival to its sync. The file system had no journal,
+and was mounted with `discard`.
+
+| Old segments are | p99 in ms, two runs |
+| --- | --- |
+| Kept | 3.6, 3.8 |
+| Unlinked | 35.1, 32.5 |
+| Truncated by 1 MiB every 10 ms (chosen, with 20 ms) | 5.8, 6.7 |
+| Overwritten | 2.8, 2.4 |
+
+Overwriting is faster still, but gives up [append-only files](archive-format.md). `fallocate` gained
+nothing.
+
+Acceptance now takes 1.7 to 1.8 times as long as delivery; the target is 1.5. The difference is up to
+two syncs and a second ordering round. Counting a report when its slot is proposed would save part of
+that round. We did not build it, because the log would no longer order reports against view changes.

@@ -1,0 +1,56 @@
+# What a swap costs a member
+
+## Problem
+
+In the simulator a [switchover](switchover.md) has no gap, but on real processes a swap raised p99
+latency to 885 ms. The target allows 5 ms more than without the swap.
+
+## Profile
+
+CPU milliseconds of one member in the second after the request, from async-profiler at 1 ms. One run
+with 8 members, 100,000 FIX messages/s and no `Baton.warmUp`. "Linking" is the protocol thread's time in
+class loading, call site resolution, code generation, deoptimization and logging. It comes in several
+stalls, one or more per phase; we did not measure the longest one.
+
+| Swap of the order module | JVM | Linking | Background threads | C1 | C2 |
+| --- | --- | --- | --- | --- | --- |
+| First, built-in | Default | 51 | 18 | 69 | 251 |
+| | AOT cache | 19 | 19 | 41 | 56 |
+| | AOT cache, C1 only | 35 | 20 | 59 | 0 |
+| Back to code that has run | Default | 3 | 3 | 12 | 29 |
+| First jar | Default | 28 | 40 | 44 | 245 |
+| Second jar | Default | 17 | 29 | 24 | 89 |
+
+The swap protocol itself is cheap. The cost is the first execution of code, and the compilation that
+follows. Signatures were a wrong suspect: they take a few milliseconds, off the protocol thread.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Swap built-in modules in a private group before joining (`Baton.warmUp`) | Their swaps then disappear in the noise, see below. It cannot help a jar |
+| Construct a throwaway instance when a module is loaded | Chosen. It links the constructor's lambdas and generates its codecs |
+| Run a whole trial on another thread (not built) | It needs a second network and clock, whose classes would deoptimize the live code |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 2 deoptimizations against 11, but the protocol thread took about 10% more CPU time |
+| Less inlining, or higher thresholds, in C2 | Less compilation per swap, but the protocol thread took about 20% more |
+| Cache the operator's verified chain (not built) | It would save up to 3 ms, but not in the first swap, which is the worst |
+
+The throwaway instance, on an idle 32-core machine with 8 warmed-up members and 130,000 FIX messages/s
+of 395 B. Three alternating runs, each with three built-in swaps and then four jars. The figures are the
+worst member's p99 in a swap's window, in ms. Before the swaps, p99 per second was 5 to 13 ms.
+
+| Swap | Without | With |
+| --- | --- | --- |
+| First jar | 15.7, 17.3, 15.9 | 9.6, 9.6, 10.7 |
+| Later jars, median and range | 11.7 (9.0 to 47.5) | 8.3 (6.8 to 13.0) |
+| Built-in, median and range | 8.2 (6.4 to 41.9) | 8.5 (7.1 to 11.0) |
+
+Each swap took 60 to 120 ms. The commits that we compared also differ in a permanent background thread
+and in a warm-up of the scenario's reports.
+
+## Many members per core
+
+With 100 members on 20 cores, C1 only, and the machine saturated, a swap cost a member 8 to 17 ms of
+compilation, 8 to 11 ms in the background, and 3 to 6 ms of linking. The new links of `grid` added about
+20 ms of TLS handshakes. The scenario's own first report of a swap cost 9 ms, which is now warmed up.
+At 30 ms each, 400 members need 32 cores for 0.4 s, so a swap stays visible unless they have that slack.
