@@ -105,7 +105,8 @@ third found decisions that had waited in the network or for a later epoch. No ti
 decisions after a gap now count only when a later one follows.
 
 That third sweep also found a learner that was promoted 1.4 s after its crash, and a joiner that failed for
-good when a partition kept it from a jar. Both are fixed.
+good when a partition kept it from a jar. Both are fixed, as is a later find: a survivor whose new archive had hit a
+full disk no longer offered its old one, so the restart waited forever.
 
 Seeds 6 and 10 of 20 at 400 members missed the removal bound, by 0.3 and 1.4 s, and are **not** fixed. About half of
 the members had crashed, so each commit needed nearly every survivor. Block repair mostly asks four neighbors, and

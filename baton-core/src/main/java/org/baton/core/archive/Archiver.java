@@ -60,6 +60,7 @@ final class Archiver {
   private @Nullable GroupState archivedState;
   private long retryNanos = Long.MIN_VALUE;
   private SyncPoint reportedPoint = SyncPoint.NONE;
+  private SyncPoint earlierSessionsPoint = SyncPoint.NONE;
   private long reportNanos;
   private SyncPoint confirmedPoint = SyncPoint.NONE;
 
@@ -120,7 +121,7 @@ final class Archiver {
 
   /** Outlives a session, as its files do. */
   SyncPoint getReportedPoint() {
-    return reportedPoint;
+    return reportedPoint.max(earlierSessionsPoint);
   }
 
   boolean hasFailed() {
@@ -144,6 +145,7 @@ final class Archiver {
     LOG.info("{} starts to archive after {}", local.self(), start);
     session = new ArchiveSession(local, clock, protocolExecutor, application, this::reconcile);
     session.open(generation, start, SyncPoint.of(start.lastIndex(), state));
+    earlierSessionsPoint = getReportedPoint();
     reportedPoint = SyncPoint.NONE;
     retainedHashes = Set.of();
     adoptState(session, state);
