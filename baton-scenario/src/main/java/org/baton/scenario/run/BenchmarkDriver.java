@@ -18,6 +18,9 @@ final class BenchmarkDriver {
   /** Undelivered messages have no latency yet, so a stall shows only in the delivered rate. */
   private static final double MIN_DELIVERED_FRACTION = 0.9;
 
+  /** The live p99 is from a sample, and the report's from all deliveries. */
+  private static final double MAX_SAMPLED_P99_MS = 0.95 * BenchmarkOptions.MAX_P99_MS;
+
   private final BenchmarkOptions options;
   private final double initialRate;
   private final Group group;
@@ -25,6 +28,7 @@ final class BenchmarkDriver {
   private final LiveDisplay display;
   private final LongSupplier historyClock;
   private double rateFactor = 1;
+  private boolean isStalled;
 
   BenchmarkDriver(
       BenchmarkOptions options,
@@ -52,7 +56,8 @@ final class BenchmarkDriver {
       long startCpuNanos = group.sumCpuNanos();
       boolean isFinal = true;
       if (options.searchesRate()) {
-        isFinal = isSustainedFor(options.duration()) || rateFactor <= RateSearch.MIN_FACTOR;
+        isFinal =
+            isSustainedFor(options.duration()) || isStalled || rateFactor <= RateSearch.MIN_FACTOR;
       } else {
         displayProgress(options.duration());
       }
@@ -74,6 +79,9 @@ final class BenchmarkDriver {
   }
 
   private boolean runTrial(double factor) throws InterruptedException {
+    if (isStalled) {
+      return false;
+    }
     setRateFactor(factor);
     boolean sustained = isSustainedFor(TRIAL_DURATION);
     if (!sustained) {
@@ -95,8 +103,9 @@ final class BenchmarkDriver {
   }
 
   private boolean isSustained(ProgressMonitor.Sample sample) {
-    return sample.refusalCount() == 0
-        && sample.p99Ms() <= BenchmarkOptions.MAX_P99_MS
+    return sample.memberCount() == group.getViewSize()
+        && sample.refusalCount() == 0
+        && sample.p99Ms() <= MAX_SAMPLED_P99_MS
         && sample.messagesPerSecond() >= MIN_DELIVERED_FRACTION * getOfferedRate();
   }
 
@@ -109,6 +118,8 @@ final class BenchmarkDriver {
         return;
       }
     }
+    isStalled = true;
+    display.printEvent("the group did not recover at a quarter of the rate, so the search ends");
   }
 
   /** Returns once the rate is in force. The next sample starts then. */

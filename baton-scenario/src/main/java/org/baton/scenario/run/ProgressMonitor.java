@@ -21,8 +21,12 @@ final class ProgressMonitor {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
 
-  /** The median member's rate and p50, the worst member's p99, and all members' refusals. */
-  record Sample(double messagesPerSecond, double p50Ms, double p99Ms, long refusalCount) {}
+  /**
+   * The median member's rate and p50, the worst member's p99, and the refusals, of the members that
+   * answered.
+   */
+  record Sample(
+      double messagesPerSecond, double p50Ms, double p99Ms, long refusalCount, int memberCount) {}
 
   private final Group group;
   private final LiveDisplay display;
@@ -68,7 +72,11 @@ final class ProgressMonitor {
       }
     }
     return new Sample(
-        findMedian(rates), findMedian(medians), (double) worstMicros / 1e3, refusalCount);
+        findMedian(rates),
+        findMedian(medians),
+        (double) worstMicros / 1e3,
+        refusalCount,
+        rates.size());
   }
 
   /** Returns whether, within 30 s, all live members were idle in one view at one index. */
