@@ -143,7 +143,7 @@ public final class HistoryRecorder {
 
   private void flushPendingRecords() {
     recordAcceptedSequence();
-    latency.flushBefore(Long.MAX_VALUE);
+    latency.flush();
   }
 
   private Member getMember() {

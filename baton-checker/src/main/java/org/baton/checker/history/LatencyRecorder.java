@@ -3,9 +3,13 @@ package org.baton.checker.history;
 import static org.baton.checker.history.LatencyLog.INTERVAL_NANOS;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records a latency histogram per interval of scheduled send time, and the delivery count and the
@@ -18,7 +22,10 @@ final class LatencyRecorder {
   /** Bounds the overstatement to the duration of this many callbacks. */
   private static final int MAX_BATCH_SIZE = 64;
 
-  private static final int OPEN_INTERVAL_COUNT = 16;
+  /** Intervals share an entry of the table only at latencies above 100 s. */
+  private static final int INTERVAL_TABLE_SIZE = 1024;
+
+  private static final int MIN_IDLE_INTERVALS = 2;
   private static final int RECENT_SAMPLE_STRIDE = 16;
   private static final long MAX_LATENCY_NANOS = 1L << 39;
 
@@ -27,13 +34,16 @@ final class LatencyRecorder {
     int[] maxMicrosBySender = {};
     long interval;
     long maxNanos;
+    long lastDeliveryInterval;
   }
 
   private final LongSupplier clock;
   private final RecordStream intervals;
   private final RecordStream histograms;
   private final RecordStream outliers;
-  private final OpenInterval[] openIntervals = new OpenInterval[OPEN_INTERVAL_COUNT];
+  private final @Nullable OpenInterval[] intervalTable = new OpenInterval[INTERVAL_TABLE_SIZE];
+  private final Queue<OpenInterval> openIntervals = new ArrayDeque<>();
+  private final Deque<OpenInterval> freeIntervals = new ArrayDeque<>();
   private Histogram recentLatencies = LatencyLog.createHistogram();
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private int senderCount;
@@ -53,16 +63,10 @@ final class LatencyRecorder {
     intervals = new RecordStream(sink, RecordStream.Type.INTERVALS);
     histograms = new RecordStream(sink, RecordStream.Type.HISTOGRAMS);
     outliers = new RecordStream(sink, RecordStream.Type.OUTLIERS);
-    Arrays.setAll(openIntervals, _ -> new OpenInterval());
   }
 
   /** Returns the new sender's index, which is that of its record in the stream of senders. */
   synchronized int addSender() {
-    for (OpenInterval open : openIntervals) {
-      if (open.maxMicrosBySender.length == senderCount) {
-        open.maxMicrosBySender = Arrays.copyOf(open.maxMicrosBySender, 2 * senderCount + 1);
-      }
-    }
     return senderCount++;
   }
 
@@ -99,16 +103,31 @@ final class LatencyRecorder {
     return result;
   }
 
-  /** Writes the current delivery interval, and the scheduled intervals below {@code limit}. */
-  synchronized void flushBefore(long limit) {
+  /** Writes everything but the current batch. */
+  synchronized void flush() {
+    flushIdleIntervals(Long.MAX_VALUE);
+  }
+
+  /**
+   * Writes the delivery interval that has ended, and each scheduled interval that has been idle for
+   * longer than its last latency. So the age of an interval doubles between two of its records,
+   * however many senders lag.
+   */
+  private void flushIdleIntervals(long currentInterval) {
     if (deliveryCount > 0) {
       intervals.append(deliveryInterval, deliveryCount, maxGapNanos);
       deliveryCount = 0;
       maxGapNanos = 0;
     }
-    for (OpenInterval open : openIntervals) {
-      if (open.interval < limit) {
+    for (int remaining = openIntervals.size(); remaining > 0; remaining--) {
+      OpenInterval open = openIntervals.remove();
+      long idleLimit = Math.max(MIN_IDLE_INTERVALS, open.lastDeliveryInterval - open.interval);
+      if (currentInterval > open.lastDeliveryInterval + idleLimit) {
         flushInterval(open);
+        intervalTable[getTableIndex(open.interval)] = null;
+        freeIntervals.push(open);
+      } else {
+        openIntervals.add(open);
       }
     }
   }
@@ -119,7 +138,7 @@ final class LatencyRecorder {
       if (deliveryInterval == Long.MIN_VALUE) {
         lastDeliveryNanos = nowNanos;
       }
-      flushBefore(currentInterval - 2);
+      flushIdleIntervals(currentInterval);
       deliveryInterval = currentInterval;
     }
     deliveryCount += batchSize;
@@ -152,12 +171,24 @@ final class LatencyRecorder {
   }
 
   private OpenInterval openInterval(long interval) {
-    OpenInterval open = openIntervals[(int) (interval & (OPEN_INTERVAL_COUNT - 1))];
-    if (open.interval != interval) {
+    OpenInterval open = intervalTable[getTableIndex(interval)];
+    if (open == null) {
+      open = freeIntervals.isEmpty() ? new OpenInterval() : freeIntervals.pop();
+      intervalTable[getTableIndex(interval)] = open;
+      openIntervals.add(open);
+    } else if (open.interval != interval) {
       flushInterval(open);
-      open.interval = interval;
     }
+    if (open.maxMicrosBySender.length < senderCount) {
+      open.maxMicrosBySender = Arrays.copyOf(open.maxMicrosBySender, senderCount);
+    }
+    open.interval = interval;
+    open.lastDeliveryInterval = deliveryInterval;
     return open;
+  }
+
+  private static int getTableIndex(long interval) {
+    return (int) (interval & (INTERVAL_TABLE_SIZE - 1));
   }
 
   private void flushInterval(OpenInterval open) {
@@ -188,14 +219,14 @@ final class LatencyRecorder {
   }
 
   private void writeSenderMaxima(OpenInterval open) {
-    int arrayBytes = senderCount * Integer.BYTES;
+    int arrayBytes = open.maxMicrosBySender.length * Integer.BYTES;
     int offset = outliers.reserve(Long.BYTES + arrayBytes);
     ByteBuffer segment = outliers.getSegment().putLong(offset, open.interval);
     segment
         .slice(offset + Long.BYTES, arrayBytes)
         .order(segment.order())
         .asIntBuffer()
-        .put(open.maxMicrosBySender, 0, senderCount);
+        .put(open.maxMicrosBySender);
     outliers.commit(Long.BYTES + arrayBytes);
   }
 }

@@ -6,6 +6,8 @@ import static org.baton.checker.TimeSpan.MILLISECOND;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LatencyRecorderTest {
@@ -20,7 +22,7 @@ class LatencyRecorderTest {
   }
 
   private LatencyLog readLog(Long... senderIds) {
-    recorder.flushBefore(Long.MAX_VALUE);
+    recorder.flush();
     return new LatencyLog(segments, List.of(senderIds));
   }
 
@@ -42,6 +44,20 @@ class LatencyRecorderTest {
                 outliers.add(
                     List.of(startNanos / MILLISECOND, senderId, latencyNanos / MILLISECOND)));
     assertThat(outliers).containsExactly(List.of(0L, 7L, 505L), List.of(100L, 8L, 499L));
+  }
+
+  @Test
+  void sendersWithDifferentLagsShareTheRecordsOfAnInterval() {
+    int[] senders = IntStream.range(0, 100).map(_ -> recorder.addSender()).toArray();
+    for (nowMillis = 20_000; nowMillis < 30_000; nowMillis += 20) {
+      for (int sender : senders) {
+        recorder.addDelivery(sender, (nowMillis - 2L * sender * sender) * MILLISECOND, true);
+      }
+    }
+    var counts = new LongSummaryStatistics();
+    readLog().forEachHistogram((_, _, histogram) -> counts.accept(histogram.get().getTotalCount()));
+    assertThat(counts.getSum()).isEqualTo(100 * 500);
+    assertThat(counts.getCount()).as("records of 300 intervals").isLessThan(600);
   }
 
   @Test
