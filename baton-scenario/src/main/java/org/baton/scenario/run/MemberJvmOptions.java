@@ -38,7 +38,8 @@ final class MemberJvmOptions {
                 "-XX:ErrorFile=" + logDirectory.resolve("crash-%p.log"),
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
-    if (isLightLoadOnFewCores(scenario, membersPerCore)) {
+    if (Runtime.getRuntime().availableProcessors() <= 2
+        || isLightLoadOnFewCores(scenario, membersPerCore)) {
       // The optimizing compiler would take more CPU time from the members than its code saves.
       options.add("-XX:TieredStopAtLevel=1");
     }
