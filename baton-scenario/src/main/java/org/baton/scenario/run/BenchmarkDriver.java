@@ -10,7 +10,8 @@ final class BenchmarkDriver {
   private static final Duration TRIAL_DURATION = Duration.ofMillis(1500);
   private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(300);
   private static final int MAX_RECOVERY_POLLS = 100;
-  private static final double BACKOFF_FACTOR = 0.93;
+  private static final double MIN_BACKOFF_FACTOR = 0.75;
+  private static final double MAX_BACKOFF_FACTOR = 0.93;
 
   /** A sender applies a new rate within 100 ms. */
   private static final Duration RATE_CHANGE_DELAY = Duration.ofMillis(200);
@@ -28,6 +29,7 @@ final class BenchmarkDriver {
   private final LiveDisplay display;
   private final LongSupplier historyClock;
   private double rateFactor = 1;
+  private double deliveredFraction;
   private boolean isStalled;
 
   BenchmarkDriver(
@@ -68,7 +70,8 @@ final class BenchmarkDriver {
             getOfferedRate(),
             (double) (group.sumCpuNanos() - startCpuNanos) / 1e9);
       }
-      double nextFactor = rateFactor * BACKOFF_FACTOR;
+      double nextFactor =
+          rateFactor * Math.clamp(deliveredFraction, MIN_BACKOFF_FACTOR, MAX_BACKOFF_FACTOR);
       awaitRecovery();
       setRateFactor(nextFactor);
     }
@@ -94,6 +97,7 @@ final class BenchmarkDriver {
     Thread.sleep(duration);
     ProgressMonitor.Sample sample = monitor.takeSample();
     monitor.displaySample(sample);
+    deliveredFraction = sample.messagesPerSecond() / getOfferedRate();
     if (!isSustained(sample)) {
       display.printEvent(
           "%,.0f messages/s are not sustained (%d refusals)",
