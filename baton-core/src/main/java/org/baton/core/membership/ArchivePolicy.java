@@ -15,6 +15,11 @@ import org.baton.spi.Roster;
 
 /** Decides which voters archive, and when the archive must slow down senders or delay a leave. */
 final class ArchivePolicy {
+  /** The first ranks coordinate and write. A growing group takes the archive off them. */
+  private static final int BUSY_RANK_COUNT = 16;
+
+  private static final int MIN_VOTERS_TO_SEPARATE_DUTIES = 24;
+
   private final HealthTable health;
 
   ArchivePolicy(HealthTable health) {
@@ -33,7 +38,7 @@ final class ArchivePolicy {
     }
     List<Peer> healthy = staying.stream().filter(voter -> !hasFailed(voter)).toList();
     List<Peer> current = durability.getArchiveMembers();
-    Set<Peer> candidates = new LinkedHashSet<>();
+    LinkedHashSet<Peer> candidates = new LinkedHashSet<>();
     healthy.stream()
         .filter(it -> durability.nomineeIds().contains(it.id()))
         .forEach(candidates::add);
@@ -43,6 +48,13 @@ final class ArchivePolicy {
         .filter(voter -> findDiskStatus(voter.id(), nowNanos).isPresent())
         .forEach(candidates::add);
 
+    if (candidates.size() >= MIN_VOTERS_TO_SEPARATE_DUTIES) {
+      roster.getVoters().stream()
+          .limit(BUSY_RANK_COUNT)
+          .filter(candidates::contains)
+          .toList()
+          .forEach(candidates::addLast);
+    }
     Set<String> hosts = new HashSet<>();
     Set<Peer> ranking = new LinkedHashSet<>();
     candidates.stream().filter(candidate -> hosts.add(candidate.host())).forEach(ranking::add);
