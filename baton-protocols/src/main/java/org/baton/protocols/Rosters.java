@@ -20,10 +20,15 @@ public final class Rosters {
         .toList();
   }
 
-  /** Returns the first candidate that is not a coordinator, or else the first candidate. */
+  /** Tells whether {@code member} coordinates or archives. */
+  public static boolean isBusy(Roster roster, Peer member) {
+    return roster.getCoordinators().contains(member) || roster.getArchiveMembers().contains(member);
+  }
+
+  /** Returns the first candidate that is not busy, or else the first candidate. */
   public static Peer chooseWriter(Roster roster, List<Peer> candidates) {
     return candidates.stream()
-        .filter(candidate -> !roster.getCoordinators().contains(candidate))
+        .filter(candidate -> !isBusy(roster, candidate))
         .findFirst()
         .orElse(candidates.getFirst());
   }

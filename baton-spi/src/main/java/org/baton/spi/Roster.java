@@ -21,10 +21,17 @@ public final class Roster {
   private final List<Peer> members;
   private final int voterCount;
   private final Roles roles;
+  private final List<Peer> archiveMembers;
   private final Map<Long, Integer> ranks = new HashMap<>();
   private final BitSet eligibleRanks = new BitSet();
 
   public Roster(Peer self, List<Peer> voters, List<Peer> learners, Roles roles) {
+    this(self, voters, learners, roles, List.of());
+  }
+
+  public Roster(
+      Peer self, List<Peer> voters, List<Peer> learners, Roles roles, List<Peer> archiveMembers) {
+    this.archiveMembers = archiveMembers;
     this.self = self;
     this.members = Stream.concat(voters.stream(), learners.stream()).toList();
     this.voterCount = voters.size();
@@ -88,5 +95,10 @@ public final class Roster {
   /** Returns up to three eligible members, leader first, that have warm links to every member. */
   public List<Peer> getCoordinators() {
     return roles.coordinators();
+  }
+
+  /** Returns the members that write every block to disk, and so have less time to relay. */
+  public List<Peer> getArchiveMembers() {
+    return archiveMembers;
   }
 }

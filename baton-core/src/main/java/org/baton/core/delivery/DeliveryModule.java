@@ -194,7 +194,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
       Roles roles = membership.roles();
       LOG.debug("{}: slot {} assigns {}", self, slot.index(), roles);
       applicationEvents.add(app -> app.onRoles(roles));
-      Roster roster = membership.createRoster(self);
+      Roster roster = state.createRoster(self);
       lanes.updateRoster(roster);
       publish(new Current(before.epochStart(), state, roster));
     } else if (!state.equals(before.state())) {
@@ -237,7 +237,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   private void enterEpoch(EpochStart start) {
-    Roster roster = start.state().membership().createRoster(self);
+    Roster roster = start.state().createRoster(self);
     long epoch = start.state().getEpoch();
     LOG.debug("{}: epoch {} starts after slot {}", self, epoch, start.slotIndex());
     filter.enterEpoch(start);

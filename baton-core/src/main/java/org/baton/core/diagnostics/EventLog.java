@@ -93,7 +93,7 @@ final class EventLog {
     }
     List<Peer> demoted = membership.roles().demoted().stream().filter(before::isEligible).toList();
     if (!demoted.isEmpty()) {
-      addLine(Kind.ROLES, "demoted as unresponsive: {}", PlainText.abbreviateList(demoted));
+      addLine(Kind.ROLES, "demoted as slow or unresponsive: {}", PlainText.abbreviateList(demoted));
     }
   }
 

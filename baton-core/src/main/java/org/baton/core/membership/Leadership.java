@@ -34,6 +34,7 @@ final class Leadership {
   private final Lanes lanes;
   private final HealthTable health;
   private final LagPolicy lagPolicy;
+  private final OverloadPolicy overloadPolicy;
   private final EvictionPolicy evictionPolicy;
   private final OperatorEviction operatorEviction;
   private final Admission admission;
@@ -56,6 +57,7 @@ final class Leadership {
     this.lanes = context.require(Lanes.SERVICE);
     this.health = health;
     this.lagPolicy = lagPolicy;
+    this.overloadPolicy = new OverloadPolicy(health);
     this.evictionPolicy = new EvictionPolicy(health, self);
     this.operatorEviction = new OperatorEviction(health);
     this.admission = admission;
@@ -105,6 +107,10 @@ final class Leadership {
         evictionPolicy.isOwnLinkFaulty(nowNanos)
             ? List.of(self.id())
             : health.listDemotionCandidates(roster);
+    if (demoted.isEmpty()) {
+      demoted =
+          overloadPolicy.selectDemotions(roster, membership.roles().demoted().size(), nowNanos);
+    }
     // Standbys and relays are scarce while many members are demoted.
     boolean urgent =
         roster.getCoordinators().size()
@@ -116,7 +122,8 @@ final class Leadership {
       HealthTable.Entry entry = requireNonNull(health.find(member.id()));
       if (entry.getFreshStatus(nowNanos) != null
           && nowNanos - entry.responsiveSinceNanos > delayNanos
-          && lagPolicy.canTakeRoles(entry, nowNanos)) {
+          && lagPolicy.canTakeRoles(entry, nowNanos)
+          && (urgent || !overloadPolicy.keepsDemoted(member))) {
         restored.add(member.id());
       }
     }

@@ -167,6 +167,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   @Override
   public void onExecuted(ExecutedSlot slot) {
     executedSlot = slot.getSlotIndex();
+    reporter.recordExecuted(executedSlot);
     if (!hasMajority) {
       updateMajority();
     }

@@ -11,6 +11,7 @@ import org.baton.spi.service.Round;
  * @param entryEpoch the epoch that admitted the member; it holds no slot of an earlier one
  * @param writtenPosition the last block of the member's own lane
  * @param ready the member has its application state and its modules
+ * @param overloaded the member's application keeps falling behind
  * @param multicastFailing the member's blocks or runs have lately moved by repair alone
  * @param suspectIds members that its failure detector suspects
  * @param downIds members whose address has refused it a connection
@@ -28,6 +29,7 @@ record Status(
     boolean ready,
     boolean leaving,
     boolean stalled,
+    boolean overloaded,
     boolean multicastFailing,
     List<Long> suspectIds,
     List<Long> downIds,

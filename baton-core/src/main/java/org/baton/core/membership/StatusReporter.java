@@ -57,6 +57,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final Channel<HealthMessage> channel;
   private final HealthTable health;
   private final Timer timer;
+  private final BacklogGauge backlogGauge = new BacklogGauge();
   private final MulticastGauge multicastGauge = new MulticastGauge();
   private final Set<Long> suspectIds = new LinkedHashSet<>();
   private @Nullable Roster roster;
@@ -123,6 +124,10 @@ final class StatusReporter implements FailureDetector.Events {
       recipients = membership.roles().coordinators();
       reportSoon();
     }
+  }
+
+  void recordExecuted(long slotIndex) {
+    backlogGauge.update(slotIndex, application.getConsumedSlot(), clock.getNanos());
   }
 
   void startLeaving() {
@@ -206,6 +211,7 @@ final class StatusReporter implements FailureDetector.Events {
         application.isRestored() && replacement.isRunningCurrentModules(),
         leaving,
         nowNanos - progress.lastProgressNanos() > STALL_NANOS,
+        backlogGauge.isOverloaded(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         listSuspectIds(current),
         health.listDownIds(),

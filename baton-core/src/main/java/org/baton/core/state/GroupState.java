@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.baton.api.Departure;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.spi.Roster;
 
 /**
  * What every member derives, identically, from the commands in the log.
@@ -24,6 +25,15 @@ public record GroupState(
       Peer founder, List<Departure> departures, Durability provisional) {
     Membership first = Membership.found(founder, provisional.record().epoch(), departures);
     return new GroupState(first, deployment, Optional.of(provisional));
+  }
+
+  public Roster createRoster(Peer self) {
+    return new Roster(
+        self,
+        membership.voters(),
+        membership.learners(),
+        membership.roles(),
+        durability.map(Durability::getArchiveMembers).orElse(List.of()));
   }
 
   public long getEpoch() {

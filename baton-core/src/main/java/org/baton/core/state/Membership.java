@@ -5,7 +5,6 @@ import java.util.Optional;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
-import org.baton.spi.Roster;
 
 /**
  * Who is in the group.
@@ -27,10 +26,6 @@ public record Membership(
         departures.subList(Math.max(departures.size() - MAX_DEPARTURES, 0), departures.size());
     return new Membership(
         epoch, members, List.of(), new Roles(members, List.of()), List.copyOf(recent));
-  }
-
-  public Roster createRoster(Peer self) {
-    return new Roster(self, voters, learners, roles);
   }
 
   public Optional<Departure> findDeparture(long memberId) {

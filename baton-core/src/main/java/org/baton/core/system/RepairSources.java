@@ -1,7 +1,8 @@
 package org.baton.core.system;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Randomness;
@@ -27,23 +28,28 @@ public final class RepairSources {
   private final Roster roster;
   private final Randomness randomness;
   private final boolean holdersAreLinked;
-  private final List<Peer> neighbors = new ArrayList<>();
+  private final List<Peer> neighbors;
 
   /** {@code holdersAreLinked} tells whether holders and origins already have a connection here. */
   public RepairSources(Roster roster, Randomness randomness, boolean holdersAreLinked) {
     this.holdersAreLinked = holdersAreLinked;
     this.roster = roster;
     this.randomness = randomness;
+    this.neighbors = listNeighbors(roster, 1).filter(this::isUsable).distinct().toList();
+  }
+
+  /**
+   * Lists the members that this one asks first if {@code direction} is 1, and those that ask it if
+   * -1.
+   */
+  public static Stream<Peer> listNeighbors(Roster roster, int direction) {
     List<Peer> voters = roster.getVoters();
     int selfRank = roster.getRank(roster.getSelf().id());
-    for (int i = 0; i < NEIGHBOR_COUNT; i++) {
-      // The distances change only when the size passes a power of two.
-      int distance = 1 + i + i * Integer.highestOneBit(voters.size()) / NEIGHBOR_COUNT;
-      Peer neighbor = voters.get((selfRank + distance) % voters.size());
-      if (isUsable(neighbor) && !neighbors.contains(neighbor)) {
-        neighbors.add(neighbor);
-      }
-    }
+    // The distances change only when the size passes a power of two.
+    return IntStream.range(0, NEIGHBOR_COUNT)
+        .map(i -> 1 + i + i * Integer.highestOneBit(voters.size()) / NEIGHBOR_COUNT)
+        .mapToObj(
+            distance -> voters.get(Math.floorMod(selfRank + direction * distance, voters.size())));
   }
 
   /**

@@ -64,6 +64,7 @@ class LagPolicyTest {
         false,
         false,
         false,
+        false,
         List.of(),
         List.of(),
         Optional.empty(),

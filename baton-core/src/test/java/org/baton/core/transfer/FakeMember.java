@@ -89,7 +89,7 @@ final class FakeMember implements Platform {
   }
 
   void notifyState(GroupState state) {
-    notifyGroup(events -> events.onState(state, state.membership().createRoster(self)));
+    notifyGroup(events -> events.onState(state, state.createRoster(self)));
   }
 
   long getCounter(String name) {

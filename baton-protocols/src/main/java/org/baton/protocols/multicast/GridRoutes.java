@@ -26,7 +26,7 @@ public final class GridRoutes implements Routes {
   private static final int WIDTH_STEP = 4;
 
   /**
-   * @param relays the member that serves each column: its own, or the next eligible one in the row
+   * @param relays the member that serves each column: its own, or another one of the row
    * @param members those that the row's relays serve
    */
   private record Row(List<Peer> relays, List<Peer> members) {}
@@ -77,13 +77,11 @@ public final class GridRoutes implements Routes {
   }
 
   private List<Peer> chooseRelays(List<Peer> range) {
+    List<Peer> eligible = range.stream().filter(roster::isEligible).toList();
     List<Peer> relays = new ArrayList<>();
     for (int column = 0; column < width; column++) {
-      int index = column;
-      while (!roster.isEligible(range.get(index % range.size()))) {
-        index++;
-      }
-      relays.add(range.get(index % range.size()));
+      boolean hasOwnRelay = column < range.size() && roster.isEligible(range.get(column));
+      relays.add(hasOwnRelay ? range.get(column) : eligible.get(column % eligible.size()));
     }
     return relays;
   }

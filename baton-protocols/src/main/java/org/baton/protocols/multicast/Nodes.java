@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
+import org.baton.protocols.Rosters;
 import org.baton.spi.Roster;
 
 /**
@@ -40,9 +41,7 @@ final class Nodes {
     eligibleByHost.forEach(
         (sharedMemoryId, eligible) -> {
           List<Peer> preferred =
-              eligible.stream()
-                  .filter(member -> !members.getCoordinators().contains(member))
-                  .toList();
+              eligible.stream().filter(member -> !Rosters.isBusy(members, member)).toList();
           List<Peer> selected = preferred.isEmpty() ? eligible : preferred;
           namesByHost.put(sharedMemoryId, selected.getFirst());
           servers.put(selected.getFirst(), selected);
@@ -58,7 +57,9 @@ final class Nodes {
     List<Peer> demoted = voters.stream().filter(voter -> !members.isEligible(voter)).toList();
     Roles roles = new Roles(members.getCoordinators(), demoted);
     return new Nodes(
-        new Roster(getNode.apply(members.getSelf()), voters, learners, roles), servers);
+        new Roster(
+            getNode.apply(members.getSelf()), voters, learners, roles, members.getArchiveMembers()),
+        servers);
   }
 
   /** Returns a roster with one member for each node. Its self is this member's node. */

@@ -20,7 +20,7 @@ import org.baton.spi.service.BlockId;
  * relays one lane to about as many children as there are lanes, so it sends about what it receives.
  */
 public final class StripedTreeRoutes implements Routes {
-  /** From this many voters on, the columns can spare the coordinators from relaying. */
+  /** From this many voters on, the columns can spare the members with other duties. */
   private static final int LARGE_VOTER_COUNT = 32;
 
   private record Lane(Peer root, List<Peer> ownChildren) {}
@@ -83,12 +83,14 @@ public final class StripedTreeRoutes implements Routes {
 
   private static Predicate<Peer> createRelayFilter(Roster roster) {
     List<Peer> voters = roster.getVoters();
-    boolean sparesCoordinators =
+    boolean sparesBusyMembers =
         voters.size() >= LARGE_VOTER_COUNT
-            && voters.stream().filter(roster::isEligible).count() > voters.size() / 4;
+            && voters.stream()
+                    .filter(voter -> roster.isEligible(voter) && !Rosters.isBusy(roster, voter))
+                    .count()
+                > voters.size() / 4;
     return member ->
-        roster.isEligible(member)
-            && !(sparesCoordinators && roster.getCoordinators().contains(member));
+        roster.isEligible(member) && !(sparesBusyMembers && Rosters.isBusy(roster, member));
   }
 
   @Override

@@ -23,7 +23,7 @@ public final class DetachedInstance {
   /** Throws what the constructor throws, or {@link IllegalArgumentException} for a parameter. */
   public static void construct(MemberConfig config, ModuleSpec spec, ModuleFactory factory) {
     Peer founder = new Peer(1, config.name(), config.host(), config.advertisedAddress());
-    Roster roster = GroupState.found(founder, config.modules()).membership().createRoster(founder);
+    Roster roster = GroupState.found(founder, config.modules()).createRoster(founder);
     Parameters parameters = new Parameters(spec.parameters());
     new ServiceStack(() -> 0)
         .install(
