@@ -61,6 +61,5 @@ measure heap blocks; that arithmetic decided it.
   its live instance, and it was delivered as a message. Probes now have sequence 0, which the filter
   always drops.
 
-## Not done
-
-Blocks are not compressed (the format has the field), and members of one host do not share a copy.
+Later additions: [compression](compression.md), [shared memory](shared-memory.md) and
+[routing around paused members](paused-members.md).

@@ -21,7 +21,7 @@ import org.baton.spi.service.BlockId;
  */
 public final class StripedTreeRoutes implements Routes {
   /** From this many voters on, the columns can spare the members with other duties. */
-  private static final int LARGE_VOTER_COUNT = 32;
+  private static final int LARGE_VOTER_COUNT = 36;
 
   private record Lane(Peer root, List<Peer> ownChildren) {}
 
