@@ -2,7 +2,9 @@ package org.baton.core.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Peer;
@@ -13,11 +15,14 @@ import org.baton.spi.Roster;
  * its whole subtree, and fall further behind itself.
  */
 final class OverloadPolicy {
-  /** The others take over the relaying, so at most one voter in this many is demoted. */
-  private static final int VOTERS_PER_DEMOTION = 12;
+  /** The others take over the relaying, so only one voter in this many is demoted. */
+  private static final int VOTERS_PER_DEMOTION = 8;
 
   /** Long, because the demotion itself ends the overload. */
   private static final long MIN_DEMOTION_NANOS = SECONDS.toNanos(120);
+
+  /** Spreads the demotions over time, so that they go to the members that stay slowest. */
+  private static final int CHANGES_PER_BUDGET = 6;
 
   private static final long CHANGE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
@@ -36,16 +41,21 @@ final class OverloadPolicy {
     }
     lastChangeNanos = nowNanos;
     demotionNanos.values().removeIf(nanos -> nowNanos - nanos > MIN_DEMOTION_NANOS);
-    List<Long> overloadedIds =
-        health.listIds(
-            entry -> {
-              Status status = entry.getFreshStatus(nowNanos);
-              return status != null && status.overloaded() && roster.isEligible(entry.peer);
-            });
+    Map<Long, Long> backlogs = new LinkedHashMap<>();
+    for (HealthTable.Entry entry : health.getEntries()) {
+      Status status = entry.getFreshStatus(nowNanos);
+      if (status != null && status.overloaded() && roster.isEligible(entry.peer)) {
+        backlogs.put(entry.peer.id(), status.executedSlot() - status.consumedSlot());
+      }
+    }
     int voterCount = roster.getVoters().size();
-    int budget =
-        3 * overloadedIds.size() > voterCount ? 0 : voterCount / VOTERS_PER_DEMOTION - demotedCount;
-    List<Long> selectedIds = overloadedIds.subList(0, Math.clamp(budget, 0, overloadedIds.size()));
+    int budget = 2 * backlogs.size() > voterCount ? 0 : voterCount / VOTERS_PER_DEMOTION;
+    List<Long> selectedIds =
+        backlogs.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .limit(Math.clamp(budget - demotedCount, 0, Math.ceilDiv(budget, CHANGES_PER_BUDGET)))
+            .map(Map.Entry::getKey)
+            .toList();
     selectedIds.forEach(id -> demotionNanos.put(id, nowNanos));
     return selectedIds;
   }
