@@ -21,6 +21,10 @@ import org.baton.spi.Roster;
 final class StripeTree {
   private static final int MIN_FAN_OUT = 4;
 
+  /** A writer then has so many senders that it leaves the fan-out to its only child. */
+  private static final int MIN_RELAYS_FOR_SEPARATE_WRITER = 16;
+
+  private final Peer writer;
   private final List<Peer> column;
   private final int maxChildCount;
 
@@ -29,16 +33,21 @@ final class StripeTree {
 
   /**
    * @param column the voters whose rank modulo {@code width} is equal, in rank order
-   * @param relays the members of {@code column} that may have children; not empty
+   * @param candidates the members of {@code column} that may have children; not empty
    */
-  StripeTree(Roster roster, int width, List<Peer> column, List<Peer> relays) {
+  StripeTree(Roster roster, int width, List<Peer> column, List<Peer> candidates) {
+    this.writer = Rosters.chooseWriter(roster, candidates);
+    List<Peer> relays =
+        candidates.size() < MIN_RELAYS_FOR_SEPARATE_WRITER
+            ? candidates
+            : Rosters.exclude(candidates, writer.id());
     List<Peer> members = roster.getMembers();
     int fanOut = Math.max(width, MIN_FAN_OUT);
     this.maxChildCount = Math.max(fanOut, Math.ceilDiv(members.size() - 1, relays.size()) + 1);
     this.column = new ArrayList<>(column);
     Collections.swap(this.column, 0, column.indexOf(Rosters.chooseWriter(roster, relays)));
 
-    children.put(getRoot(), new ArrayList<>());
+    children.put(this.column.getFirst(), new ArrayList<>());
     Set<Peer> relaySet = new HashSet<>(relays);
     for (int row = 1; row < column.size(); row++) {
       Peer member = this.column.get(row);
@@ -52,18 +61,21 @@ final class StripeTree {
     List<Integer> displacedRanks = new ArrayList<>();
     for (int rank = 0; rank < members.size(); rank++) {
       Peer member = members.get(rank);
-      if (!relaySet.contains(member) && !tryAttach(rank / width, member)) {
+      if (!member.equals(writer)
+          && !relaySet.contains(member)
+          && !tryAttach(rank / width, member)) {
         displacedRanks.add(rank);
       }
     }
     for (int rank : displacedRanks) {
       attachFrom(rank + 1, members.get(rank));
     }
+    children.putIfAbsent(writer, List.of(this.column.getFirst()));
   }
 
   /** Returns the lane's writer. */
   Peer getRoot() {
-    return column.getFirst();
+    return writer;
   }
 
   List<Peer> getChildren(Peer parent) {
