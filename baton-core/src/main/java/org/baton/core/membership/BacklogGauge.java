@@ -14,15 +14,25 @@ final class BacklogGauge {
   /** More than a garbage collection or a snapshot causes. */
   private static final int MAX_LATE_SLOTS_PER_WINDOW = 10;
 
+  /** Long, because the demotion itself ends the backlog. */
+  private static final long MIN_DEMOTION_NANOS = SECONDS.toNanos(120);
+
+  private long demotionEndNanos = Long.MIN_VALUE;
   private long probeSlot;
   private long probeNanos;
   private long windowStartNanos;
   private int lateSlotCount;
   private int lateWindowCount;
 
-  /** One late window may be the catch-up after a pause. */
-  boolean isOverloaded() {
-    return lateWindowCount >= 2;
+  boolean isOverloaded(long nowNanos) {
+    return isLate() || nowNanos < demotionEndNanos;
+  }
+
+  /** Keeps this member demoted for a while, if its backlog was the cause. */
+  void recordDemotion(long nowNanos) {
+    if (isLate()) {
+      demotionEndNanos = nowNanos + MIN_DEMOTION_NANOS;
+    }
   }
 
   /** Follows one slot at a time until the application has consumed it. */
@@ -38,5 +48,10 @@ final class BacklogGauge {
       lateSlotCount = 0;
       windowStartNanos = nowNanos;
     }
+  }
+
+  /** One late window may be the catch-up after a pause. */
+  private boolean isLate() {
+    return lateWindowCount >= 2;
   }
 }

@@ -123,7 +123,7 @@ final class Leadership {
       if (entry.getFreshStatus(nowNanos) != null
           && nowNanos - entry.responsiveSinceNanos > delayNanos
           && lagPolicy.canTakeRoles(entry, nowNanos)
-          && (urgent || !overloadPolicy.keepsDemoted(member))) {
+          && (urgent || !requireNonNull(entry.status).overloaded())) {
         restored.add(member.id());
       }
     }

@@ -3,11 +3,9 @@ package org.baton.core.membership;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.baton.api.Peer;
 import org.baton.spi.Roster;
 
 /**
@@ -18,16 +16,13 @@ final class OverloadPolicy {
   /** The others take over the relaying, so only one voter in this many is demoted. */
   private static final int VOTERS_PER_DEMOTION = 8;
 
-  /** Long, because the demotion itself ends the overload. */
-  private static final long MIN_DEMOTION_NANOS = SECONDS.toNanos(120);
-
   /** Spreads the demotions over time, so that they go to the members that stay slowest. */
   private static final int CHANGES_PER_BUDGET = 6;
 
   private static final long CHANGE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final HealthTable health;
-  private final Map<Long, Long> demotionNanos = new HashMap<>();
+
   private long lastChangeNanos;
 
   OverloadPolicy(HealthTable health) {
@@ -40,7 +35,7 @@ final class OverloadPolicy {
       return List.of();
     }
     lastChangeNanos = nowNanos;
-    demotionNanos.values().removeIf(nanos -> nowNanos - nanos > MIN_DEMOTION_NANOS);
+
     Map<Long, Long> backlogs = new LinkedHashMap<>();
     for (HealthTable.Entry entry : health.getEntries()) {
       Status status = entry.getFreshStatus(nowNanos);
@@ -50,17 +45,10 @@ final class OverloadPolicy {
     }
     int voterCount = roster.getVoters().size();
     int budget = 2 * backlogs.size() > voterCount ? 0 : voterCount / VOTERS_PER_DEMOTION;
-    List<Long> selectedIds =
-        backlogs.entrySet().stream()
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .limit(Math.clamp(budget - demotedCount, 0, Math.ceilDiv(budget, CHANGES_PER_BUDGET)))
-            .map(Map.Entry::getKey)
-            .toList();
-    selectedIds.forEach(id -> demotionNanos.put(id, nowNanos));
-    return selectedIds;
-  }
-
-  boolean keepsDemoted(Peer member) {
-    return demotionNanos.containsKey(member.id());
+    return backlogs.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .limit(Math.clamp(budget - demotedCount, 0, Math.ceilDiv(budget, CHANGES_PER_BUDGET)))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

@@ -105,6 +105,10 @@ final class StatusReporter implements FailureDetector.Events {
     if (roster == null) {
       entryEpoch = state.getEpoch();
     }
+    Peer self = newRoster.getSelf();
+    if (roster != null && roster.isEligible(self) && !newRoster.isEligible(self)) {
+      backlogGauge.recordDemotion(clock.getNanos());
+    }
     roster = newRoster;
     intervalNanos = getIntervalNanos(newRoster);
     epoch = state.getEpoch();
@@ -211,7 +215,7 @@ final class StatusReporter implements FailureDetector.Events {
         application.isRestored() && replacement.isRunningCurrentModules(),
         leaving,
         nowNanos - progress.lastProgressNanos() > STALL_NANOS,
-        backlogGauge.isOverloaded(),
+        backlogGauge.isOverloaded(nowNanos),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         listSuspectIds(current),
         health.listDownIds(),
