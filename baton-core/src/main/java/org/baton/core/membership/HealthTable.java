@@ -280,10 +280,13 @@ final class HealthTable {
     }
   }
 
-  /** Pings a member that the group is waiting for, before any detector suspects it. */
+  /** Pings a silent member that the group is waiting for, before any detector suspects it. */
   void verifyResponsive(long memberId) {
     Entry entry = entries.get(memberId);
-    if (entry != null) {
+    if (entry != null
+        && entry.firstUnansweredPingNanos == NONE
+        && clock.getNanos() - entry.lastHeardNanos > pingTimeout.getNanos()) {
+      entry.lastPingNanos = NONE;
       ping(entry);
     }
   }

@@ -27,11 +27,6 @@ final class ProposalPacer implements TotalOrder {
   /** Every slot costs every member a few messages, so the default interval grows with the group. */
   private static final int INTERVAL_MICROS_PER_MEMBER = 15;
 
-  /**
-   * With one slot at a time, each carries its predecessor's decision, which relieves the proposer.
-   */
-  private static final int MIN_MEMBERS_FOR_SINGLE_SLOT = 36;
-
   private final int window;
   private final long intervalNanos;
   private final Supplier<Peer> nextProposer;
@@ -50,10 +45,11 @@ final class ProposalPacer implements TotalOrder {
       ModuleContext context,
       Roster roster,
       Parameters parameters,
+      int defaultWindow,
       Supplier<Peer> nextProposer,
       VoteLog.Relay relay) {
     int defaultIntervalMicros = INTERVAL_MICROS_PER_MEMBER * roster.getMembers().size();
-    int defaultWindow = roster.getMembers().size() < MIN_MEMBERS_FOR_SINGLE_SLOT ? 2 : 1;
+
     this.window = parameters.getInt("window", defaultWindow, 1, 16);
     this.intervalNanos =
         MICROSECONDS.toNanos(parameters.getInt("interval_us", defaultIntervalMicros, 0, 100_000));

@@ -32,6 +32,9 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
   /** Tells the other coordinators that the sender could take the turn after this slot. */
   record Ready(long slotIndex) {}
 
+  /** A second slot passes one that waits for a paused relay. */
+  private static final int WINDOW = 2;
+
   private final Peer self;
   private final List<Peer> voters;
   private final List<Peer> coordinators;
@@ -67,7 +70,8 @@ public final class RotatingSequencer implements ProtocolModule, VoteLog.Events {
 
     this.log = context.require(VoteLog.SERVICE);
     this.pacer =
-        new ProposalPacer(context, roster, parameters, this::chooseNextProposer, this::onSlot);
+        new ProposalPacer(
+            context, roster, parameters, WINDOW, this::chooseNextProposer, this::onSlot);
     this.ownVoteReporter = new VoteReporter(context, roster, List.of(self));
     this.groupVoteReporter = new VoteReporter(context, roster, groupMembers);
     this.decisionSender = new DecisionSender(context);

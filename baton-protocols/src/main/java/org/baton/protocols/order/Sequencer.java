@@ -29,6 +29,11 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
   /** A relay's sign of life for a slot that was decided without its vote. */
   record Acknowledgement(long slotIndex) implements Message {}
 
+  /**
+   * With one slot at a time, each carries its predecessor's decision, which relieves the proposer.
+   */
+  private static final int MIN_MEMBERS_FOR_SINGLE_SLOT = 36;
+
   private final Peer self;
   private final List<Peer> coordinators;
   private final List<Peer> firstHops;
@@ -62,7 +67,9 @@ public final class Sequencer implements ProtocolModule, VoteLog.Events {
     this.firstHops = Rosters.exclude(groups.getFirstHops(0), self.id());
 
     this.log = context.require(VoteLog.SERVICE);
-    this.pacer = new ProposalPacer(context, roster, parameters, () -> sequencer, this::onSlot);
+    int window = roster.getMembers().size() < MIN_MEMBERS_FOR_SINGLE_SLOT ? 2 : 1;
+    this.pacer =
+        new ProposalPacer(context, roster, parameters, window, () -> sequencer, this::onSlot);
     this.voteReporter = new VoteReporter(context, roster, subtree);
     this.decisionSender = new DecisionSender(context);
     this.relayMonitor =
