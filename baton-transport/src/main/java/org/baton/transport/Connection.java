@@ -40,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private @Nullable FrameEncoder encoder;
   private long idleSinceNanos = establishedAtNanos;
+  private long bytesUntilKeyLimit = Long.MAX_VALUE;
   private boolean used = true;
   private boolean closing;
   private boolean aborted;
@@ -69,11 +70,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Replaces the handshake's general I/O path with one that allocates and copies less. */
-  void takeOverStream(SharedBuffers buffers) {
+  void takeOverStream(SharedBuffers buffers, long maxBytesPerTlsKey) {
     if (!channel.isActive()) {
       return;
     }
     boolean usesTls = channel.pipeline().get(SslHandler.class) != null;
+    bytesUntilKeyLimit = usesTls ? maxBytesPerTlsKey : Long.MAX_VALUE;
     ReadBufferSelector reads = channel.config().getRecvByteBufAllocator();
     reads.setMode(usesTls ? ReadBufferSelector.Mode.CIPHERTEXT : ReadBufferSelector.Mode.PLAINTEXT);
     ByteSink sink =
@@ -84,7 +86,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void writeFrames(SendQueue queue) {
     used = true;
-    writeStream(output -> queue.drainTo(output, channel));
+    writeStream(output -> bytesUntilKeyLimit -= queue.drainTo(output, channel));
+    if (bytesUntilKeyLimit <= 0) {
+      sendCloseNotice(); // The next frame opens a connection with new keys.
+    }
   }
 
   private void writeStream(StreamWrite write) {

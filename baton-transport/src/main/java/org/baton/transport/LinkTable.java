@@ -167,7 +167,8 @@ final class LinkTable {
     var connection = new Connection(channel, remote, priority, events, counters);
     channel.pipeline().addLast(connection);
     // Not now, because the TLS handler is still reading the handshake.
-    loop.execute(() -> connection.takeOverStream(setup.buffers));
+    loop.execute(
+        () -> connection.takeOverStream(setup.buffers, setup.settings.maxBytesPerTlsKey()));
     connections.add(connection);
     counters.add(Counter.CONNECTIONS_ESTABLISHED, 1);
     counters.add(Counter.OPEN_CONNECTIONS, 1);

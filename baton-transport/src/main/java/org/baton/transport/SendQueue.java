@@ -68,11 +68,13 @@ final class SendQueue {
     }
   }
 
-  /** Writes frames until the socket of {@code channel} is full. */
-  void drainTo(FrameEncoder encoder, Channel channel) throws IOException {
+  /** Writes frames until the socket of {@code channel} is full, and returns their byte count. */
+  long drainTo(FrameEncoder encoder, Channel channel) throws IOException {
+    long byteCount = 0;
     while (!frames.isEmpty() && channel.isWritable()) {
       Frame frame = removeFrame(Counter.FRAMES_SENT);
       counters.add(Counter.BYTES_SENT, frame.byteCount());
+      byteCount += frame.byteCount();
       try {
         encoder.writeFrame(frame.header(), frame.body());
       } finally {
@@ -80,6 +82,7 @@ final class SendQueue {
       }
     }
     encoder.flushBatch();
+    return byteCount;
   }
 
   void discardAll() {

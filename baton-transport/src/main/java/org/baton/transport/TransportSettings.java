@@ -11,12 +11,14 @@ import java.util.List;
  * The parts of the transport that tests replace.
  *
  * @param idleTimeout how long a connection stays open without a frame in either direction
+ * @param maxBytesPerTlsKey how much is sent on a TLS connection before a new one replaces it
  */
 record TransportSettings(
     SocketBackend backend,
     ByteBufAllocator allocator,
     NameResolver resolver,
     Duration idleTimeout,
+    long maxBytesPerTlsKey,
     QueueLimits controlLimits,
     QueueLimits bulkLimits) {
 
@@ -38,6 +40,8 @@ record TransportSettings(
         ALLOCATOR,
         host -> List.of(InetAddress.getAllByName(host)),
         Duration.ofMinutes(1),
+        // RFC 8446, section 5.5, allows 2^38.5 bytes, and BoringSSL never starts a key update.
+        1L << 37,
         new QueueLimits(16 << 20, 256 << 20),
         // A relayed body counts once per destination, but occupies memory once.
         new QueueLimits(256 << 20, 2L << 30));

@@ -29,6 +29,7 @@ final class TestCluster implements AutoCloseable {
   SocketBackend backend = SocketBackend.selectAvailable();
   NameResolver resolver = host -> List.of(InetAddress.ofLiteral(host));
   Duration idleTimeout = TransportSettings.createDefaults().idleTimeout();
+  long maxBytesPerTlsKey = TransportSettings.createDefaults().maxBytesPerTlsKey();
   QueueLimits bulkLimits = TransportSettings.createDefaults().bulkLimits();
   Optional<Credentials> credentials = Optional.empty();
   String group = GROUP;
@@ -47,7 +48,13 @@ final class TestCluster implements AutoCloseable {
         new TcpNetwork(
             config.build(),
             new TransportSettings(
-                backend, allocator, resolver, idleTimeout, controlLimits, bulkLimits));
+                backend,
+                allocator,
+                resolver,
+                idleTimeout,
+                maxBytesPerTlsKey,
+                controlLimits,
+                bulkLimits));
     long id = ProcessHandle.current().pid() << 16 | nodes.size();
     String host = bindAddress.substring(0, bindAddress.lastIndexOf(':'));
     nodes.add(

@@ -52,6 +52,22 @@ class TlsTest {
   }
 
   @Test
+  void replacesConnectionAtKeyUsageLimitWithoutLosingFrames() {
+    cluster.maxBytesPerTlsKey = 1 << 20;
+    TestNode client = addNode(member);
+    for (int frameCount = 1; frameCount <= 40; frameCount++) {
+      client.sendBulk(server.peer, new byte[1], new byte[64 << 10]);
+      int expectedCount = frameCount;
+      cluster.pollUntil(() -> server.frames.size() == expectedCount);
+    }
+
+    assertThat(client.getCounter("connections_established")).isEqualTo(3);
+    assertThat(client.getCounter("connections_lost")).isZero();
+    assertThat(server.getCounter("connections_lost")).isZero();
+    cluster.pollUntil(() -> client.getCounter("open_connections") == 1);
+  }
+
+  @Test
   void refusesTls12() {
     assertServerRefuses(member, "TLSv1.2", Purpose.CONTROL, "");
   }
