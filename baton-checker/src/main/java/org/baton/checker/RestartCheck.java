@@ -111,7 +111,9 @@ final class RestartCheck {
     }
   }
 
-  /** Tells whether {@code member} restored a snapshot while a member of {@code view} still ran. */
+  /**
+   * Tells whether {@code member} may have been promoted while a member of {@code view} still ran.
+   */
   private boolean isJoinerAfter(Incarnation member, GroupView view) {
     long endNanos =
         timeline.getMembers().stream()
@@ -126,6 +128,7 @@ final class RestartCheck {
             .getHistory()
             .findFirst(HistoryEvent.Restored.class)
             .filter(restored -> restored.timeNanos() < endNanos)
+            .filter(restored -> timeline.mayBeUnannouncedVoter(member, restored.timeNanos()))
             .isPresent();
   }
 

@@ -216,6 +216,10 @@ public final class Timeline {
                 0));
   }
 
+  boolean mayBeUnannouncedVoter(Incarnation joiner, long timeNanos) {
+    return transitions.listJoiners(timeNanos).contains(joiner.getId());
+  }
+
   private boolean mayLackMajority(Incarnation member, long timeNanos) {
     return findViewAt(timeNanos)
         .flatMap(

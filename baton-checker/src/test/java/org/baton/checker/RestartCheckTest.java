@@ -135,6 +135,22 @@ class RestartCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void joinerThatWasNeverPromotedDoesNotCountTowardsTheRestartMajority() {
+    for (int memberIndex = 5; memberIndex <= 6; memberIndex++) {
+      group.restore(group.startMember(memberIndex), group.lastIndex);
+    }
+    group.advance(1);
+    group.kill(5, 6);
+    group.runTraffic(3000, 1);
+    writeArchive();
+    losePower();
+    group.startMember(5);
+    group.startMember(6);
+    restartFromDisk(2, false);
+    assertViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
   void recoveredPrefixMustKeepItsOrder() {
     deliverUnaccepted();
     Collections.reverse(archive);
