@@ -53,7 +53,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Timer trialPollTimer;
   private final BlockRepair repair;
   private final RepairLimiter repairLimiter = new RepairLimiter();
-  private final boolean repairEnabled;
+  private final boolean isLive;
   private final Counters.Counter repairedBlocks;
   private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
   private final Set<Lane> lanesWithUnorderedBlocks = new LinkedHashSet<>();
@@ -62,8 +62,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private long storedBytes;
   private long retainedBytes;
 
-  /** A trial disables repair, which would hide the faults that the trial looks for. */
-  public BlockStoreModule(ModuleContext context, LocalMember local, boolean repairEnabled) {
+  /**
+   * {@code isLive} is false for a trial's store. That store evicts no shared memory and repairs no
+   * block, because a repair would hide the faults that the trial looks for.
+   */
+  public BlockStoreModule(ModuleContext context, LocalMember local, boolean isLive) {
     this.context = context;
     this.self = local.self();
     this.allocator = local.platform().getNetwork().getAllocator();
@@ -79,7 +82,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         new SharedBlocks(context, local, channel.getModuleId(), this::onFound, announcements);
     this.trialPollTimer = new Timer(context, this::pollAllLanes);
     this.repair = new BlockRepair(context, shared::getRepairDelayFactor, this::onRepairRequest);
-    this.repairEnabled = repairEnabled;
+    this.isLive = isLive;
     this.repairedBlocks = local.counters().register("blocks_repaired");
     context.provide(BlockStore.SERVICE, this);
     context.provide(Lanes.SERVICE, this);
@@ -147,7 +150,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     repair.updateRoster(roster);
     shared.updateRoster(roster);
     announcer.updateRoster(roster);
-    if (!repairEnabled && !shared.getReaders().isEmpty()) {
+    if (isLive) {
+      shared.startEviction();
+    } else if (!shared.getReaders().isEmpty()) {
       trialPollTimer.schedule(TRIAL_POLL_NANOS);
     }
   }
@@ -354,7 +359,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   private void watchGap(Lane lane, long holderId) {
-    if (repairEnabled) {
+    if (isLive) {
       repair.watch(lane, holderId);
     }
   }

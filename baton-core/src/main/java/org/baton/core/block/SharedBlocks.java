@@ -31,7 +31,6 @@ final class SharedBlocks {
   private static final long MIN_POLL_NANOS = MILLISECONDS.toNanos(1);
   private static final long MAX_POLL_NANOS = MILLISECONDS.toNanos(16);
   private static final long ACTIVITY_TIMEOUT_NANOS = SECONDS.toNanos(5);
-  private static final long EVICTION_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   /** Takes ownership of a block that was found. */
   interface Receiver {
@@ -89,6 +88,12 @@ final class SharedBlocks {
       hostRank = hostMembers.indexOf(self);
       readers = hostMembers.stream().filter(member -> !member.equals(self)).toList();
       coordinators = readers.stream().filter(roster.getCoordinators()::contains).toList();
+    }
+  }
+
+  /** Starts the periodic eviction, which only one store of a member may run. Idempotent. */
+  void startEviction() {
+    if (memory != null) {
       evictionTimer.scheduleIfIdle(0);
     }
   }
@@ -193,6 +198,6 @@ final class SharedBlocks {
 
   private void evictUnchanged() {
     requireNonNull(memory).evictUnchanged();
-    evictionTimer.schedule(EVICTION_INTERVAL_NANOS);
+    evictionTimer.schedule(SharedMemory.EVICTION_INTERVAL.toNanos());
   }
 }

@@ -2,6 +2,7 @@ package org.baton.core.platform;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.baton.spi.service.BlockId;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * another member. Only the protocol thread calls it; any thread may release a buffer.
  */
 public interface SharedMemory {
+  /** The minimum time between a member's calls of {@link #evictUnchanged}. */
+  Duration EVICTION_INTERVAL = Duration.ofSeconds(10);
+
   /** Equal keys must name equal bytes. */
   record Key(long namespace, BlockId block) {}
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.baton.core.platform.SharedMemory;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,10 @@ final class HostMemory {
   }
 
   /** A process gets copies from its own {@code allocator}, which detects leaks and late reads. */
-  SharedMemory attach(ByteBufAllocator allocator) {
+  SharedMemory attach(ByteBufAllocator allocator, LongSupplier clock) {
     return new SharedMemory() {
       private long previousWriteCount;
+      private long nextEvictionNanos = Long.MIN_VALUE;
 
       @Override
       public @Nullable ByteBuf publish(Key key, int byteCount, Consumer<ByteBuffer> writer) {
@@ -55,6 +57,10 @@ final class HostMemory {
 
       @Override
       public void evictUnchanged() {
+        if (clock.getAsLong() < nextEvictionNanos) {
+          throw new IllegalStateException("evictUnchanged was called twice in EVICTION_INTERVAL");
+        }
+        nextEvictionNanos = clock.getAsLong() + EVICTION_INTERVAL.toNanos();
         entries.values().removeIf(entry -> entry.writeIndex() <= previousWriteCount);
         previousWriteCount = writeCount;
       }

@@ -50,6 +50,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final SerialExecutor deliveryThread;
   private final SerialExecutor resultThread;
   private final SerialExecutor backgroundThread;
+  private @Nullable SharedMemory sharedMemory;
   private @Nullable StackMember member;
   private long inboxBytes;
   private long wakeupNanos = NEVER;
@@ -333,9 +334,10 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public Optional<SharedMemory> getSharedMemory() {
-    return self.sharedMemoryId() == 0
-        ? Optional.empty()
-        : Optional.of(world.getHostMemory(self.sharedMemoryId()).attach(allocator));
+    if (sharedMemory == null && self.sharedMemoryId() != 0) {
+      sharedMemory = world.getHostMemory(self.sharedMemoryId()).attach(allocator, this::nanoTime);
+    }
+    return Optional.ofNullable(sharedMemory);
   }
 
   @Override
