@@ -237,12 +237,12 @@ final class RestartTest {
   @Test
   void survivorOffersItsOldArchiveForARestartAfterANewOneHasFailed() {
     runScript(
-        2,
+        3,
         cluster -> {
           List<SimulatedMember> members = listArchiving(cluster);
           cluster.getFaults().fillDisk(members.getFirst(), 0, Duration.ofSeconds(5));
           cluster.runFor(Duration.ofSeconds(4));
-          losePower(cluster, members.subList(1, 2));
+          losePower(cluster, members.subList(1, 3));
           SimulatedMember restarted = restart(cluster, members.subList(1, 2)).getFirst();
           awaitCondition(cluster, restarted::isActive, TIMEOUT);
         });
