@@ -68,6 +68,7 @@ final class HealthTable {
     long responsiveSinceNanos;
     long firstUnansweredPingNanos = NONE;
     long lastPingNanos = NONE;
+    long answerNanos = NONE;
     boolean unresponsive;
     boolean down;
     final Set<Peer> accusers = new LinkedHashSet<>();
@@ -268,6 +269,9 @@ final class HealthTable {
       }
       entry.status = status;
       entry.statusNanos = clock.getNanos();
+      if (entry.answerNanos < entry.firstUnansweredPingNanos) {
+        entry.answerNanos = entry.statusNanos;
+      }
     }
   }
 
@@ -373,7 +377,7 @@ final class HealthTable {
         && entry.lastHeardNanos >= 0) {
       // A busy member's last frame is up to a whole refresh interval later than its answer.
       long answerNanos =
-          entry.statusNanos >= entry.firstUnansweredPingNanos ? entry.statusNanos : heardNanos;
+          entry.answerNanos >= entry.firstUnansweredPingNanos ? entry.answerNanos : heardNanos;
       pingTimeout.raiseTo(RESPONSE_TIME_FACTOR * (answerNanos - entry.firstUnansweredPingNanos));
     }
     if (entry.unresponsive) {
