@@ -12,7 +12,10 @@ public interface Message {
   /** The sender's own sequence number, counted from 1. */
   long sequence();
 
-  /** A read-only buffer whose remaining bytes are the payload. */
+  /**
+   * A read-only buffer whose remaining bytes are the payload. Its memory is reused or unmapped
+   * after the callback, so a later read may crash the JVM.
+   */
   ByteBuffer payload();
 
   /**
