@@ -1,10 +1,8 @@
 package org.baton.core.block;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,9 +32,6 @@ final class BlockRepair {
   private static final int MAX_REQUESTS_PER_LANE = 16;
   private static final int MAX_SCAN_LENGTH = 1024;
   private static final int LATE_RETRY_FACTOR = 4;
-  private static final int MAX_REDRAW_COUNT = 4;
-
-  private static final long NEIGHBOR_SILENCE_NANOS = MILLISECONDS.toNanos(800);
 
   /** A request without sequences is the answer of a member that has none of the blocks. */
   record Request(long writerId, List<Long> sequences) {}
@@ -63,10 +58,8 @@ final class BlockRepair {
   private final Timer timer;
   private final AdaptiveTimeout timeout;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
-  private final Map<Peer, Long> firstUnansweredNanos = new HashMap<>();
   private @Nullable Roster roster;
   private @Nullable RepairSources sources;
-  private long unansweredSinceNanos = Long.MIN_VALUE;
 
   /** {@code delayFactor} multiplies the timeout. */
   BlockRepair(
@@ -82,8 +75,6 @@ final class BlockRepair {
 
   void updateRoster(Roster roster) {
     this.roster = roster;
-    firstUnansweredNanos.clear();
-    unansweredSinceNanos = Long.MIN_VALUE;
     sources = new RepairSources(roster, randomness, false);
     timeout.setMemberCount(roster.getMembers().size());
   }
@@ -153,7 +144,11 @@ final class BlockRepair {
         if (sourceAnsweredAll) {
           gap.attempt = 0;
         }
-        gap.source = selectSource(gap, nowNanos);
+        Peer holder = requireNonNull(roster).findMember(gap.holderId);
+        gap.source =
+            requireNonNull(sources)
+                .selectResponsive(
+                    gap.attempt++, holder, gap.lane.getWriterId(), transport, nowNanos);
         gap.requestedSequences.clear();
         requestMissingBlocks(gap);
         postpone(gap);
@@ -163,32 +158,6 @@ final class BlockRepair {
     if (!gaps.isEmpty()) {
       timer.schedule(nextDelayNanos);
     }
-  }
-
-  private Peer selectSource(Gap gap, long nowNanos) {
-    RepairSources candidates = requireNonNull(sources);
-    int attempt = gap.attempt++;
-    if (unansweredSinceNanos <= candidates.getNeighborsHeardNanos(transport)) {
-      unansweredSinceNanos = nowNanos;
-    } else if (attempt > 0 && nowNanos - unansweredSinceNanos > NEIGHBOR_SILENCE_NANOS) {
-      return candidates.selectAnyVoter();
-    }
-    Peer holder = requireNonNull(roster).findMember(gap.holderId);
-    Peer source;
-    int redrawCount = 0;
-    do {
-      source = candidates.select(attempt, holder, gap.lane.getWriterId());
-    } while (isSilent(source, nowNanos) && redrawCount++ < MAX_REDRAW_COUNT);
-    firstUnansweredNanos.putIfAbsent(source, nowNanos);
-    return source;
-  }
-
-  /** A running member answers every request, even if it has none of the blocks. */
-  private boolean isSilent(Peer source, long nowNanos) {
-    Long requestNanos =
-        firstUnansweredNanos.computeIfPresent(
-            source, (_, nanos) -> transport.getLastHeardNanos(source) < nanos ? nanos : null);
-    return requestNanos != null && nowNanos - requestNanos > NEIGHBOR_SILENCE_NANOS;
   }
 
   private void requestMissingBlocks(Gap gap) {

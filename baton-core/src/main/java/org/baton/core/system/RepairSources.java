@@ -1,6 +1,10 @@
 package org.baton.core.system;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RepairSources {
   private static final int NEIGHBOR_COUNT = 4;
+  private static final int MAX_REDRAW_COUNT = 4;
+  private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(800);
 
   /** About this many members ask beyond their links in one attempt. */
   private static final int UNLINKED_REQUESTER_COUNT = 32;
@@ -29,6 +35,8 @@ public final class RepairSources {
   private final Randomness randomness;
   private final boolean holdersAreLinked;
   private final List<Peer> neighbors;
+  private final Map<Peer, Long> firstUnansweredNanos = new HashMap<>();
+  private long unansweredSinceNanos = Long.MIN_VALUE;
 
   /** {@code holdersAreLinked} tells whether holders and origins already have a connection here. */
   public RepairSources(Roster roster, Randomness randomness, boolean holdersAreLinked) {
@@ -73,14 +81,34 @@ public final class RepairSources {
     return source;
   }
 
-  /** Returns when a neighbor was last heard, or a large negative time if there is none. */
-  public long getNeighborsHeardNanos(Transport transport) {
-    return neighbors.stream().mapToLong(transport::getLastHeardNanos).max().orElse(Long.MIN_VALUE);
+  /**
+   * Like {@link #select}, but avoids members that have been silent since an earlier selection. The
+   * caller must send the result a request that every running member answers.
+   */
+  public Peer selectResponsive(
+      int attempt, @Nullable Peer holder, long originId, Transport transport, long nowNanos) {
+    long neighborsHeardNanos =
+        neighbors.stream().mapToLong(transport::getLastHeardNanos).max().orElse(Long.MIN_VALUE);
+    if (unansweredSinceNanos <= neighborsHeardNanos) {
+      unansweredSinceNanos = nowNanos;
+    } else if (attempt > 0 && nowNanos - unansweredSinceNanos > SILENCE_TIMEOUT_NANOS) {
+      // All neighbors have failed, and the learners may be the only voters by now.
+      return pickRandom(roster.getMembers());
+    }
+    Peer source;
+    int redrawCount = 0;
+    do {
+      source = select(attempt, holder, originId);
+    } while (isSilent(source, transport, nowNanos) && redrawCount++ < MAX_REDRAW_COUNT);
+    firstUnansweredNanos.putIfAbsent(source, nowNanos);
+    return source;
   }
 
-  /** For a member whose neighbors have all failed. Its learners may be the only voters by now. */
-  public Peer selectAnyVoter() {
-    return pickRandom(roster.getMembers());
+  private boolean isSilent(Peer source, Transport transport, long nowNanos) {
+    Long requestNanos =
+        firstUnansweredNanos.computeIfPresent(
+            source, (_, nanos) -> transport.getLastHeardNanos(source) < nanos ? nanos : null);
+    return requestNanos != null && nowNanos - requestNanos > SILENCE_TIMEOUT_NANOS;
   }
 
   private boolean isUsable(Peer neighbor) {

@@ -3,7 +3,7 @@ package org.baton.protocols.detector;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** A timeout that grows each time that it proves too short, and then decays to its setting. */
-final class AdaptiveTimeout {
+final class SuspicionTimeout {
   private static final long MAX_EXTENSION_NANOS = SECONDS.toNanos(1);
   private static final double HALF_LIFE_NANOS = 10e9;
 
@@ -11,7 +11,7 @@ final class AdaptiveTimeout {
   private long extensionNanos;
   private long extendedAtNanos;
 
-  AdaptiveTimeout(long baseNanos) {
+  SuspicionTimeout(long baseNanos) {
     this.baseNanos = baseNanos;
   }
 

@@ -69,7 +69,7 @@ final class Watchlist implements FailureDetector {
   private final Peer self;
   private final ObserverRing ring;
   private final List<Peer> ownSubjects;
-  private final AdaptiveTimeout timeout;
+  private final SuspicionTimeout timeout;
   private final Clock clock;
   private final Transport transport;
   private final FailureDetector.Events events;
@@ -82,7 +82,7 @@ final class Watchlist implements FailureDetector {
     this.ownSubjects = ring.getSubjects(self);
     int timeoutMillis =
         parameters.getInt("timeout_ms", getDefaultTimeoutMillis(roster), 20, 600_000);
-    this.timeout = new AdaptiveTimeout(MILLISECONDS.toNanos(timeoutMillis));
+    this.timeout = new SuspicionTimeout(MILLISECONDS.toNanos(timeoutMillis));
     this.clock = context.require(Clock.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.events = context.getNotifier(FailureDetector.SERVICE);
