@@ -1,0 +1,73 @@
+# Code review
+
+A model-labelled review of the code added after commit 0c1928c: shared memory, the allocator, the
+TLS and socket path, the archive's format, generated stubs and codecs, the replacement of the
+protocol thread, the warm-up group, and the changes to the checks. The method was reading, and a
+failing test before each fix. No way to lose, duplicate, reorder or corrupt a message was found.
+Membership, the log and the order modules were not read.
+
+## Fixed
+
+| Problem | Fix | Test |
+| --- | --- | --- |
+| A multicast trial has its own block store, which ran an eviction pass over the shared memory as it started. A pass deletes each segment that is unchanged since the member's previous pass, which could be milliseconds old. The host then had to recreate segments, and repair unread blocks, during the swap. The cost in latency was not measured. | Only the live store evicts. The simulator had hidden the bug by giving each store its own memory handle. It now has one per process, and rejects two passes within 10 s. | `SharedMemoryTest` |
+| RFC 8446, section 5.5, allows about 2^38.5 bytes per AES-GCM key. BoringSSL updates a key only on request, and nothing requested it. A link at 122 MB/s reaches the limit in 53 minutes. | A member closes a TLS connection with the usual notice after sending 128 GiB. The next frame opens a new one. | `TlsTest` |
+| The check of a restart's majority counted joiners that had provably never voted, so 2 of 5 voters and 2 former learners passed. | It uses the evidence of `Transitions`, like the other majority checks. | `RestartCheckTest` |
+
+## Suspected, but correct
+
+| Suspicion | Why it does not happen |
+| --- | --- |
+| A stopped writer resumes and overwrites a segment that others read | Overwriting needs a claim, which excludes pins. An eviction changes the version, and with it the file. |
+| A stale location returns another block | The reader pins the segment, and then compares the whole key. Each trial reserves new module ids, and so has its own keys. |
+| A killed creator leaves a short file | Its segment stays claimed until it is evicted. |
+| The disk or delivery thread reads unmapped memory | Each buffer holds a reference to its mapping. `PendingEntry` retains its blocks, and the store releases a block only after the application has consumed it. |
+| Netty frees the memory under a recycled or mapped buffer | In the source of 4.2.21, the wrapping constructor of `UnpooledDirectByteBuf` slices its argument and never frees it. |
+| A direct write overtakes bytes in Netty's queue | With a water mark of 1 byte, the channel is writable only while that queue is empty. |
+
+The assumptions about `SslHandler`, the JDK's TLS engine, zstd-jni and lz4-java were not compared
+with their sources.
+
+## Changes to the checks
+
+| Commit | Change | As strict as the promise? |
+| --- | --- | --- |
+| 59f8469 | Unannounced joiners count towards a restart's majority | No; tightened, see above. A joiner at the address of a member of the last view can still count twice. |
+| 59f8469 | A swap that only a replay reports is allowed | Yes. It never discards an earlier requirement. |
+| 6f82de7 | An observer's own pause postpones its deadline for a removal | Yes. The pause must exceed 1 s and end together with an outage of the majority. |
+| b4ca683 | A join may time out, and a group may end with its last member's leave | Yes. A timeout is a violation if a seed was a member throughout. |
+| 17af772, 0528a89 | Fewer excuses | Stricter. Simulated runs still skip liveness when a majority crashed after an unannounced eviction, and restart the 5 s after severe network faults. |
+| 84dc958 | The module kit observes at least 7 s instead of 1 s | Stricter. |
+| 333f711 | Stale disks restart first | Stricter. Other disk faults are suspended during the sequence, which contains a power loss. |
+| 3d47d67 | A black-box client records that it has settled before it finishes | Stricter. |
+| 4847186, 4206dbb | One clock read per batch; intervals stay open for longer | Yes. Latency can only be overstated, and every delivery is still checked. A killed member loses the samples of its open intervals, which are more when it lags. |
+| b0a3888 | A benchmark's limits cover its last window | Yes. Scenario files are unaffected. |
+| 09be363 | A restart test has 3 members instead of 2 | Yes. Its setup waits for 3 archive members, so it could not pass before. |
+
+## Structure
+
+`docs/architecture.md` makes the service model and the layout evident, and the build enforces the
+direction of the dependencies. The core and the runtime name no algorithm; only the defaults in
+`MemberConfig` do. A search for repeated runs of six lines found option declarations and
+constructors, and one repeated branch in `Zstandard`.
+
+The rule that avoids silent repair sources moved from `BlockRepair` to `RepairSources`. The two
+`AdaptiveTimeout` classes grow and decay differently, so a merge would change behavior. The
+detectors' class is now `SuspicionTimeout`.
+
+## Open
+
+- `StandbyLinks` assumes that lane writers have the first 12 ranks, which is a choice of the
+  built-in multicast modules. Another module would only pay for handshakes.
+- An empty `BlockRepair.Request` doubles as an answer. A message of its own changes the wire format.
+- `StackMember` assembles modules, runs the life cycle and implements the API, in over 550 lines.
+  `RuntimeMember` forwards about 15 methods to it.
+- `BlockStoreModule` and `ReplicatedLog` take a boolean that turns them into a trial's variant.
+- `WarmUpGroup` installs the first three modules of each kind, so it depends on the order of the
+  class path.
+- `GradualDeletion` truncates a deleted file even if a reader has it open. A slow reader of a live
+  archive then gets an `EOFException` that does not name the cause.
+- If direct memory runs out after a partial socket write, the member fails, but its last flush may
+  append frames to the truncated one. TLS and block checksums reject that; plaintext control frames
+  have no checksum. This was not reproduced.
+- An application that reads a payload after its callback can crash the JVM. `Message` now says so.
