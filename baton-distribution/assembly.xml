@@ -21,6 +21,7 @@
         <include>etc/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
+        <include>licenses/**</include>
         <include>scenarios/**</include>
         <include>*.md</include>
         <include>LICENSE</include>
