@@ -14,8 +14,6 @@
   <properties>
     <maven.deploy.skip>true</maven.deploy.skip>
     <maven.install.skip>true</maven.install.skip>
-    <!-- Leaves the cores to the member processes that the tests start. -->
-    <surefire.module.options>-XX:TieredStopAtLevel=1</surefire.module.options>
   </properties>
 
   <dependencies>

@@ -41,8 +41,12 @@ profiled. Its successor runs the leader's code for the first time, which is the 
 
 The test first ran four JVMs with default compilers on two cores. A restart then took 30 s, and two new
 members were evicted right after their join, for 2.4 s of silence; both rejoined. A start costs about
-10 CPU seconds with C2 and 5 without it. So the test, and `cluster up` on few cores, use C1 alone. A
-machine without spare CPU can still evict a cold member once.
+10 CPU seconds with C2 and 5 without it. So `cluster up` on few cores uses C1 alone.
+
+Our first fix gave the test's JVMs `-XX:TieredStopAtLevel=1`. That was wrong: the test passed, but a user's
+`baton member` on the same machine kept the failure. The launcher now adds the option on at most 2 CPUs,
+and the test sets no compiler option. One run on two shared cores passed without an eviction. This removes
+the largest load, not the mechanism: a machine without spare CPU can still evict a cold member once.
 
 `status` shows the version of the contacted member only. A version in every member's periodic report
 would cost bytes all the time for something that the procedure reads once for each restart.

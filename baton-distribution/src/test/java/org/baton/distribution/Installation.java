@@ -38,8 +38,6 @@ record Installation(Path directory) {
     environment.put("JAVA_HOME", System.getProperty("java.home"));
     environment.put("BATON_CACHE_DIRECTORY", directory.resolve("cache").toString());
     environment.put("BATON_CLUSTER_DIRECTORY", directory.resolve("cluster").toString());
-    // Several JVMs share few cores, which their optimizing compilers would saturate.
-    environment.put("BATON_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
     return builder.directory(directory.toFile());
   }
 
