@@ -13,6 +13,7 @@ import java.util.Optional;
 import org.baton.api.Member;
 import org.baton.api.ModuleKind;
 import org.baton.checker.Invariant;
+import org.baton.core.state.Membership;
 import org.baton.scenario.format.Scenario.ApplicationSettings;
 import org.baton.scenario.format.Scenario.Arrivals;
 import org.baton.scenario.format.Scenario.Network;
@@ -22,13 +23,18 @@ import org.baton.scenario.format.Scenario.Senders;
 import org.baton.scenario.format.Scenario.Size;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads and validates scenario files. */
 public final class ScenarioReader {
-  static final int MAX_MEMBERS = 10_000;
+  static final int MAX_MEMBERS = Membership.MAX_MEMBERS;
   static final String NETWORK_FIELDS = "delay_ms jitter_ms loss_percent";
   private static final int MAX_FILE_BYTES = 16 << 20;
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_JAVA_COMMENTS)
+          .build();
 
   private ScenarioReader() {}
 
@@ -53,7 +59,7 @@ public final class ScenarioReader {
 
   /** Parses {@code content}. Error messages start with {@code source}. */
   public static Scenario parse(String source, byte[] content) {
-    try (JsonParser parser = JsonMapper.shared().createParser(content)) {
+    try (JsonParser parser = MAPPER.createParser(content)) {
       if (parser.nextToken() == null) {
         throw new ScenarioFormatException(source + ": the file is empty");
       }

@@ -43,6 +43,12 @@ class ScenarioReaderTest {
   }
 
   @Test
+  void ignoresCommentsAndTrailingCommas() {
+    assertThat(parse("/* a */ 'events': [{'at_s': 1, 'action': 'kill',},], // b"))
+        .isEqualTo(parse("'events': [{'at_s': 1, 'action': 'kill'}]"));
+  }
+
+  @Test
   void absentFieldsHaveDefaults() {
     Scenario scenario = parse("'peak_load': {'any': ['value']}");
     assertThat(scenario.tls()).isTrue();
