@@ -92,6 +92,7 @@ class ConfigFileTest {
           send-buffer = "1KiB" | send-buffer (line 5) 1024 is below
           retention = "1MiB" | retention (line 5) 1048576 is below send-buffer
           snapshot-interval = "0B" | snapshot-interval (line 5) 0 is not positive
+          batch-interval = "20s" | batch-interval (line 5) 20000 ms is outside 0 to 100 ms
           seeds = ["localhost"] | seed (line 5) 'localhost' is not host:port
           advertise = "0.0.0.0:7800" | advertise (line 5) '0.0.0.0:7800' is a wildcard
           memory-only = true | one of data-directory (line 3) and memory-only (line 5)

@@ -86,7 +86,11 @@ public final class MemberDaemon implements AutoCloseable {
       if (end != null && end.cause() == Termination.Cause.FAILED) {
         return Optional.of(end.detail());
       }
-      if (end != null && end.shouldRejoin()) {
+      if (end != null && end.cause() == Termination.Cause.JOIN_TIMED_OUT) {
+        LOGGER.warn(
+            "Retrying the join: {}. If the group has never run, start one member with --found",
+            PlainText.escape(end.detail()));
+      } else if (end != null && end.shouldRejoin()) {
         LOGGER.warn("Rejoining as a new member: {}", PlainText.escape(end.detail()));
       } else {
         LOGGER.info("The member has stopped, because its client has disconnected");

@@ -71,7 +71,11 @@ abstract class AdminCommand implements Callable<Integer> {
   /** Returns whether the member has a majority, and prints an error if not. */
   final boolean checkMajority(MemberReport report, String consequence) {
     if (!report.status().hasMajority()) {
-      console.printError(report.member() + " cannot reach a majority; " + consequence);
+      String cause =
+          report.status().view().members().isEmpty()
+              ? " has not joined a group; "
+              : " cannot reach a majority; ";
+      console.printError(report.member() + cause + consequence);
     }
     return report.status().hasMajority();
   }

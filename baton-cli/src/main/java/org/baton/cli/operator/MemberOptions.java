@@ -32,6 +32,7 @@ final class MemberOptions {
           "^archiveMembers ", "--archive-members ",
           "sendBufferBytes ", "--send-buffer ",
           "^retentionBytes ", "--retention ",
+          "^batchInterval ", "--batch-interval ",
           "^snapshotIntervalBytes ", "--snapshot-interval ");
 
   @Option(
