@@ -24,9 +24,12 @@ Membership, the log and the order modules were not read.
 | The disk or delivery thread reads unmapped memory | Each buffer holds a reference to its mapping. `PendingEntry` retains its blocks, and the store releases a block only after the application has consumed it. |
 | Netty frees the memory under a recycled or mapped buffer | In the source of 4.2.21, the wrapping constructor of `UnpooledDirectByteBuf` slices its argument and never frees it. |
 | A direct write overtakes bytes in Netty's queue | With a water mark of 1 byte, the channel is writable only while that queue is empty. |
+| Removing `SslHandler` frees the engine | It releases one reference, and `TlsStream` has retained another. |
+| A key update of the JDK's engine stalls a write | In the source of JDK 25, `wrap` emits the queued record first, which `TlsStream` counts as progress. |
+| A corrupt block overruns a decompression buffer | zstd-jni and lz4-java's safe decompressor check both ranges, and pass the target's size to the native code. |
 
-The assumptions about `SslHandler`, the JDK's TLS engine, zstd-jni and lz4-java were not compared
-with their sources.
+`SslHandler`, BoringSSL, zstd-jni and lz4-java were read in public copies that may differ from the
+versions in use.
 
 ## Changes to the checks
 
@@ -42,6 +45,7 @@ with their sources.
 | 3d47d67 | A black-box client records that it has settled before it finishes | Stricter. |
 | 4847186, 4206dbb | One clock read per batch; intervals stay open for longer | Yes. Latency can only be overstated, and every delivery is still checked. A killed member loses the samples of its open intervals, which are more when it lags. |
 | b0a3888 | A benchmark's limits cover its last window | Yes. Scenario files are unaffected. |
+| 594d716 | A jar is authorized by a signed request that names its hash | Yes. Unsigned, altered and extended jars are still refused before their code runs. Joiners and restarts use the same loader call, but the refusals are tested only at the loader. |
 | 09be363 | A restart test has 3 members instead of 2 | Yes. Its setup waits for 3 archive members, so it could not pass before. |
 
 ## Structure
