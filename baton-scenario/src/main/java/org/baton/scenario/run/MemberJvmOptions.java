@@ -39,6 +39,7 @@ final class MemberJvmOptions {
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
     if (Runtime.getRuntime().availableProcessors() <= 2
+        || membersPerCore >= 1
         || isLightLoadOnFewCores(scenario, membersPerCore)) {
       // The optimizing compiler would take more CPU time from the members than its code saves.
       options.add("-XX:TieredStopAtLevel=1");
