@@ -219,6 +219,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
+  public long getOrderedPosition(long writerId) {
+    Lane lane = lanes.get(writerId);
+    return lane == null ? 0 : lane.getOrderedPosition();
+  }
+
+  @Override
   public Cut getHeldCut() {
     List<BlockId> lastBlocks = new ArrayList<>();
     for (Lane lane : lanesWithUnorderedBlocks) {

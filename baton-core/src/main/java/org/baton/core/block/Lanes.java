@@ -38,6 +38,9 @@ public interface Lanes {
   /** Tells whether this member holds, or has already executed, every block of {@code cut}. */
   boolean holds(Cut cut);
 
+  /** Returns the last ordered block of a lane, or 0 if there is no such lane. */
+  long getOrderedPosition(long writerId);
+
   /** Returns the held blocks that are not yet ordered. */
   Cut getHeldCut();
 

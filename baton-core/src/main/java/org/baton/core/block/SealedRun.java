@@ -49,6 +49,11 @@ public final class SealedRun implements Run {
     return overdue ? Optional.ofNullable(writer) : Optional.empty();
   }
 
+  /** Returns the writer to which this run was last sent. */
+  public @Nullable Peer getWriter() {
+    return writer;
+  }
+
   /** Blames the last writer. That is right only for a run whose predecessors are all ordered. */
   public void markOverdue() {
     overdue = true;

@@ -5,9 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
+import org.baton.core.block.Lanes;
 import org.baton.core.block.SealedRun;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -36,6 +39,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private static final int MAX_BACKOFF_SHIFT = 3;
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * While its writer's lane advances, a run is almost always queued and not lost, and a repetition
+   * would only lengthen the queue. The timeout then runs this many times slower.
+   */
+  private static final int QUEUED_TIMEOUT_FACTOR = 10;
+
   private record SentRun(SealedRun run, long sentNanos) {}
 
   private final Peer self;
@@ -43,6 +52,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final Clock clock;
   private final ReliableMulticast multicast;
   private final BlockStore store;
+  private final Lanes lanes;
   private final Timer timer;
   private final long batchIntervalNanos;
   private final Counters.Counter resentRuns;
@@ -58,6 +68,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private long minTimeoutNanos;
   private long lastExecutionNanos;
   private long waitedNanos;
+  private long laneStalledNanos;
+  private long lanePosition;
   private int resendCount;
   private int backoffShift;
   private long lastResentSequence;
@@ -70,6 +82,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.clock = context.require(Clock.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.store = context.require(BlockStore.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
     this.timer = new Timer(context, this::sendQueuedMessages);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
@@ -100,18 +113,19 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
     window.setMemberCount(memberCount);
     minTimeoutNanos = MIN_TIMEOUT_NANOS + memberCount * MIN_TIMEOUT_NANOS_PER_MEMBER;
-    if (previous != null && hasLostWriter(previous, newRoster) && !unacceptedRuns.isEmpty()) {
-      long ageNanos = clock.getNanos() - unacceptedRuns.element().sentNanos();
-      if (ageNanos > 2 * pacer.getLatencyNanos()) {
-        resend(multicast::multicast);
-      }
+    if (previous != null
+        && !unacceptedRuns.isEmpty()
+        && clock.getNanos() - unacceptedRuns.element().sentNanos() > 2 * pacer.getLatencyNanos()) {
+      resend(
+          writer -> writer != null && previous.isEligible(writer) && !newRoster.isEligible(writer),
+          multicast::multicast);
     }
     scheduleSend();
   }
 
   @Override
   public void onRunsDropped() {
-    resend(multicast::multicast);
+    resend(_ -> true, multicast::multicast);
   }
 
   @Override
@@ -139,7 +153,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       backoffShift = 0;
     }
     dependsOnBypass = sequence <= lastBypassedSequence;
-    waitedNanos = 0;
+    restartTimeout();
     resendCount = 0;
     if (windowExhausted) {
       windowExhausted = false;
@@ -163,19 +177,24 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     long latencyNanos = Math.max(pacer.getLatencyNanos(), lastLatencyNanos);
     long timeoutNanos = Math.max(minTimeoutNanos, LATENCY_TIMEOUT_FACTOR * latencyNanos);
     long sinceNanos = Math.max(previousNanos, unacceptedRuns.element().sentNanos());
-    waitedNanos += Math.min(nowNanos - sinceNanos, timeoutNanos / 2);
-
-    if (waitedNanos > Math.min(timeoutNanos << backoffShift, MAX_WAIT_NANOS)) {
+    SealedRun oldest = unacceptedRuns.element().run();
+    Peer oldestWriter = oldest.getWriter();
+    long elapsedNanos = Math.min(nowNanos - sinceNanos, timeoutNanos / 2);
+    long position = oldestWriter == null ? 0 : lanes.getOrderedPosition(oldestWriter.id());
+    waitedNanos += elapsedNanos;
+    laneStalledNanos = position == lanePosition ? laneStalledNanos + elapsedNanos : 0;
+    lanePosition = position;
+    if (Math.max(laneStalledNanos, waitedNanos / QUEUED_TIMEOUT_FACTOR)
+        > Math.min(timeoutNanos << backoffShift, MAX_WAIT_NANOS)) {
       backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
       lastResentSequence = unacceptedRuns.getLast().run().getLastSequence();
       if (resendCount++ % 2 == 0) {
-        unacceptedRuns.element().run().markOverdue();
-
-        resend(multicast::multicast);
+        oldest.markOverdue();
+        resend(writer -> Objects.equals(writer, oldestWriter), multicast::multicast);
       } else {
         // After a second loss, use this member's own lane, which needs no multicast module.
         lastBypassedSequence = lastResentSequence;
-        resend(run -> store.append(run, self));
+        resend(_ -> true, run -> store.append(run, self));
       }
     }
   }
@@ -203,14 +222,19 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     windowExhausted = true;
   }
 
-  private void resend(Consumer<Run> route) {
-    waitedNanos = 0;
-    resentRuns.add(unacceptedRuns.size());
-    unacceptedRuns.forEach(sent -> route.accept(sent.run()));
+  /** Repeats the runs whose last writer matches. */
+  private void resend(Predicate<@Nullable Peer> writerFilter, Consumer<Run> route) {
+    for (SentRun sent : unacceptedRuns) {
+      if (writerFilter.test(sent.run().getWriter())) {
+        restartTimeout();
+        resentRuns.increment();
+        route.accept(sent.run());
+      }
+    }
   }
 
-  private static boolean hasLostWriter(Roster previous, Roster next) {
-    return previous.getVoters().stream()
-        .anyMatch(v -> previous.isEligible(v) && !next.isEligible(v));
+  private void restartTimeout() {
+    waitedNanos = 0;
+    laneStalledNanos = 0;
   }
 }

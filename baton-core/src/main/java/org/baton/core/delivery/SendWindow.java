@@ -3,13 +3,13 @@ package org.baton.core.delivery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Limits a sender's unordered bytes to what the group ordered for it in the last 500 ms, plus a
- * floor. The backlog of the whole group therefore stays near 500 ms at any capacity, and a view
+ * Limits a sender's unordered bytes to what the group ordered for it in the last 400 ms, plus a
+ * floor. The backlog of the whole group therefore stays near 400 ms at any capacity, and a view
  * change never queues behind more than that.
  */
 final class SendWindow {
-  private static final double HORIZON_NANOS = MILLISECONDS.toNanos(500);
-  private static final int GROUP_FLOOR_BYTES = 96 << 20;
+  private static final double HORIZON_NANOS = MILLISECONDS.toNanos(400);
+  private static final int GROUP_FLOOR_BYTES = 24 << 20;
   private static final int MIN_FLOOR_BYTES = 32 << 10;
   private static final int MAX_FLOOR_BYTES = 2 << 20;
 
