@@ -28,6 +28,9 @@ final class LagPolicy {
   /** Above the lag that a tolerated pause leaves behind. */
   static final long THROTTLE_LAG_NANOS = MILLISECONDS.toNanos(1300);
 
+  /** Above a tolerated pause plus the interval between two reports. */
+  private static final long PROBABLE_CRASH_SILENCE_NANOS = MILLISECONDS.toNanos(1500);
+
   private static final long EVICTION_LAG_NANOS = SECONDS.toNanos(10);
   private static final long BUDGET_PERIOD_NANOS = SECONDS.toNanos(30);
   private static final long CAUGHT_UP_LAG_NANOS = MILLISECONDS.toNanos(500);
@@ -123,7 +126,24 @@ final class LagPolicy {
             .ifPresent(removals::add);
       }
     }
-    return new Assessment(stableSlot, throttled, removals);
+    return new Assessment(stableSlot, throttled || delaysEviction(nowNanos), removals);
+  }
+
+  /** A view queues behind a member's backlog, which must therefore drain before an eviction. */
+  private boolean delaysEviction(long nowNanos) {
+    return entries.stream()
+            .anyMatch(
+                entry ->
+                    entry.down || entry.getSilenceNanos(nowNanos) > PROBABLE_CRASH_SILENCE_NANOS)
+        && entries.stream()
+            .anyMatch(
+                entry -> {
+                  Status status = entry.getFreshStatus(nowNanos);
+                  return status != null
+                      && status.ready()
+                      && getLagNanos(status.consumedSlot(), entry.statusNanos)
+                          > CAUGHT_UP_LAG_NANOS;
+                });
   }
 
   private void updateOverload(
