@@ -24,7 +24,6 @@ class CongestionTest {
 
           cluster.runFor(Duration.ofSeconds(8));
 
-          System.out.println("RESENT " + cluster.sumCounter("runs_resent"));
           assertThat(cluster.sumCounter("runs_resent")).isLessThan(50);
           network.setConditions(clean);
         });
