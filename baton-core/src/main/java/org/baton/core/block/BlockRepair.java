@@ -17,9 +17,7 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.Randomness;
 import org.baton.spi.service.Timer;
-import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,22 +50,19 @@ final class BlockRepair {
 
   private final IntSupplier delayFactor;
   private final Clock clock;
-  private final Randomness randomness;
-  private final Transport transport;
+  private final RepairSources sources;
   private final Channel<Request> channel;
   private final Timer timer;
   private final AdaptiveTimeout timeout;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
   private @Nullable Roster roster;
-  private @Nullable RepairSources sources;
 
   /** {@code delayFactor} multiplies the timeout. */
   BlockRepair(
       ModuleContext context, IntSupplier delayFactor, BiConsumer<Peer, Request> requestHandler) {
     this.delayFactor = delayFactor;
     this.clock = context.require(Clock.SERVICE);
-    this.randomness = context.require(Randomness.SERVICE);
-    this.transport = context.require(Transport.SERVICE);
+    this.sources = new RepairSources(context, false);
     this.channel = new Channel<>(context, Request.class, requestHandler);
     this.timer = new Timer(context, this::retryOverdueGaps);
     this.timeout = new AdaptiveTimeout(clock, 10, 75, 400);
@@ -75,7 +70,7 @@ final class BlockRepair {
 
   void updateRoster(Roster roster) {
     this.roster = roster;
-    sources = new RepairSources(roster, randomness, false);
+    sources.updateRoster(roster);
     timeout.setMemberCount(roster.getMembers().size());
   }
 
@@ -145,10 +140,7 @@ final class BlockRepair {
           gap.attempt = 0;
         }
         Peer holder = requireNonNull(roster).findMember(gap.holderId);
-        gap.source =
-            requireNonNull(sources)
-                .selectResponsive(
-                    gap.attempt++, holder, gap.lane.getWriterId(), transport, nowNanos);
+        gap.source = sources.select(gap.attempt++, holder, gap.lane.getWriterId());
         gap.requestedSequences.clear();
         requestMissingBlocks(gap);
         postpone(gap);
@@ -172,7 +164,9 @@ final class BlockRepair {
       }
     }
     if (!sequences.isEmpty()) {
-      channel.send(requireNonNull(gap.source), new Request(lane.getWriterId(), sequences));
+      Peer source = requireNonNull(gap.source);
+      sources.expectAnswer(source);
+      channel.send(source, new Request(lane.getWriterId(), sequences));
     }
   }
 }

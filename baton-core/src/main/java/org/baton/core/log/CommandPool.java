@@ -30,7 +30,7 @@ final class CommandPool {
 
   void add(Command command) {
     removeExpired();
-    remove(command);
+    removeAll(entries.keySet().stream().filter(command::repeats).toList());
     if (byteCount < MAX_BYTES) {
       Entry entry = new Entry(clock.getNanos() + EXPIRY_NANOS, CODEC.encode(command).length);
       entries.put(command, entry);

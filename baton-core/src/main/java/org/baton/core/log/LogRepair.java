@@ -1,6 +1,5 @@
 package org.baton.core.log;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.BiConsumer;
@@ -14,7 +13,6 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.Randomness;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +21,18 @@ final class LogRepair {
   /** Checkpoints arrive every 100 ms, so a longer silence is a loss even in an idle group. */
   private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Asks for the slots of {@code epoch} from {@code firstIndex} on. */
-  record Request(long epoch, long firstIndex) {}
+  /**
+   * Asks for the slots of {@code epoch} from {@code firstIndex} on, for a log that ends at {@code
+   * last}.
+   */
+  record Request(long epoch, long firstIndex, Position last) {}
 
-  private final Randomness randomness;
+  private final RepairSources sources;
   private final Supplier<Replica> replica;
   private final Channel<Request> channel;
   private final Timer timer;
   private final AdaptiveTimeout timeout;
   private final Counters.Counter requests;
-  private @Nullable RepairSources sources;
   private boolean expectingDecision;
   private @Nullable Peer holder;
   private @Nullable Peer catchUpSource;
@@ -43,7 +43,7 @@ final class LogRepair {
       LocalMember local,
       Supplier<Replica> replica,
       BiConsumer<Peer, Request> requestHandler) {
-    this.randomness = context.require(Randomness.SERVICE);
+    this.sources = new RepairSources(context, true);
     this.replica = replica;
     this.channel = new Channel<>(context, Request.class, requestHandler);
     this.timer = new Timer(context, this::onTimeout);
@@ -52,7 +52,7 @@ final class LogRepair {
   }
 
   void updateRoster(Roster roster) {
-    sources = new RepairSources(roster, randomness, true);
+    sources.updateRoster(roster);
     timeout.setMemberCount(roster.getMembers().size());
     timer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
   }
@@ -95,7 +95,8 @@ final class LogRepair {
 
   void request(Peer source, long firstIndex) {
     requests.increment();
-    channel.send(source, new Request(replica.get().getEpoch(), firstIndex));
+    Replica state = replica.get();
+    channel.send(source, new Request(state.getEpoch(), firstIndex, state.getLog().getLast()));
   }
 
   private void onTimeout() {
@@ -103,8 +104,7 @@ final class LogRepair {
       timeout.recordSpuriousExpiry();
     }
     Replica state = replica.get();
-    Peer source =
-        requireNonNull(sources).select(attempt++, holder, state.getRoster().getLeader().id());
+    Peer source = sources.select(attempt++, holder, state.getRoster().getLeader().id());
     catchUpFrom(source);
     timer.schedule(attempt < RepairSources.CYCLE_LENGTH ? timeout.getNanos() : IDLE_TIMEOUT_NANOS);
   }

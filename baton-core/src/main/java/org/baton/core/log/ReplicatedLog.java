@@ -348,10 +348,15 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     }
   }
 
-  /** Returns false if the command is already in a slot that awaits execution. */
+  /**
+   * Returns false if the command is already in a slot that awaits execution. Checkpoints keep their
+   * rate however long a slot takes.
+   */
   private boolean addCommand(Command command) {
     Replica state = getReplica();
-    if (state.getLog().containsCommandAfter(state.getExecutedIndex(), command)) {
+    Predicate<Command> isDuplicate =
+        command instanceof Command.Checkpoint ? command::equals : command::repeats;
+    if (state.getLog().containsCommandAfter(state.getExecutedIndex(), isDuplicate)) {
       return false;
     }
     commands.add(command);
@@ -360,8 +365,16 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
   }
 
   private void onRepairRequest(Peer source, LogRepair.Request request) {
-    if (replica != null && replica.getLog().find(request.firstIndex()) != null) {
-      channel.send(source, replica.readChain(request.epoch(), request.firstIndex()));
+    if (replica == null) {
+      return;
+    }
+    SlotLog log = replica.getLog();
+    long firstIndex = request.firstIndex();
+    boolean isAhead = log.getLast().isAfter(request.last()) || log.getDecidedIndex() >= firstIndex;
+    if (isAhead && log.find(firstIndex) != null) {
+      // A chain needs one slot to carry its decision, so the last common slot is sent again.
+      long commonIndex = log.contains(request.last()) ? request.last().index() : 0;
+      channel.send(source, replica.readChain(request.epoch(), Math.max(firstIndex, commonIndex)));
     }
   }
 

@@ -185,9 +185,9 @@ final class SlotLog {
     return first;
   }
 
-  boolean containsCommandAfter(long index, Command command) {
+  boolean containsCommandAfter(long index, Predicate<Command> condition) {
     for (long i = Math.max(index, base.index()) + 1; i <= lastIndex; i++) {
-      if (requireNonNull(find(i)).commands().contains(command)) {
+      if (requireNonNull(find(i)).commands().stream().anyMatch(condition)) {
         return true;
       }
     }

@@ -12,6 +12,14 @@ import org.baton.api.Peer;
  */
 public sealed interface Command {
   /**
+   * Tells whether only one of this command and {@code other} need be in a slot. A repeated command
+   * may differ from its predecessor, and list hundreds of members.
+   */
+  default boolean repeats(Command other) {
+    return equals(other);
+  }
+
+  /**
    * The leader's periodic slot, which also proves that a majority is still voting.
    *
    * @param stableSlot every member has executed the slots up to this one
@@ -19,13 +27,23 @@ public sealed interface Command {
    * @param silenceMillis by member id, the silences in progress, which a new coordinator continues
    */
   record Checkpoint(long stableSlot, boolean throttled, Map<Long, Long> silenceMillis)
-      implements Command {}
+      implements Command {
+    @Override
+    public boolean repeats(Command other) {
+      return other instanceof Checkpoint;
+    }
+  }
 
   /** Ends {@code epoch}: admits learners, promotes learners to voters, and removes members. */
   record ChangeView(long epoch, List<Peer> admitted, List<Long> promoted, List<Removal> removals)
       implements Command {
     public boolean isEmpty() {
       return admitted.isEmpty() && promoted.isEmpty() && removals.isEmpty();
+    }
+
+    @Override
+    public boolean repeats(Command other) {
+      return other instanceof ChangeView change && change.epoch == epoch;
     }
   }
 
@@ -59,7 +77,12 @@ public sealed interface Command {
   record CancelView(long revision) implements Command {}
 
   /** Enough members have synced {@code revision}, and {@code change} leads to its prepared view. */
-  record CommitView(long revision, ChangeView change) implements Command {}
+  record CommitView(long revision, ChangeView change) implements Command {
+    @Override
+    public boolean repeats(Command other) {
+      return other instanceof CommitView commit && commit.revision == revision;
+    }
+  }
 
   /** Replaces {@link Durability#nomineeIds}. */
   record Nominate(List<Long> replacedIds, List<Long> nomineeIds) implements Command {}

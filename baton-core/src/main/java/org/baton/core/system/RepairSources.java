@@ -1,6 +1,8 @@
 package org.baton.core.system;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +10,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.Randomness;
 import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +23,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any other source may need a new connection. When the whole group is late, hundreds of members
  * opening those would keep it late, so only a few do, and the others learn from their neighbors.
+ *
+ * <p>A demoted or silent neighbor is replaced by a member that was just heard, which is running and
+ * has a connection already. See journal/eviction.md.
  */
 public final class RepairSources {
   private static final int NEIGHBOR_COUNT = 4;
-  private static final int MAX_REDRAW_COUNT = 4;
-  private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(800);
 
   /** About this many members ask beyond their links in one attempt. */
   private static final int UNLINKED_REQUESTER_COUNT = 32;
@@ -31,19 +36,35 @@ public final class RepairSources {
   /** After this many attempts, every kind of source has been asked. */
   public static final int CYCLE_LENGTH = 5;
 
-  private final Roster roster;
+  private static final long ANSWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A silent source is asked again after this time, because the request may have been lost. */
+  private static final long SILENCE_EXPIRY_NANOS = SECONDS.toNanos(5);
+
+  /** A stalled member hears the leader at least this often. */
+  private static final long RECENT_CONTACT_NANOS = MILLISECONDS.toNanos(400);
+
+  private final Clock clock;
   private final Randomness randomness;
+  private final Transport transport;
   private final boolean holdersAreLinked;
-  private final List<Peer> neighbors;
   private final Map<Peer, Long> firstUnansweredNanos = new HashMap<>();
-  private long unansweredSinceNanos = Long.MIN_VALUE;
+  private @Nullable Roster roster;
+  private List<Peer> neighbors = List.of();
 
   /** {@code holdersAreLinked} tells whether holders and origins already have a connection here. */
-  public RepairSources(Roster roster, Randomness randomness, boolean holdersAreLinked) {
+  public RepairSources(ModuleContext context, boolean holdersAreLinked) {
+    this.clock = context.require(Clock.SERVICE);
+    this.randomness = context.require(Randomness.SERVICE);
+    this.transport = context.require(Transport.SERVICE);
     this.holdersAreLinked = holdersAreLinked;
-    this.roster = roster;
-    this.randomness = randomness;
-    this.neighbors = listNeighbors(roster, 1).filter(this::isUsable).distinct().toList();
+  }
+
+  /** Silent sources stay silent, because the roster changes most often while members fail. */
+  public void updateRoster(Roster newRoster) {
+    roster = newRoster;
+    neighbors = listNeighbors(newRoster, 1).distinct().toList();
+    firstUnansweredNanos.keySet().removeIf(source -> newRoster.getRank(source.id()) < 0);
   }
 
   /**
@@ -67,52 +88,57 @@ public final class RepairSources {
    * @param originId the member that created the data
    */
   public Peer select(int attempt, @Nullable Peer holder, long originId) {
-    boolean mayConnect = randomness.nextLong(roster.getMembers().size()) < UNLINKED_REQUESTER_COUNT;
+    Roster current = requireNonNull(roster);
+    List<Peer> members = current.getMembers();
+    boolean mayConnect = randomness.nextLong(members.size()) < UNLINKED_REQUESTER_COUNT;
     Peer source =
         switch (attempt % CYCLE_LENGTH) {
           case 1 -> holdersAreLinked || mayConnect ? holder : null;
-          case 3 -> holdersAreLinked || mayConnect ? roster.findMember(originId) : null;
-          case 4 -> mayConnect ? pickRandom(roster.getMembers()) : null;
+          case 3 -> holdersAreLinked || mayConnect ? current.findMember(originId) : null;
+          case 4 -> mayConnect ? pickRandom(members) : null;
           default -> null;
         };
-    if (source == null || source.equals(roster.getSelf())) {
-      return pickRandom(neighbors.isEmpty() ? roster.getVoters() : neighbors);
+    if (source != null && !source.equals(current.getSelf())) {
+      return source;
     }
-    return source;
-  }
-
-  /**
-   * Like {@link #select}, but avoids members that have been silent since an earlier selection. The
-   * caller must send the result a request that every running member answers.
-   */
-  public Peer selectResponsive(
-      int attempt, @Nullable Peer holder, long originId, Transport transport, long nowNanos) {
-    long neighborsHeardNanos =
-        neighbors.stream().mapToLong(transport::getLastHeardNanos).max().orElse(Long.MIN_VALUE);
-    if (unansweredSinceNanos <= neighborsHeardNanos) {
-      unansweredSinceNanos = nowNanos;
-    } else if (attempt > 0 && nowNanos - unansweredSinceNanos > SILENCE_TIMEOUT_NANOS) {
-      // All neighbors have failed, and the learners may be the only voters by now.
-      return pickRandom(roster.getMembers());
+    Peer neighbor = pickRandom(neighbors);
+    if (isUsable(neighbor)) {
+      return neighbor;
     }
-    Peer source;
-    int redrawCount = 0;
-    do {
-      source = select(attempt, holder, originId);
-    } while (isSilent(source, transport, nowNanos) && redrawCount++ < MAX_REDRAW_COUNT);
-    firstUnansweredNanos.putIfAbsent(source, nowNanos);
-    return source;
+    List<Peer> substitutes = members.stream().filter(this::canSubstitute).toList();
+    if (!substitutes.isEmpty()) {
+      return pickRandom(substitutes);
+    }
+    return mayConnect ? pickRandom(members) : neighbor;
   }
 
-  private boolean isSilent(Peer source, Transport transport, long nowNanos) {
-    Long requestNanos =
-        firstUnansweredNanos.computeIfPresent(
-            source, (_, nanos) -> transport.getLastHeardNanos(source) < nanos ? nanos : null);
-    return requestNanos != null && nowNanos - requestNanos > SILENCE_TIMEOUT_NANOS;
+  /** Records a request that {@code source} answers if it is running, even without the data. */
+  public void expectAnswer(Peer source) {
+    if (findUnansweredNanos(source) == null) {
+      firstUnansweredNanos.put(source, clock.getNanos());
+    }
   }
 
-  private boolean isUsable(Peer neighbor) {
-    return roster.isEligible(neighbor) && !neighbor.equals(roster.getSelf());
+  private boolean canSubstitute(Peer member) {
+    return clock.getNanos() - transport.getLastHeardNanos(member) < RECENT_CONTACT_NANOS
+        && isUsable(member);
+  }
+
+  private boolean isSilent(Peer source) {
+    Long requestNanos = findUnansweredNanos(source);
+    return requestNanos != null && clock.getNanos() - requestNanos > ANSWER_TIMEOUT_NANOS;
+  }
+
+  private @Nullable Long findUnansweredNanos(Peer source) {
+    long oldestNanos =
+        Math.max(transport.getLastHeardNanos(source), clock.getNanos() - SILENCE_EXPIRY_NANOS);
+    return firstUnansweredNanos.computeIfPresent(
+        source, (_, requestNanos) -> requestNanos > oldestNanos ? requestNanos : null);
+  }
+
+  private boolean isUsable(Peer member) {
+    Roster current = requireNonNull(roster);
+    return current.isEligible(member) && !member.equals(current.getSelf()) && !isSilent(member);
   }
 
   private Peer pickRandom(List<Peer> candidates) {
