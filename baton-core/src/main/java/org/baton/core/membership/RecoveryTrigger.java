@@ -74,11 +74,18 @@ final class RecoveryTrigger {
     }
   }
 
-  /** Ranks start in tiers of doubling size, so few compete however many members have failed. */
+  /**
+   * Ranks start in tiers of doubling size, so few compete however many members have failed. Demoted
+   * ranks do not count, or each failover would take longer than the last.
+   */
   void runAsVoter(Roster roster, long nowNanos) {
     long stallNanos = getStallNanos(log.getProgress(), nowNanos);
+    if (stallNanos <= STALL_NANOS) {
+      return;
+    }
     int rank = roster.getRank(self.id());
-    int tier = Integer.SIZE - Integer.numberOfLeadingZeros(rank);
+    long eligibleRank = roster.getVoters().stream().limit(rank).filter(roster::isEligible).count();
+    int tier = Long.SIZE - Long.numberOfLeadingZeros(eligibleRank);
     long timeoutNanos = STALL_NANOS + tier * ORPHAN_DELAY_NANOS;
     if (stallNanos <= timeoutNanos) {
       return;
