@@ -88,6 +88,11 @@ final class Client implements Callable<Integer> {
   @Option(names = "--seed", description = "Selects the swaps. Default: 1.")
   long seed = 1;
 
+  @Option(
+      names = "--swap-interval",
+      description = "Mean milliseconds between the swap requests of all clients. Default: 2000.")
+  int swapIntervalMillis = 2000;
+
   @Option(names = "--join", description = "Join even with index 0, which otherwise calls found.")
   boolean join;
 
@@ -113,6 +118,10 @@ final class Client implements Callable<Integer> {
               + " must be an index of --addresses, and --rate "
               + rate
               + " positive");
+    }
+    if (swapIntervalMillis <= 0) {
+      throw new IllegalArgumentException(
+          "--swap-interval " + swapIntervalMillis + " must be positive");
     }
     random = new Random(seed * addresses.size() + index);
     swapRequests =
@@ -214,9 +223,8 @@ final class Client implements Callable<Integer> {
     return new Terminated(incarnation.termination);
   }
 
-  /** The clients together request a swap every 2 s on average. */
   private long drawSwapTime() {
-    return Entry.readClock() + random.nextInt(4000 * addresses.size());
+    return Entry.readClock() + random.nextInt(2 * swapIntervalMillis * addresses.size());
   }
 
   private void resolveIds(Member member, Consumer<Event> log) {
