@@ -39,10 +39,13 @@ final class MemberJvmOptions {
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
     if (Runtime.getRuntime().availableProcessors() <= 2
-        || membersPerCore >= 1
         || isLightLoadOnFewCores(scenario, membersPerCore)) {
       // The optimizing compiler would take more CPU time from the members than its code saves.
       options.add("-XX:TieredStopAtLevel=1");
+    } else if (membersPerCore >= 1) {
+      // No core is spare, so it compiles only the hottest code (journal/member-jvm.md).
+      options.addAll(
+          List.of("-XX:Tier2InvokeNotifyFreqLog=16", "-XX:Tier2BackedgeNotifyFreqLog=19"));
     }
     if (isCrowded(membersPerCore)) {
       options.add("@" + getOptionsFile("crowded"));
