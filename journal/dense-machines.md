@@ -40,8 +40,8 @@ slower heartbeats on crowded hosts, 400 members formed in about 60 s. Those four
 separately at 400.
 
 It was first on by default. Then a run of 12 members on a machine that was 39% idle showed a median
-latency of up to 300 ms: the hypervisor stole 23% of the time, which also makes waits late. It is now
-a switch, `-Dbaton.moderateWakeUps=true`, that the scenario runner sets above two members a core.
+latency of up to 300 ms: the hypervisor stole 23% of the time, which also makes waits late. It then
+became a switch, and was later replaced by the batch interval below.
 
 **Removing positive feedback.** The group then ran, but any disturbance became a collapse of 35 s or
 more. Each cause was a repair that adds load exactly when there is too much:
@@ -57,8 +57,37 @@ The first fix went too far: after 45% of the members crashed, 4% of the survivor
 neighbor and almost never asked anyone else. Neighbors now answer even when they have nothing, so
 their silence is evidence.
 
-## Where it stands
+## Second attempt: the full load
 
-See [the baseline](baseline.md). The machine is still near saturation at 5,000 messages/s, and new
-code or new links cost seconds. The limit is the per-process cost of a wake-up, not bandwidth. Members
-of one host must share blocks *and* control traffic before this configuration can carry the full load.
+With [shared memory](shared-memory.md), bytes are no longer the limit. `one_machine_400.json` still needs
+120 million deliveries a second, and a member has 80 ms of CPU a second: 267 ns per delivery, for everything.
+These are single runs of 100 members on two hosts, on separate 8-core machines, with FIX and TLS.
+
+| Design | Offered | Result |
+| --- | --- | --- |
+| Shared memory alone, C1 | 30,000/s | Under 2,000/s for 8 s, then 20 s behind |
+| And [a warm-up](member-jvm.md) before joining | 25,000/s | Median 181 ms, p99 317 ms |
+| And a batch interval of 36 ms instead of moderation | 25,000/s | Median 81 ms, p99 233 ms |
+| The same | 100,000/s | At most 84,000/s |
+| C2 for the delivery loop only, by compiler directives | 150,000/s | 100,000 to 190,000/s from 25 s on; never caught up |
+| C2 for everything, at low priority | 100,000/s | Caught up after 45 s. The processes needed 3 minutes to start |
+
+A cold JVM needs seconds of CPU, which is half a minute at this density. That is why the warm-up exists.
+The batch interval makes all members work in the proposer's ticks: a member wakes for a slot and its decision,
+sends its run then, and lets its timers wait for those wake-ups. Moderation had delayed every hop instead.
+
+## The limit
+
+| Per member | ms of CPU a second |
+| --- | --- |
+| Protocol thread, at 15 to 20 slots a second | 18 to 31 |
+| Load generator | 3 to 5 |
+| Delivery at 300,000/s, extrapolated from the best rate seen, 165 ns each with C2 | 50 |
+
+That is all of the 80 ms, with ticks of 50 ms, and a p99 of 50 ms would need ticks of about 10. A thread that
+only reads a counter and sleeps costs 80 µs per wake-up here. 30 to 40% of a delivery is the recorder's checksum
+of the payload. Pursuing the target means that followers must not run the protocol at all: one member per host
+would vote for the others, and their delivery threads would follow a log in shared memory.
+
+With C1, which starts fastest, 400 processes on 32 cores held 50,000 messages/s with the archive, at a median of
+308 ms and a p99 of 680 ms, while other work used a third of the machine. The [baseline](baseline.md) held 5,000.
