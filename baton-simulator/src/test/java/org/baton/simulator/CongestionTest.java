@@ -3,6 +3,8 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SimulatedNetwork;
@@ -26,6 +28,28 @@ class CongestionTest {
 
           assertThat(cluster.sumCounter("runs_resent")).isLessThan(50);
           network.setConditions(clean);
+        });
+  }
+
+  @Test
+  void runsLostInAnOutageAreRepeatedSoonAfterIt() {
+    Scripts.assertPasses(
+        8,
+        cluster -> {
+          Scripts.disableRetransmission(cluster);
+          List<SimulatedMember> members = cluster.listActive();
+          cluster.getFaults().partition(members.subList(0, 4), false, Duration.ofSeconds(5));
+          List<Long> sequences = members.stream().map(member -> member.send(new byte[8])).toList();
+          cluster.runFor(Duration.ofSeconds(5));
+          cluster.getWorkload().start(Workload.Settings.steady(1000));
+
+          cluster.runFor(Duration.ofMillis(2000));
+
+          assertThat(members)
+              .zipSatisfy(
+                  sequences,
+                  (member, sequence) ->
+                      assertThat(member.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence));
         });
   }
 }

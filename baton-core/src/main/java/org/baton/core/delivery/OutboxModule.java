@@ -45,6 +45,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
    */
   private static final int QUEUED_TIMEOUT_FACTOR = 10;
 
+  /** After this long without a slot, connections may have been reset, and their runs lost. */
+  private static final long OUTAGE_NANOS = SECONDS.toNanos(2);
+
   private record SentRun(SealedRun run, long sentNanos) {}
 
   private final Peer self;
@@ -70,6 +73,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private long waitedNanos;
   private long laneStalledNanos;
   private long lanePosition;
+  private long lastOutageSequence;
   private int resendCount;
   private int backoffShift;
   private long lastResentSequence;
@@ -174,6 +178,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     if (unacceptedRuns.isEmpty()) {
       return;
     }
+    if (nowNanos - previousNanos > OUTAGE_NANOS) {
+      lastOutageSequence = unacceptedRuns.getLast().run().getLastSequence();
+    }
     long latencyNanos = Math.max(pacer.getLatencyNanos(), lastLatencyNanos);
     long timeoutNanos = Math.max(minTimeoutNanos, LATENCY_TIMEOUT_FACTOR * latencyNanos);
     long sinceNanos = Math.max(previousNanos, unacceptedRuns.element().sentNanos());
@@ -184,18 +191,25 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     waitedNanos += elapsedNanos;
     laneStalledNanos = position == lanePosition ? laneStalledNanos + elapsedNanos : 0;
     lanePosition = position;
-    if (Math.max(laneStalledNanos, waitedNanos / QUEUED_TIMEOUT_FACTOR)
+    boolean mayBeLost = oldest.getLastSequence() <= lastOutageSequence;
+    if (Math.max(laneStalledNanos, mayBeLost ? waitedNanos : waitedNanos / QUEUED_TIMEOUT_FACTOR)
         > Math.min(timeoutNanos << backoffShift, MAX_WAIT_NANOS)) {
-      backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
-      lastResentSequence = unacceptedRuns.getLast().run().getLastSequence();
-      if (resendCount++ % 2 == 0) {
-        oldest.markOverdue();
-        resend(writer -> Objects.equals(writer, oldestWriter), multicast::multicast);
-      } else {
-        // After a second loss, use this member's own lane, which needs no multicast module.
-        lastBypassedSequence = lastResentSequence;
-        resend(_ -> true, run -> store.append(run, self));
-      }
+      resendOverdueRuns(oldest, mayBeLost);
+    }
+  }
+
+  private void resendOverdueRuns(SealedRun oldest, boolean toAllWriters) {
+    backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
+    lastResentSequence = unacceptedRuns.getLast().run().getLastSequence();
+    lastOutageSequence = 0;
+    if (resendCount++ % 2 == 0) {
+      Peer overdueWriter = oldest.getWriter();
+      oldest.markOverdue();
+      resend(writer -> toAllWriters || Objects.equals(writer, overdueWriter), multicast::multicast);
+    } else {
+      // After a second loss, use this member's own lane, which needs no multicast module.
+      lastBypassedSequence = lastResentSequence;
+      resend(_ -> true, run -> store.append(run, self));
     }
   }
 
