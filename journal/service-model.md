@@ -31,8 +31,8 @@ leaves the queue. Everything else follows from that late resolution:
 
 A supervised call costs 87 to 137 ns with the optimizing compiler. Calls are per block and per slot,
 never per message. Without that compiler, method handle frames lead an otherwise flat profile
-(see [dense machines](dense-machines.md)). Generated dispatch classes would remove them; we
-have not built them.
+(see [dense machines](dense-machines.md)). [Generated stubs](wake-up-cost.md) have since replaced the
+proxies.
 
 ## What went wrong
 

@@ -57,3 +57,19 @@ Saturated, with 60,000-byte frames, each byte decrypted and encrypted once:
 
 BoringSSL also starts faster and needs less memory (see [connections](transport-connections.md)). TLS
 encrypts once per child, so it will cost more at a high fan-out than this chain shows.
+
+## In a real group
+
+The relay chain misled us twice. [The cost of a frame](wake-up-cost.md) has each fix's own gain.
+
+**The pool does page in new memory.** A member releases its blocks in bursts, at checkpoints, which
+empties whole chunks. In an overloaded group of 20, creating chunks took 41% of the protocol thread.
+`RecyclingAllocator` now keeps released buffers on free lists for 2 to 4 s. A backlog that grows still needs
+new memory. We rejected a bump allocator on paper: a snapshot's chunks, interleaved with retained
+blocks, would all stay allocated.
+
+**The cipher is not what makes TLS slow.** BoringSSL uses its VAES code, and encryption and decryption
+take 12% of a saturated protocol thread. `SslHandler` added a buffer and a copy in each direction, so
+`TlsStream` replaces it after the handshake. What remains is the kernel (35%) and BoringSSL's own three
+copies (11%). Removing those needs a record layer of our own, which we do not want to maintain. This
+kernel has no TLS module, so we could not try kernel TLS.

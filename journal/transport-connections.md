@@ -41,7 +41,7 @@ Time from the end of an outage (nftables drops everything) to the first new fram
 | Resumes after, ms | 15 | 50 | 109 | 470 | 632 | 420 | 449 | 13 |
 
 A partition that starts between a hello and its reply leaves the connecting side with no unacknowledged
-data, and so with no timeout. Keep-alive probes cover that interval, and are turned off after the
+data, and so with no timeout. Keep-alive probes cover that interval, and slow to one in 20 s after the
 handshake. Frames that have waited 3 s for a connection are discarded, or a healed link would first carry
 the whole outage's traffic.
 
@@ -82,3 +82,22 @@ CPU time and resident memory of a new JVM up to its first frame between two netw
 
 The handshake column includes polling and compilation. Netty passes the key through an in-memory key store,
 and the default type, PKCS #12, runs PBKDF2 on it for nothing.
+
+## Packet loss and congestion control
+
+Linux waits at least 200 ms to retransmit. `TCP_RTO_MIN_US` lowers that to 20 ms. We did not go lower,
+because round trips on loaded virtual networks reach that. With 4 members, 1,000 messages/s and 0.5% of
+packets dropped, on busy cores, p99 was 13, 28 and 39 ms against 50, 85 and 36 ms. The two builds also
+differed in standby links and the resend backoff. `TCP_RTO_MAX_MS` is at least 1 s, and so adds nothing to
+the 2 s stall timeout.
+
+The test kernel defaults to BBR. With CUBIC, the median of 20 members at 50,000 messages/s was 7.1 ms
+against 13.2 ms, in one noisy run each. [A cold group](wake-up-cost.md#a-cold-group-under-load) gained in all
+three rounds.
+
+## Standby links
+
+The first messages of a cold group of 20 waited about a second, while their links were being opened. A
+group of up to 48 now opens all links in advance, one handshake at a time per member. Together with the
+resend backoff, that raised the first second from 2,300 to 111,000 messages in one run. By itself it showed no
+gain in seconds 3 to 8. Its effect on swaps was not measured.
