@@ -269,7 +269,10 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     inquire(current, isCandidate);
   }
 
-  /** Until a generation is established, its founder calls the others, and any later one ends it. */
+  /**
+   * Until a generation is established, any later one ends it. Its founder asks everyone. The other
+   * members ask too, because the founder may crash.
+   */
   private void runActive(Census current) {
     candidacy.withdraw();
     if (durability != null && durability.established()) {
@@ -285,8 +288,8 @@ public final class RestartModule implements ProtocolModule, Group.Events {
               + generation
               + " was superseded by generation "
               + current.getFencedGeneration());
-    } else if (replaying) {
-      inquire(current, true);
+    } else {
+      inquire(current, replaying);
     }
   }
 
