@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -36,14 +37,19 @@ class CongestionTest {
     Scripts.assertPasses(
         8,
         cluster -> {
-          Scripts.disableRetransmission(cluster);
+          long delayNanos = MILLISECONDS.toNanos(20);
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(new NetworkConditions(delayNanos, 0, 125_000_000, 0, 0, 0, false));
+          cluster.runFor(Duration.ofSeconds(3));
           List<SimulatedMember> members = cluster.listActive();
           cluster.getFaults().partition(members.subList(0, 4), false, Duration.ofSeconds(5));
           List<Long> sequences = members.stream().map(member -> member.send(new byte[8])).toList();
           cluster.runFor(Duration.ofSeconds(5));
           cluster.getWorkload().start(Workload.Settings.steady(1000));
 
-          cluster.runFor(Duration.ofMillis(2000));
+          cluster.runFor(Duration.ofSeconds(3));
 
           assertThat(members)
               .zipSatisfy(
