@@ -191,9 +191,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     waitedNanos += elapsedNanos;
     laneStalledNanos = position == lanePosition ? laneStalledNanos + elapsedNanos : 0;
     lanePosition = position;
+    long maxWaitNanos = Math.max(MAX_WAIT_NANOS, pacer.getLatencyNanos());
     boolean mayBeLost = oldest.getLastSequence() <= lastOutageSequence;
     if (Math.max(laneStalledNanos, mayBeLost ? waitedNanos : waitedNanos / QUEUED_TIMEOUT_FACTOR)
-        > Math.min(timeoutNanos << backoffShift, MAX_WAIT_NANOS)) {
+        > Math.min(timeoutNanos << backoffShift, mayBeLost ? MAX_WAIT_NANOS : maxWaitNanos)) {
       resendOverdueRuns(oldest, mayBeLost);
     }
   }
