@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -17,7 +18,9 @@ import org.baton.simulator.cluster.FaultInjector;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -111,6 +114,37 @@ final class EvictionTest {
                 .limit(coordinatorCount)
                 .forEach(coordinator -> cluster.getFaults().crash(coordinator, true));
           }
+        });
+  }
+
+  /**
+   * Every slot needs every survivor's vote, although half of the relays and repair neighbors have
+   * crashed. The 100 Mbit/s links expose a leader that resends its undecided slots.
+   */
+  @Test
+  void removesTheLargestMinorityOfALargeGroupWithin5Seconds() {
+    int memberCount = 151;
+    List<ModuleSpec> modules =
+        List.of(
+            ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "striped-tree"),
+            ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos"));
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(memberCount).withModules(modules),
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(
+                  new NetworkConditions(10_000_000, 5_000_000, 12_500_000, 0, 0, 0, true));
+          List<SimulatedMember> targets = new ArrayList<>(cluster.listCoordinators());
+          SeededRandom random = cluster.getWorld().splitRandom();
+          targets.addAll(
+              random.sample(Scripts.listOrdinary(cluster), memberCount / 2 - targets.size()));
+          targets.forEach(target -> cluster.getFaults().crash(target, true));
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(targets).allMatch(target -> Scripts.isRemoved(cluster, target));
         });
   }
 

@@ -12,6 +12,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,24 @@ final class OverloadTest {
           assertThat(Scripts.getLeader(cluster).getStatus().departures())
               .singleElement()
               .satisfies(departure -> assertThat(departure.member()).isEqualTo(hung.getSelf()));
+        });
+  }
+
+  /** The new view queues behind a backlog that grows by 2 s per second until senders wait. */
+  @Test
+  void removesASilentCrashWithin5SecondsDespiteAGrowingBacklog() {
+    Scripts.assertPasses(
+        10,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster
+              .getMembers()
+              .forEach(it -> cluster.getFaults().slowConsumer(it, Duration.ofMillis(10), FOREVER));
+          SimulatedMember target = Scripts.listOrdinary(cluster).getLast();
+          cluster.getFaults().crash(target, true);
+          cluster.getWorkload().start(Workload.Settings.steady(300));
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(Scripts.isRemoved(cluster, target)).isTrue();
         });
   }
 
