@@ -32,7 +32,11 @@ Time to remove one silent crash among 30 members, while coordinators crash silen
 | All 3 every 2 s | 5.51 / 7.44 s / 68 | 2.73 / 4.42 s / 0 |
 | All 3 every 1.3 s, up to four times | 6.50 / 7.44 s / 95 | 3.47 / 5.67 s / 4 |
 
-In the last row the group has no leader for most of the time. We accept that limit.
+In the last row the group has no leader for most of the time. Each takeover was also slower than the last, because its
+delay grew with the rank, and crashed ranks counted. They no longer do. A stricter script times the removal of the
+coordinators too, with four intervals of 0.98 to 1.63 s: 13 of 100 runs exceeded 5 s before, and 2 of 400 after (at most
+5.58 s). In the worst one, three leaders in a row crashed within 250 ms of their election. We accept that limit: a leader
+that evicted without its own 200 ms of pings would act on a list that may be seconds old.
 
 Full inheritance has a trap. A leader in an even partition appends checkpoints that list the other side, and they are
 decided after the heal. So a leader without a responsive majority adds nobody to the list, and a list expires after 3.5 s.
@@ -42,6 +46,35 @@ longer. With stalls of up to 70 ms on all members, the baseline missed the bound
 of up to 120 ms, inheritance alone missed it in all 6, and the real-time rule still in 3. So up to 60 ms of each stall
 now count from the first unanswered ping on. Longer stalls do not, because a starved observer usually has starved
 subjects.
+
+## A bare majority of 400
+
+With 199 of 400 members crashed, each slot needs every survivor's vote, so it waits for the slowest repair of any block.
+We expected that to be the whole problem. A script that crashes them silently and at once found two causes:
+
+- **Dead repair neighbors.** One survivor in 16 has lost all four. It looked elsewhere after 800 ms, at random and so
+  half the time in vain, and every role change restarted those 800 ms. One slot took up to 2.5 s.
+- **Congestion collapse.** Meanwhile the leader queued a 3 kB checkpoint and a 10 kB view change every 100 ms. They
+  differed in their milliseconds, so none counted as a duplicate. Each recovery sent the 60 to 80 kB of undecided slots to
+  400 members, and log repair sent them again to members that had them: bursts of up to 48 MB on a 1 Gbit/s link.
+  In one run, recoveries replaced each other until we stopped it after 15 s.
+
+Time until every survivor has the new view, in 24 simulated runs with random modules and delays:
+
+| Changes, cumulative | Median | Maximum | Runs over 5 s |
+| --- | --- | --- | --- |
+| None | 3.9 s | over 15 s | 4 |
+| A neighbor that is silent for 200 ms is replaced by a member that was just heard (first 12 runs only) | 2.7 s | 4.40 s, a collapse | 0 |
+| Repeated commands replace each other, and log repair sends only missing slots | 2.75 s | 4.65 s; that collapse fell to 2.25 s | 0 |
+| A demoted neighbor is replaced too | 2.35 s | 4.15 s | 0 |
+
+Before the last change, a demoted neighbor was just dropped. Many survivors then had one source, and blocks moved along
+chains of them at 160 ms per hop. We rejected asking the proposer more often, which would put every repair of a late
+group on one link. A member that was just heard needs no new connection, which [dense machines](dense-machines.md)
+cannot afford.
+
+The slowest run lost all three coordinators as well. Their successor starts to time the other silences after 1.1 s.
+In 60 further runs, 30 to 49.75% crashed at once or in up to 8 waves, silently or not. The slowest removal took 4.16 s.
 
 ## Overload
 
@@ -59,3 +92,7 @@ We did not keep the histories of the 11 evictions, so their cause is inferred. T
 and the scenario divides the *view*. With an odd view, such as 12 and 11, one side has a majority and rightly evicts the
 other. A learner had to come within 500 ms of the leader, which it cannot in a group at its capacity. It is now promoted
 3 s after its restore.
+
+A view queues behind an application's backlog, so senders wait while one member is probably crashed and another lags.
+In the simulator, at three times the applications' capacity, that rule cuts a removal from 5.3 to 4.0 s. At six times,
+starting 0.8 s after the crash, it cuts 8.8 s to 5.65 s, which still misses the bound.

@@ -108,10 +108,12 @@ That third sweep also found a learner that was promoted 1.4 s after its crash, a
 good when a partition kept it from a jar. Both are fixed, as is a later find: a survivor whose new archive had hit a
 full disk no longer offered its old one, so the restart waited forever.
 
-Seeds 6 and 10 of 20 at 400 members missed the removal bound, by 0.3 and 1.4 s, and are **not** fixed. About half of
-the members had crashed, so each commit needed nearly every survivor. Block repair mostly asks four neighbors, and
-recoveries replaced each other while their votes were still rising. Asking the holder more often might help, but
-opens the connections that [dense machines](dense-machines.md) cannot afford.
+Seeds 6 and 10 of 20 at 400 members missed the removal bound, by 0.3 and 1.4 s, with about half of the members
+crashed. [Eviction](eviction.md#a-bare-majority-of-400) has the two causes.
+
+The fourth sweep failed in 1 of 30,000 seeds with an archive. The founder of a provisional generation learned of a later
+one and stopped. Six members that it had admitted kept a majority among themselves, and only a founder looked for later
+generations, so they never joined the group. Every member of a provisional generation now does.
 
 ## Speed
 
