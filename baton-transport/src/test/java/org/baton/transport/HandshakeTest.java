@@ -44,8 +44,8 @@ class HandshakeTest {
   @Test
   void refusesAnotherWireVersion() throws IOException {
     assertRefused(
-        RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 2),
-        "wire version 2 differs from the member's, 1");
+        RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999),
+        "wire version 999 differs from the member's, " + Handshake.WIRE_VERSION);
   }
 
   @Test
@@ -63,8 +63,8 @@ class HandshakeTest {
 
   @Test
   void ignoresFrameThatFollowsRefusedHello() throws IOException {
-    ByteBuf hello = RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 2);
-    assertRefused(hello.writeBytes(RawClient.createHello(Purpose.CONTROL)), "wire version 2");
+    ByteBuf hello = RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999);
+    assertRefused(hello.writeBytes(RawClient.createHello(Purpose.CONTROL)), "wire version 999");
     assertThat(server.getCounter("connections_established")).isZero();
   }
 
