@@ -31,8 +31,8 @@ public interface ApplicationPort {
    */
   long getConsumedSlot();
 
-  /** Returns a count that advances with each message, even in the middle of a slot. */
-  long getConsumedMessageCount();
+  /** Returns the index of the last consumed message, even in the middle of a slot. */
+  long getConsumedIndex();
 
   /** Tells whether the application has its state: it founded the group or restored a snapshot. */
   boolean isRestored();

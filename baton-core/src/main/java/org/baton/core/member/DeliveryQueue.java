@@ -53,7 +53,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private final Observer observer;
   private final Application filter = new CallbackFilter();
   private final Runnable drainTask = this::drain;
-  private final AtomicLong consumedMessageCount = new AtomicLong();
+  private final AtomicLong consumedIndex = new AtomicLong();
 
   private final ArrayDeque<ExecutedSlot> slots = new ArrayDeque<>();
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
@@ -90,8 +90,8 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     return consumedSlot;
   }
 
-  long getConsumedMessageCount() {
-    return consumedMessageCount.getOpaque();
+  long getConsumedIndex() {
+    return consumedIndex.getOpaque();
   }
 
   @Override
@@ -236,7 +236,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
       if (!stopped) {
         deliverRestart();
         application.onMessage(message);
-        consumedMessageCount.setOpaque(consumedMessageCount.getPlain() + 1);
+        consumedIndex.setOpaque(message.index());
       }
     }
 

@@ -491,8 +491,8 @@ public final class StackMember implements ManagedMember {
     }
 
     @Override
-    public long getConsumedMessageCount() {
-      return deliveryQueue.getConsumedMessageCount();
+    public long getConsumedIndex() {
+      return deliveryQueue.getConsumedIndex();
     }
 
     @Override

@@ -260,7 +260,7 @@ final class HealthTable {
         && (entry.status == null || entry.status.executedSlot() <= status.executedSlot())) {
       if (entry.status == null
           || entry.status.consumedSlot() < status.consumedSlot()
-          || entry.status.consumedMessageCount() < status.consumedMessageCount()
+          || entry.status.consumedIndex() < status.consumedIndex()
           || status.consumedSlot() == status.executedSlot()) {
         entry.consumedNanos = clock.getNanos();
       }

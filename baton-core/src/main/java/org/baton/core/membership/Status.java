@@ -23,7 +23,7 @@ record Status(
     Round promisedRound,
     long executedSlot,
     long consumedSlot,
-    long consumedMessageCount,
+    long consumedIndex,
     long writtenPosition,
     long retainedBytes,
     boolean ready,

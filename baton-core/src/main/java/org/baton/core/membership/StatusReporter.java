@@ -209,7 +209,7 @@ final class StatusReporter implements FailureDetector.Events {
         progress.promisedRound(),
         group.getExecutedSlot(),
         application.getConsumedSlot(),
-        application.getConsumedMessageCount(),
+        application.getConsumedIndex(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
         application.isRestored() && replacement.isRunningCurrentModules(),
