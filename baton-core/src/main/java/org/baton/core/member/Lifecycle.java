@@ -1,0 +1,170 @@
+package org.baton.core.member;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.core.platform.Platform;
+import org.baton.core.stack.AbandonedThreadError;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * A member's join, leave and termination, with their futures. Thread-safe.
+ *
+ * <p>Any thread can request termination, and the first request wins. The protocol thread then
+ * completes the futures and shuts the platform down, without waiting for the application. The
+ * delivery thread releases the blocks, because only it knows when it has stopped reading them.
+ */
+final class Lifecycle {
+  private static final Logger LOG = PlainTextLogger.getLogger(Lifecycle.class);
+
+  private final Peer self;
+  private final Platform platform;
+  private final SendQueue sendQueue;
+  private final DeliveryQueue deliveryQueue;
+  private final CompletableFuture<View> joined = new CompletableFuture<>();
+  private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private final CompletableFuture<Termination> callbacksEnded = new CompletableFuture<>();
+  private final CompletableFuture<IllegalStateException> terminated = new CompletableFuture<>();
+  private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
+
+  Lifecycle(LocalMember local, SendQueue sendQueue, DeliveryQueue deliveryQueue) {
+    this.self = local.self();
+    this.platform = local.platform();
+    this.sendQueue = sendQueue;
+    this.deliveryQueue = deliveryQueue;
+  }
+
+  CompletableFuture<View> whenJoined() {
+    return joined.copy();
+  }
+
+  CompletableFuture<Void> whenLeft() {
+    return left.copy();
+  }
+
+  CompletableFuture<Termination> whenCallbacksEnded() {
+    return callbacksEnded.copy();
+  }
+
+  /** Fails {@code result} if it is still incomplete when the member has terminated. */
+  void failOnTermination(CompletableFuture<?> result) {
+    var _ = terminated.thenAccept(result::completeExceptionally);
+  }
+
+  /** Returns the cause of the requested termination, or null. */
+  @Nullable Termination getTermination() {
+    return termination.get();
+  }
+
+  void completeJoin(View view) {
+    completeFuture(() -> joined.complete(view));
+  }
+
+  /** See {@link StackMember#fail}. */
+  void fail(Throwable failure) {
+    if (failure instanceof AbandonedThreadError abandonment) {
+      throw abandonment;
+    }
+    LOG.error("{}: the protocol thread failed", self, failure);
+    failWith(describeCauses(failure));
+  }
+
+  void onCallbackFailed(Throwable cause) {
+    failWith("an application callback threw " + describeCauses(cause));
+  }
+
+  void failWith(String detail) {
+    abort(new Termination(Termination.Cause.FAILED, detail));
+  }
+
+  void close() {
+    abort(new Termination(Termination.Cause.CLOSED, "close() was called"));
+    completeLeave();
+  }
+
+  private void abort(Termination cause) {
+    deliveryQueue.stop();
+    requestTermination(cause);
+  }
+
+  void requestTermination(Termination cause) {
+    sendQueue.close();
+    if (termination.compareAndSet(null, cause)) {
+      platform.getProtocolExecutor().execute(() -> {});
+    }
+  }
+
+  /**
+   * Carries out the requested termination. The protocol thread calls it once.
+   *
+   * @param stopWork fails the outstanding calls with the given error, before the platform stops
+   * @param releaseBlocks runs on the delivery thread, after its last message
+   */
+  void terminate(
+      Termination cause, Consumer<IllegalStateException> stopWork, Runnable releaseBlocks) {
+    LOG.debug("{} terminates: {}", self, cause);
+    IllegalStateException error =
+        new IllegalStateException(self + " terminated as " + cause.cause() + ": " + cause.detail());
+    sendQueue.terminate();
+    stopWork.accept(error);
+    try {
+      // The address is free before onTerminated, which may rejoin on it.
+      platform.shutDown();
+    } finally {
+      completeFuture(() -> joined.completeExceptionally(error));
+      completeFuture(() -> terminated.complete(error));
+      if (cause.cause() != Termination.Cause.LEFT) {
+        completeFuture(() -> left.completeExceptionally(error));
+      }
+      deliveryQueue.finish(
+          cause,
+          releaseBlocks,
+          () -> {
+            completeLeave();
+            callbacksEnded.complete(cause);
+          });
+    }
+  }
+
+  private void completeLeave() {
+    Termination cause = termination.get();
+    if (cause != null && cause.cause() == Termination.Cause.LEFT && !left.isDone()) {
+      completeFuture(() -> left.complete(null));
+    }
+  }
+
+  void completeFuture(Runnable completion) {
+    platform.getResultExecutor().execute(completion);
+  }
+
+  void executeOnProtocolThread(Runnable task) {
+    platform.getProtocolExecutor().execute(() -> runGuarded(task));
+  }
+
+  /** Runs {@code task} unless termination was requested. Its failure terminates the member. */
+  void runGuarded(Runnable task) {
+    if (termination.get() == null) {
+      try {
+        task.run();
+      } catch (Throwable failure) {
+        fail(failure);
+      }
+    }
+  }
+
+  private static String describeCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(8)
+        .map(Throwable::toString)
+        .collect(Collectors.joining(", caused by "));
+  }
+}
