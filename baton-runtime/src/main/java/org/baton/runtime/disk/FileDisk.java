@@ -122,7 +122,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public File openFile(String name) throws IOException {
     try (Call _ = beginCall()) {
-      return new ChannelFile(FileChannel.open(resolveName(name), READ));
+      return new ChannelFile(GradualDeletion.openForReading(resolveName(name)));
     }
   }
 

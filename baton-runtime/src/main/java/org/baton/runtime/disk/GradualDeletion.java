@@ -1,21 +1,29 @@
 package org.baton.runtime.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Removes a file's name at once, and frees its space in small steps. Freeing 64 MiB in one call
  * delays every sync on the file system by up to 50 ms (journal/archive-acceptance.md).
+ *
+ * <p>A reader, in any process, locks the file and then checks its name. A deletion removes the name
+ * and then locks the file, so at least one notices the other. A file with a reader is not
+ * truncated.
  */
 final class GradualDeletion {
   private static final Logger LOG = LoggerFactory.getLogger(GradualDeletion.class);
@@ -26,12 +34,32 @@ final class GradualDeletion {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().daemon().name("baton-deletion").factory());
 
+  /** Each reader locks its own byte, because a JVM refuses overlapping locks, even shared ones. */
+  private static final AtomicLong NEXT_LOCK_OFFSET = new AtomicLong();
+
   static {
     SCHEDULER.setKeepAliveTime(1, MINUTES);
     SCHEDULER.allowCoreThreadTimeOut(true);
   }
 
   private GradualDeletion() {}
+
+  /** Opens a file that stays complete until it is closed, even if it is deleted. */
+  static FileChannel openForReading(Path path) throws IOException {
+    FileChannel file = FileChannel.open(path, READ);
+    try {
+      // If a deletion holds the lock, the name is already removed.
+      tryLock(file, NEXT_LOCK_OFFSET.getAndIncrement(), 1, true);
+      if (Files.notExists(path)) {
+        throw new NoSuchFileException(path.toString());
+      }
+      return file;
+    } catch (IOException e) {
+      try (file) {
+        throw e;
+      }
+    }
+  }
 
   static void deleteIfExists(Path path) throws IOException {
     if (!isOnlyName(path) || Files.size(path) <= MIN_STEP_BYTES || !Files.isWritable(path)) {
@@ -41,6 +69,10 @@ final class GradualDeletion {
     FileChannel file = FileChannel.open(path, WRITE);
     try {
       Files.delete(path);
+      if (!tryLock(file, 0, Long.MAX_VALUE, false)) {
+        file.close();
+        return;
+      }
       // Otherwise a power loss could restore the name of a truncated file.
       FileDisk.syncPath(path.resolveSibling("."));
       truncateInSteps(file, Math.max(MIN_STEP_BYTES, file.size() / MAX_STEP_COUNT));
@@ -48,6 +80,15 @@ final class GradualDeletion {
       try (file) {
         throw e;
       }
+    }
+  }
+
+  private static boolean tryLock(FileChannel file, long offset, long byteCount, boolean shared)
+      throws IOException {
+    try {
+      return file.tryLock(offset, byteCount, shared) != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
     }
   }
 

@@ -76,6 +76,24 @@ class ArchiveStorageTest {
   }
 
   @Test
+  void readerBehindRetentionNamesTheCause() throws IOException {
+    fixture.writeArchive(40);
+    try (ArchiveReader reader = archive.readAfterSlot(0)) {
+      fixture.writeSnapshot(30);
+      fixture.writeSnapshot(40);
+      archive.deleteObsoleteFiles();
+
+      assertThatThrownBy(
+              () -> {
+                for (int slot = 1; slot <= 40; slot++) {
+                  assertThat(reader.readNext()).isEqualTo(createEntry(slot));
+                }
+              })
+          .hasMessageContaining("deleted as obsolete before this reader reached it");
+    }
+  }
+
+  @Test
   void fullDiskFailsWriterPermanentlyAndKeepsSyncedEntries() throws IOException {
     try (ArchiveWriter writer = fixture.startArchive()) {
       appendSlot(writer, 1);

@@ -3,6 +3,7 @@ package org.baton.core.archive.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Predicate;
 import org.baton.core.archive.storage.RecordHeader.RecordKind;
@@ -81,19 +82,37 @@ public final class ArchiveReader implements Closeable {
           archive.listSegments().stream().filter(start -> !position.isAfter(start)).toList();
     }
     if (laterSegments.indexOf(position) == 0) {
-      RecordReader next = archive.openSegment(position);
+      RecordReader next = openNextSegment();
       try (RecordReader _ = segment) {
         segment = next;
         laterSegments = laterSegments.subList(1, laterSegments.size());
         segmentEnded = false;
       }
     } else if (segmentEnded) {
-      throw new CorruptFileException(archive.getSegmentName(position), "the segment is missing");
+      throw createMissingSegmentError();
     } else if (!laterSegments.isEmpty() || segment.hasLaterSyncProof()) {
       throw segment.createInvalidRecordError();
     } else {
       finished = true;
     }
+  }
+
+  private RecordReader openNextSegment() throws IOException {
+    try {
+      return archive.openSegment(position);
+    } catch (NoSuchFileException _) {
+      throw createMissingSegmentError();
+    }
+  }
+
+  /** Retention deletes the oldest segment first, so it never leaves an earlier one. */
+  private CorruptFileException createMissingSegmentError() throws IOException {
+    boolean wasDeleted = archive.listSegments().stream().allMatch(start -> start.isAfter(position));
+    return new CorruptFileException(
+        archive.getSegmentName(position),
+        wasDeleted
+            ? "the segment was deleted as obsolete before this reader reached it"
+            : "the segment is missing");
   }
 
   /** Returns the position after the last valid entry so far, skipped ones included. */
