@@ -31,8 +31,12 @@ final class BlockRepair {
   private static final int MAX_SCAN_LENGTH = 1024;
   private static final int LATE_RETRY_FACTOR = 4;
 
-  /** A request without sequences is the answer of a member that has none of the blocks. */
-  record Request(long writerId, List<Long> sequences) {}
+  sealed interface Message {}
+
+  record Request(long writerId, List<Long> sequences) implements Message {}
+
+  /** Answers a request for which no block is sent. Its arrival shows that the source is running. */
+  record NoBlocks() implements Message {}
 
   /** The repair of one lane that has a gap. */
   private static final class Gap {
@@ -51,7 +55,7 @@ final class BlockRepair {
   private final IntSupplier delayFactor;
   private final Clock clock;
   private final RepairSources sources;
-  private final Channel<Request> channel;
+  private final Channel<Message> channel;
   private final Timer timer;
   private final AdaptiveTimeout timeout;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
@@ -63,7 +67,15 @@ final class BlockRepair {
     this.delayFactor = delayFactor;
     this.clock = context.require(Clock.SERVICE);
     this.sources = new RepairSources(context, false);
-    this.channel = new Channel<>(context, Request.class, requestHandler);
+    this.channel =
+        new Channel<>(
+            context,
+            Message.class,
+            (source, message) -> {
+              if (message instanceof Request request) {
+                requestHandler.accept(source, request);
+              }
+            });
     this.timer = new Timer(context, this::retryOverdueGaps);
     this.timeout = new AdaptiveTimeout(clock, 10, 75, 400);
   }
@@ -100,9 +112,8 @@ final class BlockRepair {
     }
   }
 
-  /** Tells a requester that this member is running, although it has none of the blocks. */
-  void sendEmptyAnswer(Peer requester, long writerId) {
-    channel.send(requester, new Request(writerId, List.of()));
+  void sendNoBlocks(Peer requester) {
+    channel.send(requester, new NoBlocks());
   }
 
   /** A route delivered a block that had already been pulled. */

@@ -325,7 +325,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   private void onRepairRequest(Peer source, BlockRepair.Request request) {
-    boolean answered = request.sequences().isEmpty();
+    boolean answered = false;
     for (long sequence : request.sequences()) {
       Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
       if (entry != null && repairLimiter.tryRecordCopy(source, entry.block, clock.getNanos())) {
@@ -334,7 +334,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       }
     }
     if (!answered) {
-      repair.sendEmptyAnswer(source, request.writerId());
+      repair.sendNoBlocks(source);
     }
   }
 
