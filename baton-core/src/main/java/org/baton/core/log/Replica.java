@@ -91,6 +91,11 @@ final class Replica {
     return roster;
   }
 
+  Peer getMemberOrLeader(long memberId) {
+    Peer member = roster.findMember(memberId);
+    return member != null ? member : roster.getLeader();
+  }
+
   long getEpoch() {
     return epoch;
   }

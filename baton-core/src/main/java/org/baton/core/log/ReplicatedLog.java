@@ -5,11 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
@@ -32,9 +30,8 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final int MAX_SUBMIT_HOPS = 2;
 
-  private record Deferred<M>(Peer source, M message) {}
+  private record Deferred(Peer source, LogMessage message) {}
 
-  private final ModuleContext context;
   private final Peer self;
   private final Clock clock;
   private final Lanes lanes;
@@ -45,15 +42,14 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
   private final ProposalGate gate;
   private final Election election;
   private final LogRepair repair;
+  private final SlotReceiver receiver;
   private final boolean repairEnabled;
-  private final ArrayDeque<Deferred<LogMessage>> futureMessages = new ArrayDeque<>();
-  private final TreeMap<Long, Deferred<LogMessage.Push>> earlyPushes = new TreeMap<>();
+  private final ArrayDeque<Deferred> futureMessages = new ArrayDeque<>();
   private final Map<Long, Long> sentDecisions = new HashMap<>();
   private @Nullable Replica replica;
 
   /** A trial disables repair, which would hide the faults that the trial looks for. */
   public ReplicatedLog(ModuleContext context, LocalMember local, boolean repairEnabled) {
-    this.context = context;
     this.self = local.self();
     this.clock = context.require(Clock.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
@@ -67,6 +63,8 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
     this.election =
         new Election(context, local, channel, repair, this::getReplica, () -> replica != null);
+    this.receiver =
+        new SlotReceiver(context, this::getReplica, election, repair, this::expectDecision);
     this.repairEnabled = repairEnabled;
     context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
     context.provide(VoteLog.SERVICE, this);
@@ -77,7 +75,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
   public void propose(Turn turn, Cut cut, Peer nextProposer, Listener<Relay> listener) {
     Slot slot = gate.propose(getReplica(), turn, cut, nextProposer, listener.moduleId());
     if (slot != null) {
-      relay(slot, self, listener);
+      receiver.relay(slot, self, listener);
       getReplica().vote();
       gate.offerTurn(getReplica());
     }
@@ -133,7 +131,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
 
   @Override
   public Peer getNextProposer() {
-    return getMember(getReplica().getNextProposerId());
+    return getReplica().getMemberOrLeader(getReplica().getNextProposerId());
   }
 
   @Override
@@ -158,14 +156,14 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     } else {
       replica.enterEpoch(epoch, boundary, roster);
     }
-    earlyPushes.clear();
+    receiver.discardEarlyPushes();
     sentDecisions.clear();
     election.enterEpoch(roster);
     updateRepairSources(roster);
     replica.handleDeferredMessages(
         () -> {
           for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
-            Deferred<LogMessage> deferred = futureMessages.remove();
+            Deferred deferred = futureMessages.remove();
             onMessage(deferred.source(), deferred.message());
           }
         });
@@ -241,8 +239,8 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       return;
     }
     switch (message) {
-      case LogMessage.Push push -> onPush(source, push);
-      case LogMessage.Chain chain -> onChain(source, chain);
+      case LogMessage.Push push -> receiver.onPush(source, push);
+      case LogMessage.Chain chain -> receiver.onChain(source, chain);
       case LogMessage.Votes votes -> state.addVotes(votes.round(), votes.votes());
       case LogMessage.Decision decision -> state.learnDecision(decision.position());
       case LogMessage.Submit submit -> onSubmit(submit);
@@ -258,83 +256,12 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     if (futureMessages.size() == MAX_DEFERRED_MESSAGES) {
       futureMessages.remove();
     }
-    futureMessages.add(new Deferred<>(source, message));
+    futureMessages.add(new Deferred(source, message));
     if (replica != null) {
       if (message instanceof LogMessage.Push push) {
         replica.learnDecision(push.decision());
       }
       expectDecision(source);
-    }
-  }
-
-  private void onPush(Peer source, LogMessage.Push push) {
-    if (!mergePush(source, push)) {
-      earlyPushes.put(push.slot().index(), new Deferred<>(source, push));
-      if (earlyPushes.size() > MAX_DEFERRED_MESSAGES) {
-        earlyPushes.pollFirstEntry();
-      }
-      expectDecision(source);
-    }
-    mergeEarlyPushes();
-  }
-
-  /** Returns false if the slot must wait for its predecessor. */
-  private boolean mergePush(Peer source, LogMessage.Push push) {
-    Slot slot = push.slot();
-    SlotLog log = getReplica().getLog();
-    if (slot.index() > log.getDecidedIndex() && !log.contains(slot.getPreviousPosition())) {
-      getReplica().learnDecision(push.decision());
-      return !slot.getPosition().isAfter(log.getLast());
-    }
-    getReplica().merge(new LogMessage.Chain(List.of(slot), push.decision(), slot.getPosition(), 0));
-    if (log.find(slot.index()) != null && log.contains(slot.getPosition())) {
-      relay(slot, source, new Listener<>(push.moduleId(), push.listenerIndex()));
-    }
-    return true;
-  }
-
-  private void mergeEarlyPushes() {
-    Iterator<Deferred<LogMessage.Push>> pushes = earlyPushes.values().iterator();
-    while (pushes.hasNext()) {
-      Deferred<LogMessage.Push> early = pushes.next();
-      if (early.message().slot().index() > getLastIndex() + 1) {
-        return;
-      }
-      if (mergePush(early.source(), early.message())) {
-        pushes.remove();
-      }
-    }
-  }
-
-  private void relay(Slot slot, Peer source, Listener<Relay> listener) {
-    if (getReplica().getLog().markRelayed(slot.index())) {
-      context
-          .getReplier(VoteLog.SERVICE, listener)
-          .onSlot(slot.index(), getMember(slot.proposerId()), source);
-    }
-  }
-
-  private void onChain(Peer source, LogMessage.Chain chain) {
-    Replica state = getReplica();
-    Slot lastSent = chain.slots().getLast();
-    boolean wasKnown = state.getLog().contains(lastSent.getPosition());
-    state.merge(chain);
-    mergeEarlyPushes();
-    boolean isElection =
-        source.id() == state.getPromisedRound().ownerId() && state.isElectionPending();
-    if (isElection) {
-      election.onOwnerChain();
-    }
-    if (!state.getLog().contains(lastSent.getPosition())) {
-      if (isElection && chain.slots().getFirst().index() > getDecidedIndex() + 1) {
-        repair.catchUpFrom(source);
-      } else if (lastSent.index() > getDecidedIndex()) {
-        expectDecision(source);
-      }
-    } else if (chain.last().isAfter(state.getLog().getLast())) {
-      repair.request(source, lastSent.index() + 1);
-    } else if (!wasKnown) {
-      repair.recordAnswer(source);
     }
   }
 
@@ -411,12 +338,6 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     return selected;
   }
 
-  private Peer getMember(long memberId) {
-    Roster roster = getReplica().getRoster();
-    Peer member = roster.findMember(memberId);
-    return member != null ? member : roster.getLeader();
-  }
-
   private Replica getReplica() {
     return requireNonNull(replica, "this member has not entered an epoch");
   }
@@ -428,7 +349,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       commands.removeAll(slot.commands());
       gate.recordSlot();
       lanes.demand(slot.cut(), slot.proposerId());
-      Peer nextProposer = getMember(slot.nextProposerId());
+      Peer nextProposer = getReplica().getMemberOrLeader(slot.nextProposerId());
       if (!getReplica().getRoster().getCoordinators().contains(nextProposer)) {
         lanes.recordProposer(nextProposer);
       }
@@ -439,7 +360,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
         for (long index = log.getHeldIndex() + 1; index < slot.index(); index++) {
           lanes.demand(requireNonNull(log.find(index)).cut(), slot.proposerId());
         }
-        moduleEvents.onRoundOpened(getMember(slot.round().ownerId()));
+        moduleEvents.onRoundOpened(getReplica().getMemberOrLeader(slot.round().ownerId()));
       }
     }
 
