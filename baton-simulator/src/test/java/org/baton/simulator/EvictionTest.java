@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -114,6 +115,34 @@ final class EvictionTest {
                 .limit(coordinatorCount)
                 .forEach(coordinator -> cluster.getFaults().crash(coordinator, true));
           }
+        });
+  }
+
+  /** The first survivor has rank 16. It waits 0.8 s, and would wait 1.1 s if all ranks counted. */
+  @Test
+  void demotedRanksDoNotDelayATakeover() {
+    Scripts.assertPasses(
+        36,
+        cluster -> {
+          cluster.forbidEvictions();
+          List<SimulatedMember> demoted =
+              Scripts.listOrdinary(cluster).stream()
+                  .sorted(
+                      Comparator.comparingInt(
+                          it -> it.getApplication().getView().members().indexOf(it.getSelf())))
+                  .limit(13)
+                  .toList();
+          demoted.forEach(it -> cluster.getFaults().crash(it, true));
+          Scripts.awaitCondition(
+              cluster,
+              () ->
+                  Scripts.getLeader(cluster).getStatus().roles().demoted().size() == demoted.size(),
+              Duration.ofSeconds(2));
+
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+
+          Scripts.awaitCondition(
+              cluster, () -> !cluster.listCoordinators().isEmpty(), Duration.ofSeconds(1));
         });
   }
 
