@@ -59,18 +59,76 @@ The rule that avoids silent repair sources moved from `BlockRepair` to `RepairSo
 `AdaptiveTimeout` classes grow and decay differently, so a merge would change behavior. The
 detectors' class is now `SuspicionTimeout`.
 
+## Second review
+
+Also model-labelled. It covers the main source from 32648ac to 0fbb72c, with the log and the election,
+and the test changes below. It found no way to lose, duplicate or reorder a message: on the data path,
+those commits change only when runs, slots and commands are sent or repeated, and who is asked for them.
+
+The first three rows were run with their fixes removed. The last two were judged by reading.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| 32e7d23 | `RestartCheckTest` | Stricter. It fails without the new filter. |
+| dca417f | `EvictionTest`, `OverloadTest` | Only additions. They fail without bb09e43 and without `delaysEviction`. |
+| 96f91ea | `CongestionTest` | Its limit grew from 2 to 3 s, and its delay to 20 ms, so the versions are not comparable. It fails with an outage threshold of 200 s. |
+| d7d5f38 | `HandshakeTest` | As strict. The refusal must still name both versions. |
+| 4b51c1d | `RoutesTest` | Looser by the one hop that a separate writer adds, in two of four cases. Links, upload and the documented 4 hops at 400 members keep their limits. |
+
+490c43f had no test. A second takeover in a row did not separate the versions (0.81 to 0.91 s against 0.91
+to 1.0 s). A takeover behind 13 demoted ranks does: 0.81 to 0.89 s against 1.11 to 1.13 s in six seeds.
+
+### Costs of the reviewed changes
+
+The longest time without an acceptance at one sender, in one simulated run each:
+
+| Fault | Outbox and lag policy of 32648ac | Of 0fbb72c | Cause |
+| --- | --- | --- | --- |
+| The sender's links to all but the coordinators lose every frame for 60 ms; 12 members, 1 ms delay | 110 ms | 360 ms | The lane advances, so the lost run counts as queued |
+| The same with 20 ms delay | 500 ms | 3,670 ms | The same |
+| One blocked application and one silent crash; 20 members | 20 ms | 790 ms | Senders wait for a backlog that cannot drain |
+
+### Readers of deleted files
+
+`Disk` promises that open files stay usable, but `GradualDeletion` truncated them. A slow reader got an
+`EOFException`. One that read the size of its last listed segment after a truncation would have taken it
+for an incomplete write, and returned a short result; that race was not reproduced.
+
+| Option | Assessment |
+| --- | --- |
+| A better error message | Leaves the short result |
+| Count the readers in `FileDisk` | Misses `baton archive read`, which is another process |
+| A hard link per reader | Needs write access, and outlives a killed reader |
+| A shared lock per reader (chosen) | Works across processes, and ends with the process |
+
+A file with a reader is freed in one step when the reader closes it, which can delay syncs once. A
+reader whose next segment has been deleted now says so.
+
+### Structure
+
+| Class | Finding |
+| --- | --- |
+| `StackMember` | Split into the API, `Lifecycle`, `StackDriver` and `MemberModules` |
+| `ReplicatedLog` | `SlotReceiver` now merges received slots. Twelve seeds kept their trace hashes |
+| `BlockRepair` | `NoBlocks` replaces the empty request |
+| `Election`, `RestartModule` | One state machine each, whose safety argument a split would scatter |
+| `BlockStoreModule` | Already delegates writing, sharing, announcing and repair |
+| `Block`, `AdminClient` | One format, and one client |
+
+The packages below `org.baton.core` have no dependency cycle.
+
 ## Open
 
 - `StandbyLinks` assumes that lane writers have the first 12 ranks, which is a choice of the
-  built-in multicast modules. Another module would only pay for handshakes.
-- An empty `BlockRepair.Request` doubles as an answer. A message of its own changes the wire format.
-- `StackMember` assembles modules, runs the life cycle and implements the API, in over 550 lines.
-  `RuntimeMember` forwards about 15 methods to it.
+  built-in multicast modules. Another module would only pay for handshakes. A fix needs a service
+  request by which a module names its future peers, which is too much API for that gain.
+- `RuntimeMember` forwards about 15 methods to `StackMember`.
 - `BlockStoreModule` and `ReplicatedLog` take a boolean that turns them into a trial's variant.
 - `WarmUpGroup` installs the first three modules of each kind, so it depends on the order of the
   class path.
-- `GradualDeletion` truncates a deleted file even if a reader has it open. A slow reader of a live
-  archive then gets an `EOFException` that does not name the cause.
+- A process loses its POSIX locks on a file when it closes any descriptor of it. If a process other
+  than the member has two readers of one file, the second can therefore still get an `EOFException`.
+- `OutboxModule` mixes its retransmission timeout with its sending logic.
 - If direct memory runs out after a partial socket write, the member fails, but its last flush may
   append frames to the truncated one. TLS and block checksums reject that; plaintext control frames
   have no checksum. This was not reproduced.
