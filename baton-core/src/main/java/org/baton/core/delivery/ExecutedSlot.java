@@ -51,7 +51,9 @@ public final class ExecutedSlot {
     return lastIndex;
   }
 
-  public List<Command> getCommands() {
+  public long getMessageCount() { return lastIndex - firstIndex + 1; }
+
+public List<Command> getCommands() {
     return commands;
   }
 

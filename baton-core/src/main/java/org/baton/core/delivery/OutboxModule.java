@@ -48,7 +48,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   /** After this long without a slot, connections may have been reset, and their runs lost. */
   private static final long OUTAGE_NANOS = SECONDS.toNanos(2);
 
-  private record SentRun(SealedRun run, long sentNanos) {}
+  private static final long MIN_QUEUED_NANOS = SECONDS.toNanos(1);
+
+private record SentRun(SealedRun run, long sentNanos) {}
 
   private final Peer self;
   private final ApplicationPort application;
@@ -60,13 +62,13 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final long batchIntervalNanos;
   private final Counters.Counter resentRuns;
   private final BatchPacer pacer = new BatchPacer();
-  private final SendWindow window = new SendWindow();
+  private final SendWindow window = new SendWindow(); private final SendCredit credit = new SendCredit();
   private final ArrayDeque<SentRun> unacceptedRuns = new ArrayDeque<>();
   private @Nullable Roster roster;
   private long multicastModuleId;
   private long lastBypassedSequence;
   private boolean dependsOnBypass;
-  private boolean throttled;
+   private long queuedSinceNanos = Long.MAX_VALUE;
   private boolean windowExhausted;
   private long minTimeoutNanos;
   private long lastExecutionNanos;
@@ -98,7 +100,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     return dependsOnBypass;
   }
 
-  /** Sends what the application has queued, as soon as the pace allows. */
+  @Override
+public boolean areSendsQueued() {
+  return queuedSinceNanos < clock.getNanos() - MIN_QUEUED_NANOS;
+}
+
+/** Sends what the application has queued, as soon as the pace allows. */
   public void scheduleSend() {
     timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
   }
@@ -134,11 +141,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
-    if (throttled && !checkpoint.throttled()) {
-      scheduleSend();
-    }
-    throttled = checkpoint.throttled();
-  }
+    boolean wasBlocked = credit.isBlocked(); credit.recordCheckpoint(checkpoint); if (wasBlocked && !credit.isBlocked()) { scheduleSend(); } }
 
   @Override
   public void onOrdered(long sequence) {
@@ -148,7 +151,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
         && unacceptedRuns.element().run().getLastSequence() <= sequence) {
       SentRun accepted = unacceptedRuns.remove();
       window.recordAccepted(accepted.run().getByteCount(), nowNanos);
-      lastSentNanos = accepted.sentNanos();
+      credit.recordOrdered(accepted.run().getMessageCount()); lastSentNanos = accepted.sentNanos();
     }
     pacer.recordLatency(nowNanos - lastSentNanos);
     // As in Karn's algorithm, only a run that was sent once ends the backoff.
@@ -170,7 +173,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public void onExecuted(ExecutedSlot slot) {
     long nowNanos = clock.getNanos();
     long previousNanos = lastExecutionNanos;
-    lastExecutionNanos = nowNanos;
+    lastExecutionNanos = nowNanos; credit.recordSlot(slot);
     if (batchIntervalNanos > 0 && timer.isScheduled()) {
       // This thread is awake anyway, and the run can still make the next slot.
       timer.schedule(0);
@@ -214,27 +217,29 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
-  private void sendQueuedMessages() {
-    if (throttled || roster == null || !roster.isVoter(self.id())) {
+  
+
+private void sendQueuedMessages() { if (credit.isBlocked() || roster == null || !roster.isVoter(self.id())) {
       return;
     }
     long nowNanos = clock.getNanos();
-    while (window.getAvailableBytes(nowNanos) > 0) {
+    while (window.getAvailableBytes(nowNanos) > 0 && credit.allowsRun()) {
       SealedRun run = application.pollRun(MAX_RUN_BYTES);
-      if (run == null) {
+      if (run == null) { queuedSinceNanos = Long.MAX_VALUE;
         return;
       }
       unacceptedRuns.add(new SentRun(run, nowNanos));
-      window.recordSent(run.getByteCount());
+      window.recordSent(run.getByteCount()); credit.recordSent(run.getMessageCount());
       pacer.recordBatch(nowNanos);
       multicast.multicast(run);
-      if (run.getByteCount() < MAX_RUN_BYTES / 2) {
+      if (run.getByteCount() < MAX_RUN_BYTES / 2) { queuedSinceNanos = Long.MAX_VALUE;
+
         // Polling again later costs one wake-up. An empty poll now would cost two.
         timer.scheduleIfIdle(Math.max(pacer.getDelayNanos(nowNanos), 2 * batchIntervalNanos));
         return;
       }
     }
-    windowExhausted = true;
+    windowExhausted = true; queuedSinceNanos = Math.min(queuedSinceNanos, nowNanos);
   }
 
   /** Repeats the runs whose last writer matches. */

@@ -52,7 +52,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private final Executor executor;
   private final Observer observer;
   private final Application filter = new CallbackFilter();
-  private final Runnable drainTask = this::drain;
+  private final Runnable stepTask = this::runNextStep;
   private final AtomicLong consumedIndex = new AtomicLong();
 
   private final ArrayDeque<ExecutedSlot> slots = new ArrayDeque<>();
@@ -171,21 +171,21 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private void wakeIfIdle() {
     if (!running) {
       running = true;
-      executor.execute(drainTask);
+      executor.execute(stepTask);
     }
   }
 
-  private void drain() {
-    for (Step step = pollStep(); step != null; step = pollStep()) {
-      try {
-        step.run();
-      } catch (Throwable failure) {
+  /** One step per task lets the simulator pass virtual time between two slots. */
+private void runNextStep() {
+ Step step = pollStep();
+ if (step == null) { return; }
+ try { step.run(); } catch (Throwable failure) {
         stopped = true;
         LOG.error("{}: an application callback failed", self, failure);
         observer.onCallbackFailed(failure);
-      }
-    }
-  }
+ }
+ executor.execute(stepTask);
+}
 
   private synchronized @Nullable Step pollStep() {
     Step step = stopped ? null : pollCallbackStep();

@@ -28,8 +28,7 @@ final class LagPolicy {
   /** Above the lag that a tolerated pause leaves behind. */
   static final long THROTTLE_LAG_NANOS = MILLISECONDS.toNanos(1300);
 
-  /** Above a tolerated pause plus the interval between two reports. */
-  private static final long PROBABLE_CRASH_SILENCE_NANOS = MILLISECONDS.toNanos(1500);
+  
 
   private static final long EVICTION_LAG_NANOS = SECONDS.toNanos(10);
   private static final long BUDGET_PERIOD_NANOS = SECONDS.toNanos(30);
@@ -89,7 +88,17 @@ final class LagPolicy {
             && (nowNanos < overloadEndNanos || lagNanos < EVICTION_LAG_NANOS / 2));
   }
 
-  Assessment assess(Roster roster, long nowNanos, Lanes.Statistics own) {
+  /** Returns how many voters may lag without slowing the others. */
+ static int getToleratedCount(Roster roster) {
+   return Math.max(roster.getVoters().size() / TOLERATED_FRACTION, 1);
+ }
+
+ /** Starts or extends an overload. */
+ void recordOverload(long nowNanos) {
+   overloadEndNanos = nowNanos + EVICTION_LAG_NANOS;
+ }
+
+ Assessment assess(Roster roster, long nowNanos, Lanes.Statistics own) {
     long stableSlot = Long.MAX_VALUE;
     int reportingCount = 0;
     List<HealthTable.Entry> laggards = new ArrayList<>();
@@ -110,7 +119,7 @@ final class LagPolicy {
       }
     }
     int voterCount = roster.getVoters().size();
-    int toleratedCount = Math.max(voterCount / TOLERATED_FRACTION, 1);
+    int toleratedCount = getToleratedCount(roster);
     boolean overloaded = laggards.size() > toleratedCount || laggards.size() == voterCount;
     boolean throttled = overloaded || retentionExceeded;
     boolean majorityKeepsUp = 2 * (reportingCount - laggards.size()) >= voterCount;
@@ -126,25 +135,10 @@ final class LagPolicy {
             .ifPresent(removals::add);
       }
     }
-    return new Assessment(stableSlot, throttled || delaysEviction(nowNanos), removals);
+    return new Assessment(stableSlot, throttled, removals);
   }
 
-  /** A view queues behind a member's backlog, which must therefore drain before an eviction. */
-  private boolean delaysEviction(long nowNanos) {
-    return entries.stream()
-            .anyMatch(
-                entry ->
-                    entry.down || entry.getSilenceNanos(nowNanos) > PROBABLE_CRASH_SILENCE_NANOS)
-        && entries.stream()
-            .anyMatch(
-                entry -> {
-                  Status status = entry.getFreshStatus(nowNanos);
-                  return status != null
-                      && status.ready()
-                      && getLagNanos(status.consumedSlot(), entry.statusNanos)
-                          > CAUGHT_UP_LAG_NANOS;
-                });
-  }
+  
 
   private void updateOverload(
       boolean overloaded, boolean throttled, boolean majorityKeepsUp, long nowNanos) {
@@ -153,8 +147,7 @@ final class LagPolicy {
     if (isNewLeader) {
       overloadEndNanos = throttledNanos + EVICTION_LAG_NANOS;
     }
-    if (overloaded || (throttled && nowNanos < overloadEndNanos)) {
-      overloadEndNanos = nowNanos + EVICTION_LAG_NANOS;
+    if (overloaded || (throttled && nowNanos < overloadEndNanos)) { recordOverload(nowNanos);
     }
     if (isNewLeader || !throttled) {
       unthrottledNanos = nowNanos;

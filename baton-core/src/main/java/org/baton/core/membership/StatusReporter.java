@@ -215,7 +215,7 @@ final class StatusReporter implements FailureDetector.Events {
         application.isRestored() && replacement.isRunningCurrentModules(),
         leaving,
         nowNanos - progress.lastProgressNanos() > STALL_NANOS,
-        backlogGauge.isOverloaded(nowNanos),
+        backlogGauge.isOverloaded(nowNanos), outbox.areSendsQueued(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         listSuspectIds(current),
         health.listDownIds(),

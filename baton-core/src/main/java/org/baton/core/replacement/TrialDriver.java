@@ -69,7 +69,7 @@ sealed interface TrialDriver extends ProtocolModule {
     }
 
     private void submitProbe() {
-      log.submit(new Command.Checkpoint(++probeCount, false, Map.of()));
+      log.submit(new Command.Checkpoint(++probeCount, false, Long.MAX_VALUE, Map.of()));
       timer.schedule(PROBE_INTERVAL_NANOS);
     }
 
