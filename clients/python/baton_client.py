@@ -270,7 +270,7 @@ class Member:
         return None
 
     def has_capacity(self, payload_bytes: int) -> bool:
-        """Tell whether a send of `payload_bytes` would not be refused with BACKPRESSURE."""
+        """Tell whether a send of `payload_bytes` fits into the send buffer."""
         return payload_bytes + _SEND_OVERHEAD_BYTES <= self._free_bytes
 
     def send_message(self, payload: bytes, *, flush: bool = True) -> MessageId:

@@ -2,7 +2,10 @@ package org.baton.api;
 
 /** Why a send was refused. */
 public enum Refusal {
-  /** The send buffer is full. See {@link Member#awaitCapacity}. */
+  /**
+   * The send buffer is full, or its oldest message has waited for about 4 s. See {@link
+   * Member#awaitCapacity}.
+   */
   BACKPRESSURE(-1),
   /** The payload exceeds {@link Member#MAX_MESSAGE_BYTES}. */
   TOO_LARGE(-2),

@@ -61,7 +61,12 @@ final class RuntimePlatform implements Platform {
     this.moduleLoader = moduleLoader;
     this.protocolLoop = loop;
     random = new SplittableRandom(self.id());
-    ThreadFactory deliveryThreads = createThreadBuilder("delivery", self).daemon(false).factory();
+    // Other members wait for the protocol thread. Priorities need the options in crowded.options.
+    ThreadFactory deliveryThreads =
+        createThreadBuilder("delivery", self)
+            .priority(Thread.NORM_PRIORITY - 1)
+            .daemon(false)
+            .factory();
     deliveryExecutor =
         createSerialExecutor(
             task -> deliveryThreads.newThread(() -> ScopedValue.where(DELIVERING, this).run(task)));

@@ -1,8 +1,5 @@
 package org.baton.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +16,8 @@ import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Overload slows the senders down. It neither shrinks the view nor stops the group. */
 final class OverloadTest {
@@ -112,32 +111,36 @@ final class OverloadTest {
   }
 
   /** Senders queue twice the applications' capacity, and would release it all at once. */
-@ParameterizedTest
-@ValueSource(ints = {10, 16})
-void removesASilentCrashWithin5SecondsDuringSustainedOverload(int slowestCostMillis) {
-  Scripts.assertPasses(1, ClusterSettings.of(5).withBuffers(64 << 20, 1 << 30), cluster -> {
-    cluster.forbidEvictions();
-    cluster.getWorkload().stop();
-    List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
-    for (SimulatedMember member : cluster.getMembers()) {
-      int costMillis = member.equals(ordinary.getFirst()) ? slowestCostMillis : 10;
-      cluster.getFaults().slowConsumer(member, Duration.ofMillis(costMillis), FOREVER);
-    }
-    SimulatedMember sender = Scripts.getLeader(cluster);
-    for (int index = 0; index < 300 * 10; index++) {
-      cluster.schedule(SECONDS.toNanos(index) / 300, () -> sender.send(new byte[20_000]));
-    }
-    cluster.runFor(Duration.ofSeconds(8));
-    cluster.getFaults().crash(ordinary.getLast(), true);
-    cluster.runFor(Duration.ofSeconds(5));
+  @ParameterizedTest
+  @ValueSource(ints = {10, 16})
+  void removesASilentCrashWithin5SecondsDuringSustainedOverload(int slowestCostMillis) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(5).withBuffers(64 << 20, 1 << 30),
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getWorkload().stop();
+          List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
+          for (SimulatedMember member : cluster.getMembers()) {
+            int costMillis = member.equals(ordinary.getFirst()) ? slowestCostMillis : 10;
+            cluster.getFaults().slowConsumer(member, Duration.ofMillis(costMillis), FOREVER);
+          }
+          SimulatedMember sender = Scripts.getLeader(cluster);
+          for (int index = 0; index < 300 * 10; index++) {
+            cluster.schedule(SECONDS.toNanos(index) / 300, () -> sender.send(new byte[20_000]));
+          }
+          cluster.runFor(Duration.ofSeconds(8));
+          cluster.getFaults().crash(ordinary.getLast(), true);
+          cluster.runFor(Duration.ofSeconds(5));
 
-    assertThat(Scripts.isRemoved(cluster, ordinary.getLast())).isTrue();
-    assertThat(ordinary.getFirst().getApplication().getLastIndex())
-       .as("messages consumed in 13 s of virtual time").isGreaterThan(12_000 / slowestCostMillis);
-  });
-}
+          assertThat(Scripts.isRemoved(cluster, ordinary.getLast())).isTrue();
+          assertThat(ordinary.getFirst().getApplication().getLastIndex())
+              .as("messages consumed in 13 s of virtual time")
+              .isGreaterThan(12_000 / slowestCostMillis);
+        });
+  }
 
-/** Each copy of the block occupies the sender's link for 50 ms, or five repair timeouts. */
+  /** Each copy of the block occupies the sender's link for 50 ms, or five repair timeouts. */
   @Test
   void repairOfLargeBlocksDoesNotFloodASlowLink() {
     Scripts.assertPasses(

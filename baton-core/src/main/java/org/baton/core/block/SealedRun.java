@@ -11,6 +11,9 @@ public final class SealedRun implements Run {
   /** Each message is a big-endian length of this size, followed by the payload. */
   public static final int LENGTH_BYTES = Integer.BYTES;
 
+  /** Only a run of one message may be larger. */
+  public static final int MAX_BYTES = Integer.getInteger("x.run", 128) << 10;
+
   private final long firstSequence;
   private final int messageCount;
   private final ByteBuffer messages;

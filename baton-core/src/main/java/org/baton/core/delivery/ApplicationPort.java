@@ -10,11 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** The application's side of a member. The protocol thread calls it, so no method may block. */
 public interface ApplicationPort {
   /**
-   * Takes the oldest queued messages that have not been taken yet: at least one, and more while the
-   * run stays within {@code maxBytes}. Returns null if there is none; the port must then call
-   * {@code ProtocolStack.onSendQueued} after the next send.
+   * Takes the oldest queued messages that have not been taken yet, as one run. Returns null if
+   * there is none; the port must then call {@code ProtocolStack.onSendQueued} after the next send.
    */
-  @Nullable SealedRun pollRun(int maxBytes);
+  @Nullable SealedRun pollRun();
 
   /** This member's messages up to {@code sequence} are accepted. */
   void onAccepted(long sequence);

@@ -51,9 +51,11 @@ public final class ExecutedSlot {
     return lastIndex;
   }
 
-  public long getMessageCount() { return lastIndex - firstIndex + 1; }
+  public long getMessageCount() {
+    return lastIndex - firstIndex + 1;
+  }
 
-public List<Command> getCommands() {
+  public List<Command> getCommands() {
     return commands;
   }
 

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * ordered. The delivery filter removes the duplicates.
  */
 public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
-  private static final int MAX_RUN_BYTES = 128 << 10;
+
   private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(35);
   private static final long MIN_TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(150);
   private static final int LATENCY_TIMEOUT_FACTOR = 3;
@@ -50,7 +50,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   private static final long MIN_QUEUED_NANOS = SECONDS.toNanos(1);
 
-private record SentRun(SealedRun run, long sentNanos) {}
+  private record SentRun(SealedRun run, long sentNanos) {}
 
   private final Peer self;
   private final ApplicationPort application;
@@ -62,13 +62,14 @@ private record SentRun(SealedRun run, long sentNanos) {}
   private final long batchIntervalNanos;
   private final Counters.Counter resentRuns;
   private final BatchPacer pacer = new BatchPacer();
-  private final SendWindow window = new SendWindow(); private final SendCredit credit = new SendCredit();
+  private final SendWindow window = new SendWindow();
+  private final SendCredit credit = new SendCredit();
   private final ArrayDeque<SentRun> unacceptedRuns = new ArrayDeque<>();
   private @Nullable Roster roster;
   private long multicastModuleId;
   private long lastBypassedSequence;
   private boolean dependsOnBypass;
-   private long queuedSinceNanos = Long.MAX_VALUE;
+  private long queuedSinceNanos = Long.MAX_VALUE;
   private boolean windowExhausted;
   private long minTimeoutNanos;
   private long lastExecutionNanos;
@@ -101,11 +102,11 @@ private record SentRun(SealedRun run, long sentNanos) {}
   }
 
   @Override
-public boolean areSendsQueued() {
-  return queuedSinceNanos < clock.getNanos() - MIN_QUEUED_NANOS;
-}
+  public boolean areSendsQueued() {
+    return queuedSinceNanos < clock.getNanos() - MIN_QUEUED_NANOS;
+  }
 
-/** Sends what the application has queued, as soon as the pace allows. */
+  /** Sends what the application has queued, as soon as the pace allows. */
   public void scheduleSend() {
     timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
   }
@@ -141,7 +142,12 @@ public boolean areSendsQueued() {
 
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
-    boolean wasBlocked = credit.isBlocked(); credit.recordCheckpoint(checkpoint); if (wasBlocked && !credit.isBlocked()) { scheduleSend(); } }
+    boolean wasBlocked = credit.isBlocked();
+    credit.recordCheckpoint(checkpoint);
+    if (wasBlocked && !credit.isBlocked()) {
+      scheduleSend();
+    }
+  }
 
   @Override
   public void onOrdered(long sequence) {
@@ -151,7 +157,8 @@ public boolean areSendsQueued() {
         && unacceptedRuns.element().run().getLastSequence() <= sequence) {
       SentRun accepted = unacceptedRuns.remove();
       window.recordAccepted(accepted.run().getByteCount(), nowNanos);
-      credit.recordOrdered(accepted.run().getMessageCount()); lastSentNanos = accepted.sentNanos();
+      credit.recordOrdered(accepted.run().getMessageCount());
+      lastSentNanos = accepted.sentNanos();
     }
     pacer.recordLatency(nowNanos - lastSentNanos);
     // As in Karn's algorithm, only a run that was sent once ends the backoff.
@@ -173,7 +180,8 @@ public boolean areSendsQueued() {
   public void onExecuted(ExecutedSlot slot) {
     long nowNanos = clock.getNanos();
     long previousNanos = lastExecutionNanos;
-    lastExecutionNanos = nowNanos; credit.recordSlot(slot);
+    lastExecutionNanos = nowNanos;
+    credit.recordSlot(slot);
     if (batchIntervalNanos > 0 && timer.isScheduled()) {
       // This thread is awake anyway, and the run can still make the next slot.
       timer.schedule(0);
@@ -217,29 +225,32 @@ public boolean areSendsQueued() {
     }
   }
 
-  
-
-private void sendQueuedMessages() { if (credit.isBlocked() || roster == null || !roster.isVoter(self.id())) {
+  private void sendQueuedMessages() {
+    if (credit.isBlocked() || roster == null || !roster.isVoter(self.id())) {
       return;
     }
     long nowNanos = clock.getNanos();
     while (window.getAvailableBytes(nowNanos) > 0 && credit.allowsRun()) {
-      SealedRun run = application.pollRun(MAX_RUN_BYTES);
-      if (run == null) { queuedSinceNanos = Long.MAX_VALUE;
+      SealedRun run = application.pollRun();
+      if (run == null) {
+        queuedSinceNanos = Long.MAX_VALUE;
         return;
       }
       unacceptedRuns.add(new SentRun(run, nowNanos));
-      window.recordSent(run.getByteCount()); credit.recordSent(run.getMessageCount());
+      window.recordSent(run.getByteCount());
+      credit.recordSent(run.getMessageCount());
       pacer.recordBatch(nowNanos);
       multicast.multicast(run);
-      if (run.getByteCount() < MAX_RUN_BYTES / 2) { queuedSinceNanos = Long.MAX_VALUE;
+      if (run.getByteCount() < SealedRun.MAX_BYTES / 2) {
+        queuedSinceNanos = Long.MAX_VALUE;
 
         // Polling again later costs one wake-up. An empty poll now would cost two.
         timer.scheduleIfIdle(Math.max(pacer.getDelayNanos(nowNanos), 2 * batchIntervalNanos));
         return;
       }
     }
-    windowExhausted = true; queuedSinceNanos = Math.min(queuedSinceNanos, nowNanos);
+    windowExhausted = true;
+    queuedSinceNanos = Math.min(queuedSinceNanos, nowNanos);
   }
 
   /** Repeats the runs whose last writer matches. */

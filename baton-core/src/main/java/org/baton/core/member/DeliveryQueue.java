@@ -176,16 +176,20 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   }
 
   /** One step per task lets the simulator pass virtual time between two slots. */
-private void runNextStep() {
- Step step = pollStep();
- if (step == null) { return; }
- try { step.run(); } catch (Throwable failure) {
-        stopped = true;
-        LOG.error("{}: an application callback failed", self, failure);
-        observer.onCallbackFailed(failure);
- }
- executor.execute(stepTask);
-}
+  private void runNextStep() {
+    Step step = pollStep();
+    if (step == null) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (Throwable failure) {
+      stopped = true;
+      LOG.error("{}: an application callback failed", self, failure);
+      observer.onCallbackFailed(failure);
+    }
+    executor.execute(stepTask);
+  }
 
   private synchronized @Nullable Step pollStep() {
     Step step = stopped ? null : pollCallbackStep();

@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
  * one chunk, and chunks are reused, so a busy sender creates no work for the garbage collector.
  */
 final class RunBuffer {
-  private static final int CHUNK_BYTES = 128 << 10;
+  private static final int CHUNK_BYTES = SealedRun.MAX_BYTES;
   private static final int MAX_FREE_CHUNK_COUNT = 64;
 
   /** The messages from {@code head} to the position of {@code bytes} are in no run yet. */
   private static final class Chunk {
     final ByteBuffer bytes;
     int head;
+    int untakenCount;
     int runCount;
 
     Chunk(int capacity) {
@@ -39,11 +40,13 @@ final class RunBuffer {
 
   void appendMessage(ByteBuffer payload) {
     int length = payload.remaining();
-    ByteBuffer bytes = reserveBytes(SealedRun.LENGTH_BYTES + length).bytes;
+    Chunk chunk = reserveBytes(SealedRun.LENGTH_BYTES + length);
+    ByteBuffer bytes = chunk.bytes;
     int start = bytes.position();
     bytes.putInt(start, length);
     bytes.put(start + SealedRun.LENGTH_BYTES, payload, payload.position(), length);
     bytes.position(start + SealedRun.LENGTH_BYTES + length);
+    chunk.untakenCount++;
   }
 
   private Chunk reserveBytes(int byteCount) {
@@ -59,36 +62,32 @@ final class RunBuffer {
       // The untaken messages move along, or they would become a short run of their own.
       next.bytes.put(last.bytes.array(), last.head, last.getUntakenBytes());
       last.bytes.position(last.head);
+      next.untakenCount = last.untakenCount;
+      last.untakenCount = 0;
       recycleIfUnused(openChunks.removeLast());
     }
     openChunks.addLast(next);
     return next;
   }
 
-  /** Returns the next messages: at least one, and otherwise at most {@code maxBytes}. */
-  @Nullable SealedRun pollRun(int maxBytes) {
+  /** Returns the untaken messages of the first chunk. */
+  @Nullable SealedRun pollRun() {
     Chunk chunk = openChunks.peekFirst();
     if (chunk == null || chunk.getUntakenBytes() == 0) {
       return null;
     }
-    int end = chunk.head;
-    int messageCount = 0;
-    while (end < chunk.bytes.position()) {
-      int nextEnd = end + SealedRun.LENGTH_BYTES + chunk.bytes.getInt(end);
-      if (messageCount > 0 && nextEnd - chunk.head > maxBytes) {
-        break;
-      }
-      end = nextEnd;
-      messageCount++;
-    }
+
     var run =
         new SealedRun(
-            takenSequence + 1, messageCount, chunk.bytes.slice(chunk.head, end - chunk.head));
+            takenSequence + 1,
+            chunk.untakenCount,
+            chunk.bytes.slice(chunk.head, chunk.getUntakenBytes()));
     takenSequence = run.getLastSequence();
     takenRuns.addLast(new TakenRun(run, chunk));
     chunk.runCount++;
-    chunk.head = end;
-    if (chunk.getUntakenBytes() == 0 && openChunks.size() > 1) {
+    chunk.head = chunk.bytes.position();
+    chunk.untakenCount = 0;
+    if (openChunks.size() > 1) {
       openChunks.removeFirst();
     }
     return run;

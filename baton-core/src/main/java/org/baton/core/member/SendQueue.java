@@ -27,6 +27,7 @@ final class SendQueue {
   private final LongSupplier clock;
   private final Executor resultExecutor;
   private final Runnable wakeConsumer;
+  private final QueueDelayLimit delay;
   private final RunBuffer runs = new RunBuffer();
   private final ArrayDeque<PendingResult> pendingResults = new ArrayDeque<>();
   private final long[] refusalCounts = new long[Refusal.values().length];
@@ -49,6 +50,7 @@ final class SendQueue {
     this.senderId = senderId;
     this.capacityBytes = capacityBytes;
     this.clock = clock;
+    this.delay = new QueueDelayLimit(clock);
     this.resultExecutor = resultExecutor;
     this.wakeConsumer = wakeConsumer;
   }
@@ -82,6 +84,7 @@ final class SendQueue {
         pendingResults.add(new PendingResult(new MessageId(senderId, sequence), future));
       }
       lastSequence = sequence;
+      delay.recordQueued(sequence);
       unacceptedBytes += SealedRun.LENGTH_BYTES + length;
       wasIdle = consumerIdle;
       consumerIdle = false;
@@ -106,7 +109,7 @@ final class SendQueue {
       return Refusal.NO_MAJORITY;
     }
     boolean fits = unacceptedBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes;
-    return fits ? null : Refusal.BACKPRESSURE;
+    return fits && delay.tryAdmit(lastSequence + 1) ? null : Refusal.BACKPRESSURE;
   }
 
   synchronized boolean awaitCapacity(int payloadBytes, Duration timeout)
@@ -124,8 +127,8 @@ final class SendQueue {
   }
 
   /** See {@link ApplicationPort#pollRun}. */
-  synchronized @Nullable SealedRun pollRun(int maxBytes) {
-    SealedRun run = runs.pollRun(maxBytes);
+  synchronized @Nullable SealedRun pollRun() {
+    SealedRun run = runs.pollRun();
     consumerIdle |= run == null;
     return run;
   }
@@ -133,6 +136,7 @@ final class SendQueue {
   synchronized void acceptUpTo(long sequence) {
     acceptedSequence = Math.max(acceptedSequence, sequence);
     unacceptedBytes -= runs.releaseRuns(sequence);
+    delay.recordAccepted(acceptedSequence);
     completeResults(sequence, SendResult.Accepted::new);
     notifyAll();
   }

@@ -1,7 +1,7 @@
 package org.baton.core.membership;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Estimates from its reports how many messages a member's application can consume in a second. */
 final class ConsumptionRate {

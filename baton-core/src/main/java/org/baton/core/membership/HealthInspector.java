@@ -86,7 +86,8 @@ public final class HealthInspector {
     if (status == null) {
       return Optional.empty();
     }
-    if (getLagNanos(entry) > BacklogPolicy.BUSY_LAG_NANOS) { return Optional.of(ThrottleCause.LAG);
+    if (getLagNanos(entry) > BacklogPolicy.BUSY_LAG_NANOS) {
+      return Optional.of(ThrottleCause.LAG);
     }
     if (status.retainedBytes() > retentionBytes) {
       return Optional.of(ThrottleCause.RETENTION);

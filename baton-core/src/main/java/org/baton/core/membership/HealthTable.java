@@ -71,7 +71,8 @@ final class HealthTable {
     long answerNanos = NONE;
     boolean unresponsive;
     boolean down;
-    final Set<Peer> accusers = new LinkedHashSet<>(); final ConsumptionRate rate = new ConsumptionRate();
+    final Set<Peer> accusers = new LinkedHashSet<>();
+    final ConsumptionRate rate = new ConsumptionRate();
 
     Entry(Peer peer, long nowNanos) {
       this.peer = peer;

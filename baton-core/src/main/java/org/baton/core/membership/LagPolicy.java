@@ -28,8 +28,6 @@ final class LagPolicy {
   /** Above the lag that a tolerated pause leaves behind. */
   static final long THROTTLE_LAG_NANOS = MILLISECONDS.toNanos(1300);
 
-  
-
   private static final long EVICTION_LAG_NANOS = SECONDS.toNanos(10);
   private static final long BUDGET_PERIOD_NANOS = SECONDS.toNanos(30);
   private static final long CAUGHT_UP_LAG_NANOS = MILLISECONDS.toNanos(500);
@@ -89,16 +87,16 @@ final class LagPolicy {
   }
 
   /** Returns how many voters may lag without slowing the others. */
- static int getToleratedCount(Roster roster) {
-   return Math.max(roster.getVoters().size() / TOLERATED_FRACTION, 1);
- }
+  static int getToleratedCount(Roster roster) {
+    return Math.max(roster.getVoters().size() / TOLERATED_FRACTION, 1);
+  }
 
- /** Starts or extends an overload. */
- void recordOverload(long nowNanos) {
-   overloadEndNanos = nowNanos + EVICTION_LAG_NANOS;
- }
+  /** Starts or extends an overload. */
+  void recordOverload(long nowNanos) {
+    overloadEndNanos = nowNanos + EVICTION_LAG_NANOS;
+  }
 
- Assessment assess(Roster roster, long nowNanos, Lanes.Statistics own) {
+  Assessment assess(Roster roster, long nowNanos, Lanes.Statistics own) {
     long stableSlot = Long.MAX_VALUE;
     int reportingCount = 0;
     List<HealthTable.Entry> laggards = new ArrayList<>();
@@ -138,8 +136,6 @@ final class LagPolicy {
     return new Assessment(stableSlot, throttled, removals);
   }
 
-  
-
   private void updateOverload(
       boolean overloaded, boolean throttled, boolean majorityKeepsUp, long nowNanos) {
     boolean isNewLeader = nowNanos - assessedNanos > CAUGHT_UP_LAG_NANOS;
@@ -147,7 +143,8 @@ final class LagPolicy {
     if (isNewLeader) {
       overloadEndNanos = throttledNanos + EVICTION_LAG_NANOS;
     }
-    if (overloaded || (throttled && nowNanos < overloadEndNanos)) { recordOverload(nowNanos);
+    if (overloaded || (throttled && nowNanos < overloadEndNanos)) {
+      recordOverload(nowNanos);
     }
     if (isNewLeader || !throttled) {
       unthrottledNanos = nowNanos;

@@ -1,7 +1,5 @@
 package org.baton.core.membership;
 
-import org.baton.core.delivery.Group;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
+import org.baton.core.delivery.Group;
 import org.baton.core.log.GroupLog;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
@@ -33,9 +32,11 @@ final class Leadership {
 
   private final Peer self;
   private final GroupLog log;
-  private final Lanes lanes; private final Group group;
+  private final Lanes lanes;
+  private final Group group;
   private final HealthTable health;
-  private final LagPolicy lagPolicy; private final BacklogPolicy backlogPolicy;
+  private final LagPolicy lagPolicy;
+  private final BacklogPolicy backlogPolicy;
   private final OverloadPolicy overloadPolicy;
   private final EvictionPolicy evictionPolicy;
   private final OperatorEviction operatorEviction;
@@ -52,12 +53,16 @@ final class Leadership {
       ModuleContext context,
       Peer self,
       HealthTable health,
-      LagPolicy lagPolicy, BacklogPolicy backlogPolicy, Admission admission) {
+      LagPolicy lagPolicy,
+      BacklogPolicy backlogPolicy,
+      Admission admission) {
     this.self = self;
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
-    this.group = context.require(Group.SERVICE); this.health = health;
-    this.lagPolicy = lagPolicy; this.backlogPolicy = backlogPolicy;
+    this.group = context.require(Group.SERVICE);
+    this.health = health;
+    this.lagPolicy = lagPolicy;
+    this.backlogPolicy = backlogPolicy;
     this.overloadPolicy = new OverloadPolicy(health);
     this.evictionPolicy = new EvictionPolicy(health, self);
     this.operatorEviction = new OperatorEviction(health);
@@ -96,19 +101,29 @@ final class Leadership {
   }
 
   private void submitCheckpoint(GroupState state, Roster roster, long nowNanos) {
- 
- BacklogPolicy.Assessment backlog = backlogPolicy.assess(roster, nowNanos);
- LagPolicy.Assessment lag = lagPolicy.assess(roster, nowNanos, lanes.getStatistics());
- lagRemovals = lag.removals();
- boolean exceedsLimit = group.getOrderedIndex() > backlog.maxIndex();
- if (exceedsLimit) { lagPolicy.recordOverload(nowNanos); }
- boolean throttled = exceedsLimit || backlog.throttled() || lag.throttled()
-   || state.durability().filter(it -> archivePolicy.throttlesSenders(it, nowNanos)).isPresent();
- 
-log.submit(new Command.Checkpoint(lag.stableSlot(), throttled, backlog.maxIndex(), health.listSilences(roster)));
-}
 
-private void changeRoles(Membership membership, Roster roster, long nowNanos) {
+    BacklogPolicy.Assessment backlog = backlogPolicy.assess(roster, nowNanos);
+    LagPolicy.Assessment lag = lagPolicy.assess(roster, nowNanos, lanes.getStatistics());
+    lagRemovals = lag.removals();
+    boolean exceedsLimit = group.getOrderedIndex() > backlog.maxIndex();
+    if (exceedsLimit) {
+      lagPolicy.recordOverload(nowNanos);
+    }
+    boolean throttled =
+        exceedsLimit
+            || backlog.throttled()
+            || lag.throttled()
+            || state
+                .durability()
+                .filter(it -> archivePolicy.throttlesSenders(it, nowNanos))
+                .isPresent();
+
+    log.submit(
+        new Command.Checkpoint(
+            lag.stableSlot(), throttled, backlog.maxIndex(), health.listSilences(roster)));
+  }
+
+  private void changeRoles(Membership membership, Roster roster, long nowNanos) {
     List<Long> demoted =
         evictionPolicy.isOwnLinkFaulty(nowNanos)
             ? List.of(self.id())

@@ -1,7 +1,6 @@
 package org.baton.core.membership;
 
 import static java.util.Objects.requireNonNull;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
@@ -51,7 +50,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private final HealthTable health;
   private final StatusReporter reporter;
   private final Admission admission;
-  private final LagPolicy lagPolicy; private final BacklogPolicy backlogPolicy;
+  private final LagPolicy lagPolicy;
+  private final BacklogPolicy backlogPolicy;
   private final Leadership leadership;
   private final RecoveryTrigger recovery;
   private final ModuleAudit audit;
@@ -86,7 +86,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.reporter = new StatusReporter(context, application, channel, health);
     this.admission = new Admission(context, local, this::terminate);
     this.lagPolicy = new LagPolicy(health.getEntries(), local.config().retentionBytes());
-    this.backlogPolicy = new BacklogPolicy(health.getEntries(), lagPolicy); this.leadership = new Leadership(context, self, health, lagPolicy, backlogPolicy, admission);
+    this.backlogPolicy = new BacklogPolicy(health.getEntries(), lagPolicy);
+    this.leadership = new Leadership(context, self, health, lagPolicy, backlogPolicy, admission);
     this.recovery = new RecoveryTrigger(context, self, health);
     this.audit = new ModuleAudit(context, health);
     this.inspector = new HealthInspector(local, clock, health, lagPolicy);
@@ -262,7 +263,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     if (!isCoordinator(members) || ownDeparture != null) {
       return;
     }
-    backlogPolicy.recordReport(requireNonNull(health.find(source.id()))); inspector.recordSuspicions(source, status);
+    backlogPolicy.recordReport(requireNonNull(health.find(source.id())));
+    inspector.recordSuspicions(source, status);
     status.suspectIds().forEach(suspectId -> health.recordSuspicion(suspectId, source));
     status.downIds().forEach(downId -> health.recordSuspicion(downId, source));
     if (status.writtenPosition() > 0) {

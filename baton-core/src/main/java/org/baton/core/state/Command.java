@@ -27,7 +27,8 @@ public sealed interface Command {
    * @param maxIndex senders must also wait while the ordered index is above this
    * @param silenceMillis by member id, the silences in progress, which a new coordinator continues
    */
-  record Checkpoint(long stableSlot, boolean throttled, long maxIndex, Map<Long, Long> silenceMillis)
+  record Checkpoint(
+      long stableSlot, boolean throttled, long maxIndex, Map<Long, Long> silenceMillis)
       implements Command {
     @Override
     public boolean repeats(Command other) {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.Member;
@@ -57,11 +58,42 @@ class SendQueueTest {
   }
 
   @Test
+  void longDelayLimitsTheQueueUntilRefusalsEnd() {
+    var clock = new AtomicLong();
+    var timed = new SendQueue(SENDER_ID, CAPACITY_BYTES, clock::get, Runnable::run, () -> {});
+    timed.open();
+    for (long timeNanos :
+        List.of(0L, QueueDelayLimit.MAX_DELAY_NANOS, QueueDelayLimit.MAX_DELAY_NANOS + 1)) {
+      clock.set(timeNanos);
+      for (int count = 0; count < QueueDelayLimit.SAMPLE_STRIDE; count++) {
+        assertThat(timed.offer(ByteBuffer.allocate(1))).isPositive();
+      }
+    }
+    assertThat(timed.offer(ByteBuffer.allocate(1))).isEqualTo(Refusal.BACKPRESSURE.code());
+
+    timed.acceptUpTo(3 * QueueDelayLimit.SAMPLE_STRIDE);
+    assertThat(countAdmitted(timed, 1000)).isEqualTo(4 * QueueDelayLimit.SAMPLE_STRIDE);
+
+    for (int window = 0; window < 2; window++) {
+      clock.addAndGet(QueueDelayLimit.WINDOW_NANOS);
+      timed.acceptUpTo(timed.peekLastSequence());
+    }
+    assertThat(countAdmitted(timed, 1000)).isEqualTo(1000);
+  }
+
+  private static long countAdmitted(SendQueue queue, int offerCount) {
+    return IntStream.range(0, offerCount)
+        .filter(_ -> queue.offer(ByteBuffer.allocate(1)) > 0)
+        .count();
+  }
+
+  @Test
   void runsRespectMaxBytesButHoldAtLeastOneMessage() {
     queue.open();
-    IntStream.of(96, 96, 96, 1000, 96).forEach(this::offerBytes);
+    int half = SealedRun.MAX_BYTES / 2 - SealedRun.LENGTH_BYTES;
+    IntStream.of(half, half, half, SealedRun.MAX_BYTES, half).forEach(this::offerBytes);
 
-    assertThat(Stream.generate(() -> queue.pollRun(200)).takeWhile(Objects::nonNull))
+    assertThat(Stream.generate(() -> queue.pollRun()).takeWhile(Objects::nonNull))
         .map(run -> List.of(run.getFirstSequence(), run.getLastSequence()))
         .containsExactly(List.of(1L, 2L), List.of(3L, 3L), List.of(4L, 4L), List.of(5L, 5L));
   }
@@ -81,15 +113,13 @@ class SendQueueTest {
       assertThat(payload.position()).isEqualTo(3);
       expected.writeInt(payload.remaining()).writeBytes(payload);
       if (random.nextInt(4) == 0) {
-        Stream.ofNullable(queue.pollRun(random.nextInt(20_000))).forEach(unacceptedRuns::add);
+        Stream.ofNullable(queue.pollRun()).forEach(unacceptedRuns::add);
       }
       if (unacceptedRuns.size() > (step / 500 % 2) * 50) {
         acceptRun(unacceptedRuns.remove(), actual);
       }
     }
-    Stream.generate(() -> queue.pollRun(Integer.MAX_VALUE))
-        .takeWhile(Objects::nonNull)
-        .forEach(unacceptedRuns::add);
+    Stream.generate(() -> queue.pollRun()).takeWhile(Objects::nonNull).forEach(unacceptedRuns::add);
     unacceptedRuns.forEach(run -> acceptRun(run, actual));
 
     assertThat(ByteBufUtil.getBytes(actual)).isEqualTo(ByteBufUtil.getBytes(expected));
@@ -105,12 +135,12 @@ class SendQueueTest {
     queue.open();
     offerBytes(1);
     offerBytes(1);
-    queue.pollRun(100);
+    queue.pollRun();
     offerBytes(1);
-    queue.pollRun(100);
+    queue.pollRun();
     assertThat(wakeCount).hasValue(1);
 
-    assertThat(queue.pollRun(100)).isNull();
+    assertThat(queue.pollRun()).isNull();
     offerBytes(1);
     assertThat(wakeCount).hasValue(2);
   }
@@ -119,8 +149,8 @@ class SendQueueTest {
   void resultsAreAcceptedOrUnknown() {
     queue.open();
     var first = queue.multicast(ByteBuffer.allocate(8));
+    queue.pollRun();
     var second = queue.multicast(ByteBuffer.allocate(8));
-    queue.pollRun(1);
     queue.acceptUpTo(1);
     assertThat(first).isCompletedWithValue(new SendResult.Accepted(new MessageId(SENDER_ID, 1)));
     assertThat(second).isNotDone();
@@ -136,7 +166,7 @@ class SendQueueTest {
   void awaitCapacityReturnsWhenBackpressureEnds(String event) throws Exception {
     queue.open();
     offerBytes(Member.MAX_MESSAGE_BYTES);
-    queue.pollRun(1);
+    queue.pollRun();
     assertThat(queue.awaitCapacity(Member.MAX_MESSAGE_BYTES, Duration.ofMillis(1))).isFalse();
     FutureTask<Boolean> waiter =
         new FutureTask<>(

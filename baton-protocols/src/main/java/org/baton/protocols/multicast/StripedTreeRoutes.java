@@ -61,7 +61,7 @@ public final class StripedTreeRoutes implements Routes {
   }
 
   private static int getLaneCount(Roster roster, int maxLaneCount) {
-    return Math.clamp(roster.getVoters().size() / 2, 1, maxLaneCount);
+    return Math.clamp(roster.getVoters().size() / Integer.getInteger("x.div", 2), 1, maxLaneCount);
   }
 
   private Lane createLane(StripeTree tree, Nodes nodes, int index) {

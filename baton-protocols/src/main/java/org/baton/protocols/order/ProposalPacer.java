@@ -25,7 +25,7 @@ final class ProposalPacer implements TotalOrder {
   private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
 
   /** Every slot costs every member a few messages, so the default interval grows with the group. */
-  private static final int INTERVAL_MICROS_PER_MEMBER = 15;
+  private static final int INTERVAL_MICROS_PER_MEMBER = Integer.getInteger("x.slot", 15);
 
   private final int window;
   private final long intervalNanos;

@@ -49,7 +49,11 @@ final class Load {
               throw new IllegalStateException("a sender thread was interrupted", e);
             }
           };
-      Thread.ofPlatform().name("sender-" + senders.indexOf(sender)).daemon().start(task);
+      Thread.ofPlatform()
+          .name("sender-" + senders.indexOf(sender))
+          .priority(Thread.NORM_PRIORITY - 1)
+          .daemon()
+          .start(task);
     }
   }
 

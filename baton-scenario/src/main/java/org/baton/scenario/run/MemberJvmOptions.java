@@ -12,7 +12,8 @@ import org.baton.scenario.format.Scenario;
  */
 final class MemberJvmOptions {
   private static final int LIGHT_DELIVERIES_PER_CORE = 10_000;
-  private static final int CROWDED_LIGHT_DELIVERIES_PER_CORE = 1_000_000; private static final int CROWDED_MEMBERS_PER_CORE = 2;
+  private static final int CROWDED_LIGHT_DELIVERIES_PER_CORE = 1_000_000;
+  private static final int CROWDED_MEMBERS_PER_CORE = 2;
 
   private MemberJvmOptions() {}
 
@@ -66,11 +67,11 @@ final class MemberJvmOptions {
     return membersPerCore > CROWDED_MEMBERS_PER_CORE;
   }
 
-  private static boolean isLightLoadOnFewCores(Scenario scenario, double membersPerCore) {
-    int maxDeliveries = isCrowded(membersPerCore) ? CROWDED_LIGHT_DELIVERIES_PER_CORE : LIGHT_DELIVERIES_PER_CORE; return membersPerCore >= 0.5
+  static boolean isLightLoadOnFewCores(Scenario scenario, double membersPerCore) {
+    int maxDeliveries =
+        isCrowded(membersPerCore) ? CROWDED_LIGHT_DELIVERIES_PER_CORE : LIGHT_DELIVERIES_PER_CORE;
+    return membersPerCore >= 0.5
         && scenario.rate().stream()
-            .allMatch(
-                segment ->
-                    segment.messagesPerSecond() * membersPerCore <= maxDeliveries);
+            .allMatch(segment -> segment.messagesPerSecond() * membersPerCore <= maxDeliveries);
   }
 }

@@ -152,7 +152,10 @@ final class MemberLauncher {
   }
 
   private long computeBatchIntervalNanos() {
-    long nanos = Math.round(BATCH_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore());
+    // Under heavy load, the deliveries need the CPU time more than the slots do.
+    int factor =
+        MemberJvmOptions.isLightLoadOnFewCores(workload.scenario(), getMembersPerCore()) ? 1 : 2;
+    long nanos = Math.round(factor * BATCH_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore());
     return MemberJvmOptions.isCrowded(getMembersPerCore())
         ? Math.min(nanos, MAX_BATCH_INTERVAL_NANOS)
         : 0;
