@@ -88,6 +88,9 @@ The longest time without an acceptance at one sender, in one simulated run each:
 | The same with 20 ms delay | 500 ms | 3,670 ms | The same |
 | One blocked application and one silent crash; 20 members | 20 ms | 790 ms | Senders wait for a backlog that cannot drain |
 
+A run now counts as lost once a later run to the same writer is ordered, and senders no longer wait for an
+application that consumes nothing. Each has a test. A sender's last run still has the long timeout.
+
 ### Readers of deleted files
 
 `Disk` promises that open files stay usable, but `GradualDeletion` truncated them. A slow reader got an

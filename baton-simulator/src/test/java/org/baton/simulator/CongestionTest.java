@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
@@ -12,6 +13,14 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 
 class CongestionTest {
+  private static void useDistantLossyLinks(Cluster cluster) {
+    long delayNanos = MILLISECONDS.toNanos(20);
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setConditions(new NetworkConditions(delayNanos, 0, 125_000_000, 0, 0, 0, false));
+  }
+
   /** The senders offer about twice what the network carries. */
   @Test
   void overloadRepeatsAlmostNoRuns() {
@@ -32,16 +41,34 @@ class CongestionTest {
         });
   }
 
+  /** The lane still advances, so only the later runs show that one was lost. */
+  @Test
+  void overtakenRunIsRepeatedWithoutTheLongTimeout() {
+    Scripts.assertPasses(
+        12,
+        cluster -> {
+          useDistantLossyLinks(cluster);
+          cluster.getWorkload().start(Workload.Settings.steady(1000));
+          cluster.runFor(Duration.ofSeconds(2));
+          List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
+          SimulatedMember sender = ordinary.getLast();
+          for (SimulatedMember other : ordinary.subList(0, ordinary.size() - 1)) {
+            cluster.getFaults().breakLink(sender, other, true, Duration.ofMillis(60));
+          }
+          long sequence = sender.send(new byte[8]);
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(cluster.sumCounter("runs_resent")).isPositive();
+          assertThat(sender.getAcceptedSequence()).isGreaterThan(sequence + 10);
+        });
+  }
+
   @Test
   void runsLostInAnOutageAreRepeatedSoonAfterIt() {
     Scripts.assertPasses(
         8,
         cluster -> {
-          long delayNanos = MILLISECONDS.toNanos(20);
-          cluster
-              .getWorld()
-              .getNetwork()
-              .setConditions(new NetworkConditions(delayNanos, 0, 125_000_000, 0, 0, 0, false));
+          useDistantLossyLinks(cluster);
           cluster.runFor(Duration.ofSeconds(3));
           List<SimulatedMember> members = cluster.listActive();
           cluster.getFaults().partition(members.subList(0, 4), false, Duration.ofSeconds(5));

@@ -110,6 +110,21 @@ final class OverloadTest {
         });
   }
 
+  @Test
+  void blockedApplicationDoesNotStallSendersBeforeAnEviction() {
+    Scripts.assertPasses(
+        20,
+        cluster -> {
+          List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
+          cluster.getFaults().blockConsumer(ordinary.get(12), Duration.ofSeconds(6));
+          cluster.getFaults().crash(ordinary.getLast(), true);
+          cluster.runFor(Duration.ofSeconds(4));
+
+          assertThat(Duration.ofNanos(ordinary.get(13).getApplication().takeMaxLatencyNanos()))
+              .isLessThan(Duration.ofMillis(300));
+        });
+  }
+
   /** Senders queue twice the applications' capacity, and would release it all at once. */
   @ParameterizedTest
   @ValueSource(ints = {10, 16})

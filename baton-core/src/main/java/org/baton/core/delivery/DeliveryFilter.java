@@ -97,6 +97,11 @@ final class DeliveryFilter {
     return sender != null && !sender.heldRuns.isEmpty();
   }
 
+  boolean isHeldBack(long senderId, long firstSequence) {
+    Sender sender = senders.get(senderId);
+    return sender != null && sender.heldRuns.containsKey(firstSequence);
+  }
+
   private void deliverHeldRuns(Sender sender, List<ExecutedSlot.DeliveredRun> output) {
     while (!sender.heldRuns.isEmpty() && sender.heldRuns.firstKey() == sender.lastSequence + 1) {
       HeldRun run = sender.heldRuns.pollFirstEntry().getValue();

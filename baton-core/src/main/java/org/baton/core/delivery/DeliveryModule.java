@@ -95,6 +95,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return filter.getLastSequence(senderId);
   }
 
+  @Override
+  public boolean isHeldBack(long senderId, long firstSequence) {
+    return filter.isHeldBack(senderId, firstSequence);
+  }
+
   /** Returns the current state, or null before this member has entered the group. */
   public @Nullable GroupState getState() {
     return current == null ? null : current.state();

@@ -25,6 +25,9 @@ public interface Group {
   /** Returns the sequence number of a voter's last message that was ordered, or 0. */
   long getLastSequence(long senderId);
 
+  /** Tells whether a run is in the log, but waits for an earlier run of its sender. */
+  boolean isHeldBack(long senderId, long firstSequence);
+
   /** The notifications. */
   interface Events {
     /**

@@ -1,7 +1,5 @@
 package org.baton.core.delivery;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -33,21 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
 
-  private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(35);
-  private static final long MIN_TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(150);
-  private static final int LATENCY_TIMEOUT_FACTOR = 3;
-  private static final int MAX_BACKOFF_SHIFT = 3;
-  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
-
-  /**
-   * While its writer's lane advances, a run is almost always queued and not lost, and a repetition
-   * would only lengthen the queue. The timeout then runs this many times slower.
-   */
-  private static final int QUEUED_TIMEOUT_FACTOR = 10;
-
-  /** After this long without a slot, connections may have been reset, and their runs lost. */
-  private static final long OUTAGE_NANOS = SECONDS.toNanos(2);
-
   private static final long MIN_QUEUED_NANOS = SECONDS.toNanos(1);
 
   private record SentRun(SealedRun run, long sentNanos) {}
@@ -58,10 +41,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final ReliableMulticast multicast;
   private final BlockStore store;
   private final Lanes lanes;
+  private final Group group;
   private final Timer timer;
   private final long batchIntervalNanos;
   private final Counters.Counter resentRuns;
   private final BatchPacer pacer = new BatchPacer();
+  private final ResendTimeout timeout = new ResendTimeout(pacer);
   private final SendWindow window = new SendWindow();
   private final SendCredit credit = new SendCredit();
   private final ArrayDeque<SentRun> unacceptedRuns = new ArrayDeque<>();
@@ -71,16 +56,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private boolean dependsOnBypass;
   private long queuedSinceNanos = Long.MAX_VALUE;
   private boolean windowExhausted;
-  private long minTimeoutNanos;
-  private long lastExecutionNanos;
-  private long waitedNanos;
-  private long laneStalledNanos;
-  private long lanePosition;
-  private long lastOutageSequence;
   private int resendCount;
-  private int backoffShift;
-  private long lastResentSequence;
-  private long lastLatencyNanos;
 
   public OutboxModule(ModuleContext context, LocalMember local, ApplicationPort application) {
     this.self = local.self();
@@ -90,6 +66,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.store = context.require(BlockStore.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
+    this.group = context.require(Group.SERVICE);
     this.timer = new Timer(context, this::sendQueuedMessages);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
@@ -124,7 +101,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     int memberCount = newRoster.getMembers().size();
 
     window.setMemberCount(memberCount);
-    minTimeoutNanos = MIN_TIMEOUT_NANOS + memberCount * MIN_TIMEOUT_NANOS_PER_MEMBER;
+    timeout.setMemberCount(memberCount);
     if (previous != null
         && !unacceptedRuns.isEmpty()
         && clock.getNanos() - unacceptedRuns.element().sentNanos() > 2 * pacer.getLatencyNanos()) {
@@ -161,13 +138,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       lastSentNanos = accepted.sentNanos();
     }
     pacer.recordLatency(nowNanos - lastSentNanos);
-    // As in Karn's algorithm, only a run that was sent once ends the backoff.
-    if (sequence > lastResentSequence) {
-      lastLatencyNanos = nowNanos - lastSentNanos;
-      backoffShift = 0;
-    }
+    timeout.recordOrdered(sequence, nowNanos - lastSentNanos);
     dependsOnBypass = sequence <= lastBypassedSequence;
-    restartTimeout();
     resendCount = 0;
     if (windowExhausted) {
       windowExhausted = false;
@@ -175,52 +147,49 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
-  /** The resend timeout runs only while slots are executed: a stalled log has lost nothing. */
   @Override
   public void onExecuted(ExecutedSlot slot) {
-    long nowNanos = clock.getNanos();
-    long previousNanos = lastExecutionNanos;
-    lastExecutionNanos = nowNanos;
+
     credit.recordSlot(slot);
     if (batchIntervalNanos > 0 && timer.isScheduled()) {
       // This thread is awake anyway, and the run can still make the next slot.
       timer.schedule(0);
     }
-    if (unacceptedRuns.isEmpty()) {
-      return;
-    }
-    if (nowNanos - previousNanos > OUTAGE_NANOS) {
-      lastOutageSequence = unacceptedRuns.getLast().run().getLastSequence();
-    }
-    long latencyNanos = Math.max(pacer.getLatencyNanos(), lastLatencyNanos);
-    long timeoutNanos = Math.max(minTimeoutNanos, LATENCY_TIMEOUT_FACTOR * latencyNanos);
-    long sinceNanos = Math.max(previousNanos, unacceptedRuns.element().sentNanos());
-    SealedRun oldest = unacceptedRuns.element().run();
-    Peer oldestWriter = oldest.getWriter();
-    long elapsedNanos = Math.min(nowNanos - sinceNanos, timeoutNanos / 2);
-    long position = oldestWriter == null ? 0 : lanes.getOrderedPosition(oldestWriter.id());
-    waitedNanos += elapsedNanos;
-    laneStalledNanos = position == lanePosition ? laneStalledNanos + elapsedNanos : 0;
-    lanePosition = position;
-    long maxWaitNanos = Math.max(MAX_WAIT_NANOS, pacer.getLatencyNanos());
-    boolean mayBeLost = oldest.getLastSequence() <= lastOutageSequence;
-    if (Math.max(laneStalledNanos, mayBeLost ? waitedNanos : waitedNanos / QUEUED_TIMEOUT_FACTOR)
-        > Math.min(timeoutNanos << backoffShift, mayBeLost ? MAX_WAIT_NANOS : maxWaitNanos)) {
-      resendOverdueRuns(oldest, mayBeLost);
+    if (timeout.recordSlot(describeOldestRun(), clock.getNanos())) {
+      resendOverdueRuns(unacceptedRuns.element().run());
     }
   }
 
-  private void resendOverdueRuns(SealedRun oldest, boolean toAllWriters) {
-    backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
-    lastResentSequence = unacceptedRuns.getLast().run().getLastSequence();
-    lastOutageSequence = 0;
+  private ResendTimeout.@Nullable OldestRun describeOldestRun() {
+    SentRun oldest = unacceptedRuns.peek();
+    if (oldest == null) {
+      return null;
+    }
+    Peer writer = oldest.run().getWriter();
+    return new ResendTimeout.OldestRun(
+        oldest.run().getLastSequence(),
+        oldest.sentNanos(),
+        writer == null ? 0 : lanes.getOrderedPosition(writer.id()),
+        () -> hasHeldRun(writer));
+  }
+
+  private boolean hasHeldRun(@Nullable Peer writer) {
+    return unacceptedRuns.stream()
+        .map(SentRun::run)
+        .filter(run -> Objects.equals(run.getWriter(), writer))
+        .anyMatch(run -> group.isHeldBack(self.id(), run.getFirstSequence()));
+  }
+
+  private void resendOverdueRuns(SealedRun oldest) {
+    boolean toAllWriters = timeout.precedesOutage(oldest.getLastSequence());
+    timeout.backOff();
     if (resendCount++ % 2 == 0) {
       Peer overdueWriter = oldest.getWriter();
       oldest.markOverdue();
       resend(writer -> toAllWriters || Objects.equals(writer, overdueWriter), multicast::multicast);
     } else {
       // After a second loss, use this member's own lane, which needs no multicast module.
-      lastBypassedSequence = lastResentSequence;
+      lastBypassedSequence = unacceptedRuns.getLast().run().getLastSequence();
       resend(_ -> true, run -> store.append(run, self));
     }
   }
@@ -239,6 +208,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       unacceptedRuns.add(new SentRun(run, nowNanos));
       window.recordSent(run.getByteCount());
       credit.recordSent(run.getMessageCount());
+      timeout.recordSent(run.getLastSequence());
       pacer.recordBatch(nowNanos);
       multicast.multicast(run);
       if (run.getByteCount() < SealedRun.MAX_BYTES / 2) {
@@ -257,15 +227,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private void resend(Predicate<@Nullable Peer> writerFilter, Consumer<Run> route) {
     for (SentRun sent : unacceptedRuns) {
       if (writerFilter.test(sent.run().getWriter())) {
-        restartTimeout();
+        timeout.restart();
         resentRuns.increment();
         route.accept(sent.run());
       }
     }
-  }
-
-  private void restartTimeout() {
-    waitedNanos = 0;
-    laneStalledNanos = 0;
   }
 }

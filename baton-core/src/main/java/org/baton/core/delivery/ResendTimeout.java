@@ -1,0 +1,116 @@
+package org.baton.core.delivery;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.BooleanSupplier;
+import org.baton.core.system.BatchPacer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a sender's oldest unordered run is overdue. The timeout runs only while slots are
+ * executed, because a stalled log has lost nothing. See journal/separate-machines.md.
+ */
+final class ResendTimeout {
+  private static final long MIN_NANOS = MILLISECONDS.toNanos(35);
+  private static final long MIN_NANOS_PER_MEMBER = MICROSECONDS.toNanos(150);
+  private static final int LATENCY_FACTOR = 3;
+  private static final int MAX_BACKOFF_SHIFT = 3;
+  private static final long MAX_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * While its writer's lane advances, a run is almost always queued and not lost, and a repetition
+   * would only lengthen the queue. The timeout then runs this many times slower.
+   */
+  private static final int QUEUED_FACTOR = 10;
+
+  /** After this long without a slot, connections may have been reset, and their runs lost. */
+  private static final long OUTAGE_NANOS = SECONDS.toNanos(2);
+
+  /**
+   * @param lanePosition the ordered position of the lane of its writer
+   * @param isOvertaken tells whether a later run to the same writer was ordered
+   */
+  record OldestRun(
+      long lastSequence, long sentNanos, long lanePosition, BooleanSupplier isOvertaken) {}
+
+  private final BatchPacer pacer;
+  private long minNanos;
+  private long lastExecutionNanos;
+  private long waitedNanos;
+  private long laneStalledNanos;
+  private long lanePosition;
+  private long lastLatencyNanos;
+  private long lastSentSequence;
+  private long lastOutageSequence;
+  private long lastResentSequence;
+  private int backoffShift;
+
+  /** {@code pacer} supplies the smoothed latency. */
+  ResendTimeout(BatchPacer pacer) {
+    this.pacer = pacer;
+  }
+
+  void setMemberCount(int memberCount) {
+    minNanos = MIN_NANOS + memberCount * MIN_NANOS_PER_MEMBER;
+  }
+
+  void recordSent(long sequence) {
+    lastSentSequence = sequence;
+  }
+
+  void recordOrdered(long sequence, long latencyNanos) {
+    // As in Karn's algorithm, only a run that was sent once ends the backoff.
+    if (sequence > lastResentSequence) {
+      lastLatencyNanos = latencyNanos;
+      backoffShift = 0;
+    }
+    restart();
+  }
+
+  /** Advances the timeout for an executed slot, and tells whether it has expired. */
+  boolean recordSlot(@Nullable OldestRun oldest, long nowNanos) {
+    long previousNanos = lastExecutionNanos;
+    lastExecutionNanos = nowNanos;
+    if (oldest == null) {
+      return false;
+    }
+    if (nowNanos - previousNanos > OUTAGE_NANOS) {
+      lastOutageSequence = lastSentSequence;
+    }
+    long latencyNanos = Math.max(pacer.getLatencyNanos(), lastLatencyNanos);
+    long timeoutNanos = Math.max(minNanos, LATENCY_FACTOR * latencyNanos);
+    long elapsedNanos =
+        Math.min(nowNanos - Math.max(previousNanos, oldest.sentNanos()), timeoutNanos / 2);
+    waitedNanos += elapsedNanos;
+    laneStalledNanos = oldest.lanePosition() == lanePosition ? laneStalledNanos + elapsedNanos : 0;
+    lanePosition = oldest.lanePosition();
+
+    boolean precedesOutage = precedesOutage(oldest.lastSequence());
+    long maxNanos = precedesOutage ? MAX_NANOS : Math.max(MAX_NANOS, pacer.getLatencyNanos());
+    long limitNanos = Math.min(timeoutNanos << backoffShift, maxNanos);
+    if (waitedNanos <= limitNanos) {
+      return false;
+    }
+    return precedesOutage
+        || Math.max(laneStalledNanos, waitedNanos / QUEUED_FACTOR) > limitNanos
+        || (oldest.lastSequence() > lastResentSequence && oldest.isOvertaken().getAsBoolean());
+  }
+
+  /** Tells whether a run may have been lost in an outage, whichever its writer. */
+  boolean precedesOutage(long sequence) {
+    return sequence <= lastOutageSequence;
+  }
+
+  void backOff() {
+    backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
+    lastResentSequence = lastSentSequence;
+    lastOutageSequence = 0;
+  }
+
+  void restart() {
+    waitedNanos = 0;
+    laneStalledNanos = 0;
+  }
+}
