@@ -1,5 +1,8 @@
 package org.baton.cli;
 
+import org.baton.cli.operator.AdminCommand;
+import org.baton.runtime.admin.AdminClient;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -74,7 +77,8 @@ public final class BatonCommand {
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .filter(type -> type != CommandLine.HelpCommand.class)
             .toList();
-    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+    if (named.stream().anyMatch(AdminCommand.class::isAssignableFrom)) { AdminClient.preloadLibraries(); }
+System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
   }
 
   /** Returns the parser of every subcommand. */

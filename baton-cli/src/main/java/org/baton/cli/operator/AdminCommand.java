@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 
 /** A command that connects to a running group as an operator. */
 @Command(exitCodeListHeading = "%nExit codes:%n", sortOptions = false, abbreviateSynopsis = true)
-abstract class AdminCommand implements Callable<Integer> {
+public abstract class AdminCommand implements Callable<Integer> {
   static final int EXIT_FAILED = 1;
   static final int EXIT_UNREACHABLE = 3;
   static final int EXIT_UNKNOWN = 4;
