@@ -7,6 +7,8 @@ import org.baton.spi.Roster;
 
 /** Selections from a roster that several overlays need. */
 public final class Rosters {
+  private static final int LARGE_VOTER_COUNT = 36;
+
   private Rosters() {}
 
   /**
@@ -18,6 +20,11 @@ public final class Rosters {
     return IntStream.range(0, Math.ceilDiv(members.size(), width))
         .mapToObj(row -> members.subList(row * width, Math.min((row + 1) * width, members.size())))
         .toList();
+  }
+
+  /** Tells whether the group is large enough to spare members with other duties from relaying. */
+  public static boolean canSpareRelays(Roster roster) {
+    return roster.getVoters().size() >= LARGE_VOTER_COUNT;
   }
 
   /** Tells whether {@code member} coordinates or archives. */

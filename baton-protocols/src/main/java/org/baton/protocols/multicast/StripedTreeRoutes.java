@@ -20,8 +20,6 @@ import org.baton.spi.service.BlockId;
  * relays one lane to about as many children as there are lanes, so it sends about what it receives.
  */
 public final class StripedTreeRoutes implements Routes {
-  /** From this many voters on, the columns can spare the members with other duties. */
-  private static final int LARGE_VOTER_COUNT = 36;
 
   private record Lane(Peer root, List<Peer> ownChildren) {}
 
@@ -61,7 +59,7 @@ public final class StripedTreeRoutes implements Routes {
   }
 
   private static int getLaneCount(Roster roster, int maxLaneCount) {
-    return Math.clamp(roster.getVoters().size() / Integer.getInteger("x.div", 2), 1, maxLaneCount);
+    return Math.clamp(roster.getVoters().size() / 2, 1, maxLaneCount);
   }
 
   private Lane createLane(StripeTree tree, Nodes nodes, int index) {
@@ -84,7 +82,7 @@ public final class StripedTreeRoutes implements Routes {
   private static Predicate<Peer> createRelayFilter(Roster roster) {
     List<Peer> voters = roster.getVoters();
     boolean sparesBusyMembers =
-        voters.size() >= LARGE_VOTER_COUNT
+        Rosters.canSpareRelays(roster)
             && voters.stream()
                     .filter(voter -> roster.isEligible(voter) && !Rosters.isBusy(roster, voter))
                     .count()

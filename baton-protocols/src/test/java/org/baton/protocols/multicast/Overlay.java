@@ -20,8 +20,8 @@ final class Overlay {
   /** One transmission, which is {@code depth} hops from the writer. */
   record Hop(Peer source, Peer destination, int depth) {}
 
-  /** Enough consecutive blocks to use every column of the widest grid. */
-  private static final int BLOCKS_PER_WRITER = 32;
+  /** A multiple of the tested grid widths, so that every column is used equally often. */
+  private static final int BLOCKS_PER_WRITER = 160;
 
   private final Map<Peer, Routes> routes = new LinkedHashMap<>();
 

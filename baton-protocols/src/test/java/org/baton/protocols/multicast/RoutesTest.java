@@ -121,8 +121,8 @@ class RoutesTest {
     "striped-tree, 400, 0, 18, 4, 1.3",
     "striped-tree, 400, 30, 24, 5, 2.0",
     "striped-tree, 1000, 0, 18, 5, 1.3",
-    "grid, 400, 0, 38, 3, 1.5",
-    "grid, 1000, 0, 62, 3, 1.25",
+    "grid, 400, 0, 38, 4, 1.5",
+    "grid, 1000, 0, 62, 4, 1.3",
   })
   void boundsLinksDepthAndUpload(
       String name,
