@@ -38,6 +38,8 @@ public interface GroupLog {
 
   Progress getProgress();
 
+  long getDecidedIndex();
+
   /**
    * What this member knows of the log's liveness.
    *

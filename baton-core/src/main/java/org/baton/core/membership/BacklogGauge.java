@@ -3,12 +3,9 @@ package org.baton.core.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/**
- * Tells whether the application keeps falling behind the executed slots. On a machine that is short
- * of CPU, the delivery thread is the first to show it.
- */
+/** Tells whether one stage of a member keeps falling behind the slots that it is given. */
 final class BacklogGauge {
-  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(25);
+
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);
 
   /** More than a garbage collection or a snapshot causes. */
@@ -17,12 +14,21 @@ final class BacklogGauge {
   /** Long, because the demotion itself ends the backlog. */
   private static final long MIN_DEMOTION_NANOS = SECONDS.toNanos(120);
 
+  /** A late member executes its own demotion late too. */
+  private static final long DEMOTION_DELAY_NANOS = SECONDS.toNanos(4);
+
+  private final long maxBacklogNanos;
   private long demotionEndNanos = Long.MIN_VALUE;
+  private long lastLateNanos = Long.MIN_VALUE / 2;
   private long probeSlot;
   private long probeNanos;
   private long windowStartNanos;
   private int lateSlotCount;
   private int lateWindowCount;
+
+  BacklogGauge(long maxBacklogMillis) {
+    this.maxBacklogNanos = MILLISECONDS.toNanos(maxBacklogMillis);
+  }
 
   boolean isOverloaded(long nowNanos) {
     return isLate() || nowNanos < demotionEndNanos;
@@ -30,23 +36,24 @@ final class BacklogGauge {
 
   /** Keeps this member demoted for a while, if its backlog was the cause. */
   void recordDemotion(long nowNanos) {
-    if (isLate()) {
+    if (nowNanos - lastLateNanos < DEMOTION_DELAY_NANOS) {
       demotionEndNanos = nowNanos + MIN_DEMOTION_NANOS;
     }
   }
 
-  /** Follows one slot at a time until the application has consumed it. */
-  void update(long executedSlot, long consumedSlot, long nowNanos) {
-    if (consumedSlot >= probeSlot) {
-      probeSlot = executedSlot;
+  /** Follows one slot at a time until it is complete. */
+  void update(long availableSlot, long completedSlot, long nowNanos) {
+    if (completedSlot >= probeSlot) {
+      probeSlot = availableSlot;
       probeNanos = nowNanos;
-    } else if (nowNanos - probeNanos > MAX_BACKLOG_NANOS) {
+    } else if (nowNanos - probeNanos > maxBacklogNanos) {
       lateSlotCount++;
     }
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       lateWindowCount = lateSlotCount > MAX_LATE_SLOTS_PER_WINDOW ? lateWindowCount + 1 : 0;
       lateSlotCount = 0;
       windowStartNanos = nowNanos;
+      lastLateNanos = isLate() ? nowNanos : lastLateNanos;
     }
   }
 

@@ -1,11 +1,11 @@
 package org.baton.core.membership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.baton.spi.Roster;
 
 /**
@@ -21,11 +21,18 @@ final class OverloadPolicy {
 
   private static final long CHANGE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /** Lags are measured at checkpoints, so smaller differences are noise. */
+  private static final long LAG_RESOLUTION_NANOS = MILLISECONDS.toNanos(150);
+
+  private record Backlog(long memberId, long lagSteps, long unconsumedSlots) {}
+
   private final HealthTable health;
+  private final LagPolicy lags;
 
   private long lastChangeNanos;
 
-  OverloadPolicy(HealthTable health) {
+  OverloadPolicy(HealthTable health, LagPolicy lags) {
+    this.lags = lags;
     this.health = health;
   }
 
@@ -36,19 +43,27 @@ final class OverloadPolicy {
     }
     lastChangeNanos = nowNanos;
 
-    Map<Long, Long> backlogs = new LinkedHashMap<>();
+    List<Backlog> backlogs = new ArrayList<>();
     for (HealthTable.Entry entry : health.getEntries()) {
       Status status = entry.getFreshStatus(nowNanos);
       if (status != null && status.overloaded() && roster.isEligible(entry.peer)) {
-        backlogs.put(entry.peer.id(), status.executedSlot() - status.consumedSlot());
+        long lagNanos = Math.max(lags.getLagNanos(status.consumedSlot(), entry.statusNanos), 0);
+        backlogs.add(
+            new Backlog(
+                entry.peer.id(),
+                lagNanos / LAG_RESOLUTION_NANOS,
+                status.executedSlot() - status.consumedSlot()));
       }
     }
     int voterCount = roster.getVoters().size();
     int budget = 2 * backlogs.size() > voterCount ? 0 : voterCount / VOTERS_PER_DEMOTION;
-    return backlogs.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+    return backlogs.stream()
+        .sorted(
+            Comparator.comparingLong(Backlog::lagSteps)
+                .thenComparingLong(Backlog::unconsumedSlots)
+                .reversed())
         .limit(Math.clamp(budget - demotedCount, 0, Math.ceilDiv(budget, CHANGES_PER_BUDGET)))
-        .map(Map.Entry::getKey)
+        .map(Backlog::memberId)
         .toList();
   }
 }

@@ -57,7 +57,13 @@ final class StatusReporter implements FailureDetector.Events {
   private final Channel<HealthMessage> channel;
   private final HealthTable health;
   private final Timer timer;
-  private final BacklogGauge backlogGauge = new BacklogGauge();
+
+  /** On a machine that is short of CPU, the delivery thread is the first to show it. */
+  private final BacklogGauge consumptionGauge = new BacklogGauge(25);
+
+  /** On one that is short of bandwidth, decided slots wait for their blocks. */
+  private final BacklogGauge executionGauge = new BacklogGauge(200);
+
   private final MulticastGauge multicastGauge = new MulticastGauge();
   private final Set<Long> suspectIds = new LinkedHashSet<>();
   private @Nullable Roster roster;
@@ -107,7 +113,8 @@ final class StatusReporter implements FailureDetector.Events {
     }
     Peer self = newRoster.getSelf();
     if (roster != null && roster.isEligible(self) && !newRoster.isEligible(self)) {
-      backlogGauge.recordDemotion(clock.getNanos());
+      consumptionGauge.recordDemotion(clock.getNanos());
+      executionGauge.recordDemotion(clock.getNanos());
     }
     roster = newRoster;
     intervalNanos = getIntervalNanos(newRoster);
@@ -131,7 +138,8 @@ final class StatusReporter implements FailureDetector.Events {
   }
 
   void recordExecuted(long slotIndex) {
-    backlogGauge.update(slotIndex, application.getConsumedSlot(), clock.getNanos());
+    executionGauge.update(log.getDecidedIndex(), slotIndex, clock.getNanos());
+    consumptionGauge.update(slotIndex, application.getConsumedSlot(), clock.getNanos());
   }
 
   void startLeaving() {
@@ -215,7 +223,7 @@ final class StatusReporter implements FailureDetector.Events {
         application.isRestored() && replacement.isRunningCurrentModules(),
         leaving,
         nowNanos - progress.lastProgressNanos() > STALL_NANOS,
-        backlogGauge.isOverloaded(nowNanos),
+        consumptionGauge.isOverloaded(nowNanos) || executionGauge.isOverloaded(nowNanos),
         outbox.areSendsQueued(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         listSuspectIds(current),

@@ -38,6 +38,7 @@ public final class SimulatedNetwork {
     @Nullable Link[] links = new Link[0];
     @Nullable SimulatedProcess process;
     long extraDelayNanos;
+    long bulkDelayNanos;
 
     Node(int index) {
       this.index = index;
@@ -91,6 +92,11 @@ public final class SimulatedNetwork {
   /** Delays every frame from or to a node. */
   public void setExtraDelay(int nodeIndex, long delayNanos) {
     getNode(nodeIndex).extraDelayNanos = delayNanos;
+  }
+
+  /** Delays the bulk frames to a node, as a queue before a slow link does. */
+  public void setBulkDelay(int nodeIndex, long delayNanos) {
+    getNode(nodeIndex).bulkDelayNanos = delayNanos;
   }
 
   /** Passes each frame through {@code function} as it is sent. */
@@ -161,6 +167,9 @@ public final class SimulatedNetwork {
       return;
     }
     long arrivalNanos = departureNanos + drawDelayNanos(source, destination);
+    if (frame.priority() == Network.Priority.BULK) {
+      arrivalNanos += destination.bulkDelayNanos;
+    }
     if (random.nextBoolean(conditions.reorderRate())) {
       arrivalNanos += random.nextNanos(0.1, 200);
     } else {
