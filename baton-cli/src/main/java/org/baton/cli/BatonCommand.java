@@ -1,8 +1,5 @@
 package org.baton.cli;
 
-import org.baton.cli.operator.AdminCommand;
-import org.baton.runtime.admin.AdminClient;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -11,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import org.baton.api.Baton;
+import org.baton.cli.operator.AdminCommand;
 import org.baton.cli.operator.ArchiveCommand;
 import org.baton.cli.operator.ClusterCommand;
 import org.baton.cli.operator.CredentialsCommand;
@@ -23,6 +21,7 @@ import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StatusCommand;
 import org.baton.cli.operator.SwapCommand;
 import org.baton.cli.operator.TailCommand;
+import org.baton.runtime.admin.AdminClient;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -77,8 +76,10 @@ public final class BatonCommand {
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .filter(type -> type != CommandLine.HelpCommand.class)
             .toList();
-    if (named.stream().anyMatch(AdminCommand.class::isAssignableFrom)) { AdminClient.preloadLibraries(); }
-System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+    if (named.stream().anyMatch(AdminCommand.class::isAssignableFrom)) {
+      AdminClient.preloadLibraries();
+    }
+    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
   }
 
   /** Returns the parser of every subcommand. */

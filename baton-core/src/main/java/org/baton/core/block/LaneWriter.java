@@ -14,7 +14,7 @@ import org.baton.spi.service.Timer;
 
 /** Packs the runs that senders hand to this member into the blocks of its lane. */
 final class LaneWriter {
-  private static final int TARGET_BLOCK_BYTES = Integer.getInteger("x.block", 128) << 10;
+  private static final int TARGET_BLOCK_BYTES = 128 << 10;
 
   private final long selfId;
   private final ByteBufAllocator allocator;

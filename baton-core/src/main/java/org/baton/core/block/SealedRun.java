@@ -12,7 +12,7 @@ public final class SealedRun implements Run {
   public static final int LENGTH_BYTES = Integer.BYTES;
 
   /** Only a run of one message may be larger. */
-  public static final int MAX_BYTES = Integer.getInteger("x.run", 128) << 10;
+  public static final int MAX_BYTES = 128 << 10;
 
   private final long firstSequence;
   private final int messageCount;

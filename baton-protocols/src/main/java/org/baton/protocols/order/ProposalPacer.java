@@ -24,9 +24,6 @@ final class ProposalPacer implements TotalOrder {
   /** A full window admits another slot after this long, whose votes replace any that were lost. */
   private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Every slot costs every member a few messages, so the default interval grows with the group. */
-  private static final int INTERVAL_MICROS_PER_MEMBER = Integer.getInteger("x.slot", 15);
-
   private final int window;
   private final long intervalNanos;
   private final Supplier<Peer> nextProposer;
@@ -48,7 +45,7 @@ final class ProposalPacer implements TotalOrder {
       int defaultWindow,
       Supplier<Peer> nextProposer,
       VoteLog.Relay relay) {
-    int defaultIntervalMicros = INTERVAL_MICROS_PER_MEMBER * roster.getMembers().size();
+    int defaultIntervalMicros = getDefaultIntervalMicros(roster.getMembers().size());
 
     this.window = parameters.getInt("window", defaultWindow, 1, 16);
     this.intervalNanos =
@@ -65,6 +62,11 @@ final class ProposalPacer implements TotalOrder {
             });
     this.timer = new Timer(context, this::proposeIfDue);
     context.provide(TotalOrder.SERVICE, this);
+  }
+
+  /** Every slot costs the proposer a few messages per member, or per relay in a large group. */
+  private static int getDefaultIntervalMicros(int memberCount) {
+    return Math.min(100 * memberCount, 3000 + 8 * memberCount);
   }
 
   Listener<VoteLog.Relay> getSlotListener() {

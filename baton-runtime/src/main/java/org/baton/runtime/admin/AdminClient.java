@@ -1,12 +1,12 @@
 package org.baton.runtime.admin;
 
-import io.netty.channel.epoll.Epoll;
-import java.security.KeyPairGenerator;
-
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
+import java.security.KeyPairGenerator;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.security.NoSuchAlgorithmException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -117,21 +116,30 @@ public final class AdminClient {
   }
 
   /** Initializes in the background what a connection needs (journal/command-startup.md). */
-public static void preloadLibraries() {
- Thread.ofPlatform().daemon().start(AdminClient::precomputeCurveTables);
- // SLF4J prints a warning if one thread logs while another initializes it.
- var _ = LoggerFactory.getILoggerFactory();
- Thread.ofPlatform().daemon().start(() -> { OpenSsl.isAvailable(); Epoll.isAvailable(); Codec.of(AdminMessage.class); });
-}
+  public static void preloadLibraries() {
+    Thread.ofPlatform().daemon().start(AdminClient::precomputeCurveTables);
+    // SLF4J prints a warning if one thread logs while another initializes it.
+    var _ = LoggerFactory.getILoggerFactory();
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              OpenSsl.isAvailable();
+              Epoll.isAvailable();
+              Codec.of(AdminMessage.class);
+            });
+  }
 
-/** The JDK builds the tables of P-256 at their first use, which takes 0.1 s. */
-private static void precomputeCurveTables() {
- try {
-  KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-  generator.initialize(256);
-  generator.generateKeyPair();
- } catch (NoSuchAlgorithmException e) { throw new IllegalStateException(e); }
-}
+  /** The JDK builds the tables of P-256 at their first use, which takes 0.1 s. */
+  private static void precomputeCurveTables() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(256);
+      generator.generateKeyPair();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
 
   /**
    * Returns the report of a member that has a majority, or else of the first that waits for a

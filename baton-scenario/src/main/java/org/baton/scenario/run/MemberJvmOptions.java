@@ -43,10 +43,9 @@ final class MemberJvmOptions {
         || isLightLoadOnFewCores(scenario, membersPerCore)) {
       // The optimizing compiler would take more CPU time from the members than its code saves.
       options.add("-XX:TieredStopAtLevel=1");
-    } else if (membersPerCore >= 1) {
-      // No core is spare, so it compiles only the hottest code (journal/member-jvm.md).
-      options.addAll(
-          List.of("-XX:Tier2InvokeNotifyFreqLog=16", "-XX:Tier2BackedgeNotifyFreqLog=19"));
+    }
+    if (membersPerCore >= 1) {
+      options.add("@" + getOptionsFile("shared-cores"));
     }
     if (isCrowded(membersPerCore)) {
       options.add("@" + getOptionsFile("crowded"));
