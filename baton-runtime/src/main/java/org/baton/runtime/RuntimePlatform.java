@@ -48,6 +48,7 @@ final class RuntimePlatform implements Platform {
   private final ThreadPoolExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
   RuntimePlatform(
       Peer self,
       TcpNetwork network,

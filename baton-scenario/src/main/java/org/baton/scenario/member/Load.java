@@ -38,6 +38,7 @@ final class Load {
     callbackSender = callbackFraction > 0 ? senders.getLast() : null;
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
   void start(Member member, long startNanos) {
     for (Sender sender : senders) {
       long lagNanos = sender.equals(callbackSender) ? CALLBACK_TIMEOUT_NANOS : 0;
