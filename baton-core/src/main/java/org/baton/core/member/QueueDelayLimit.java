@@ -31,6 +31,7 @@ final class QueueDelayLimit {
   private boolean active;
   private boolean refusedInWindow;
   private long acceptedSequence;
+  private long lastAcceptedNanos;
   private long windowStartNanos;
   private long windowStartSequence;
   private long previousWindowCount;
@@ -42,6 +43,10 @@ final class QueueDelayLimit {
 
   /** Returns false if the message that would get {@code sequence} must be refused. */
   boolean tryAdmit(long sequence) {
+    if (active && sequence == acceptedSequence + 1) {
+      // Only an acceptance starts a new window, and an empty queue has none.
+      active = clock.getAsLong() - lastAcceptedNanos < WINDOW_NANOS;
+    }
     if (!active) {
       return true;
     }
@@ -68,6 +73,7 @@ final class QueueDelayLimit {
       samples.removeFirst();
     }
     long nowNanos = clock.getAsLong();
+    lastAcceptedNanos = nowNanos;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       previousWindowCount = sequence - windowStartSequence;
       windowStartSequence = sequence;

@@ -57,8 +57,9 @@ class SendQueueTest {
         .isCompletedWithValue(new SendResult.Refused(Refusal.TERMINATED));
   }
 
-  @Test
-  void longDelayLimitsTheQueueUntilRefusalsEnd() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longDelayLimitsTheQueueUntilRefusalsEnd(boolean becomesIdle) {
     var clock = new AtomicLong();
     var timed = new SendQueue(SENDER_ID, CAPACITY_BYTES, clock::get, Runnable::run, () -> {});
     timed.open();
@@ -74,9 +75,14 @@ class SendQueueTest {
     timed.acceptUpTo(3 * QueueDelayLimit.SAMPLE_STRIDE);
     assertThat(countAdmitted(timed, 1000)).isEqualTo(4 * QueueDelayLimit.SAMPLE_STRIDE);
 
-    for (int window = 0; window < 2; window++) {
-      clock.addAndGet(QueueDelayLimit.WINDOW_NANOS);
+    if (becomesIdle) {
       timed.acceptUpTo(timed.peekLastSequence());
+      clock.addAndGet(QueueDelayLimit.WINDOW_NANOS);
+    } else {
+      for (int window = 0; window < 2; window++) {
+        clock.addAndGet(QueueDelayLimit.WINDOW_NANOS);
+        timed.acceptUpTo(timed.peekLastSequence());
+      }
     }
     assertThat(countAdmitted(timed, 1000)).isEqualTo(1000);
   }
