@@ -126,6 +126,29 @@ final class OverloadTest {
         });
   }
 
+  /** The leader still knows the rate that the application reached during the overload. */
+  @Test
+  void applicationThatBlocksAfterAnOverloadStallsSendersOnlyBriefly() {
+    Scripts.assertPasses(
+        10,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getWorkload().start(Workload.Settings.steady(200));
+          for (SimulatedMember member : cluster.getMembers()) {
+            cluster.getFaults().slowConsumer(member, Duration.ofMillis(7), Duration.ofSeconds(2));
+          }
+          cluster.runFor(Duration.ofSeconds(3));
+          List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
+          ordinary.getFirst().getApplication().takeMaxLatencyNanos();
+
+          cluster.getFaults().blockConsumer(ordinary.getLast(), Duration.ofSeconds(8));
+          cluster.runFor(Duration.ofSeconds(9));
+
+          assertThat(Duration.ofNanos(ordinary.getFirst().getApplication().takeMaxLatencyNanos()))
+              .isLessThan(Duration.ofSeconds(1));
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"application", "link"})
   void memberThatKeepsFallingBehindIsDemoted(String bottleneck) {

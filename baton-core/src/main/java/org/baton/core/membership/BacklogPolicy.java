@@ -88,7 +88,7 @@ final class BacklogPolicy {
                 .reduce(groupBacklog, Math::min)
             / 2;
     return busy.stream()
-        .filter(voter -> getMaxBacklog(voter) >= minBacklog)
+        .filter(voter -> isConsuming(voter) && getMaxBacklog(voter) >= minBacklog)
         .mapToLong(voter -> getStatus(voter).consumedIndex() + getMaxBacklog(voter))
         .min()
         .orElse(Long.MAX_VALUE);
@@ -115,10 +115,13 @@ final class BacklogPolicy {
     return requireNonNull(entry.status);
   }
 
-  /** Waiting would not help an application that consumes nothing. */
   private boolean isDrainingBacklog(HealthTable.Entry voter) {
-    return lagsAt(getStatus(voter).consumedSlot(), voter)
-        && voter.statusNanos - voter.consumedNanos < PROBABLE_CRASH_SILENCE_NANOS;
+    return lagsAt(getStatus(voter).consumedSlot(), voter) && isConsuming(voter);
+  }
+
+  /** Waiting would not help an application that consumes nothing. */
+  private static boolean isConsuming(HealthTable.Entry voter) {
+    return voter.statusNanos - voter.consumedNanos < PROBABLE_CRASH_SILENCE_NANOS;
   }
 
   private boolean lagsAt(long slotIndex, HealthTable.Entry entry) {
