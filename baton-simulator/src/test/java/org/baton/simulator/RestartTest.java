@@ -170,6 +170,32 @@ final class RestartTest {
   }
 
   @Test
+  void restartKnowsAMemberThatJoinedAndDepartedAfterTheEndOfTheArchive() {
+    runScript(
+        9,
+        cluster -> {
+          listArchiving(cluster)
+              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(2005)));
+          SimulatedMember joiner = cluster.getFaults().join();
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(joiner.send(new byte[16])).isPositive();
+          cluster.getFaults().crash(joiner, false);
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(Scripts.isRemoved(cluster, joiner)).isTrue();
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+
+          SimulatedMember restarted = restart(cluster, members).getFirst();
+
+          awaitCondition(cluster, restarted::isActive, TIMEOUT);
+          assertThat(restarted.getStatus().departures())
+              .filteredOn(departure -> departure.member().equals(joiner.getSelf()))
+              .singleElement()
+              .satisfies(departure -> assertThat(departure.lastSequence()).isZero());
+        });
+  }
+
+  @Test
   void viewDoesNotChangeWhileAMajorityCannotRecordIt() {
     runScript(
         5,

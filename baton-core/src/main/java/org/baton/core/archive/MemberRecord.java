@@ -26,7 +26,7 @@ public record MemberRecord(
     List<Long> memberIds,
     Ballot promise,
     ViewRecord view) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final String FILE_NAME = "view";
   private static final Codec<MemberRecord> CODEC = Codec.of(MemberRecord.class);
 

@@ -77,16 +77,17 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   /** {@code fenced} is the highest record among the members that promised the generation. */
   EpochStart createEpochStart(Peer founder, Restart restart, ViewRecord fenced) {
     GroupState last = requireNonNull(lastState);
+    List<Departure> departures = listDepartures(last, fenced, restart);
     ViewRecord record =
         new ViewRecord(
             fenced.groupId(),
             new ViewRecord.Version(restart.generation(), 1),
             Math.max(fenced.epoch(), last.getEpoch()) + 2,
-            restart.forced() ? List.of() : fenced.views());
+            restart.forced() ? List.of() : fenced.views(),
+            ViewRecord.selectDeparted(departures));
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
-    GroupState first =
-        last.startGeneration(founder, listDepartures(last, fenced, restart), durability);
+    GroupState first = last.startGeneration(founder, departures, durability);
     return EpochStart.startGeneration(first, restart.recoveredIndex());
   }
 
@@ -138,6 +139,10 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   private List<Departure> listDepartures(GroupState last, ViewRecord fenced, Restart restart) {
     List<Departure> departures = new ArrayList<>(last.membership().departures());
     Set<Peer> voters = new LinkedHashSet<>(last.membership().voters());
+    // The departures of an older record may have expired from the archive, with their sequences.
+    if (fenced.epoch() > last.getEpoch()) {
+      voters.addAll(fenced.departed());
+    }
     voters.addAll(fenced.listVoters());
     departures.forEach(departure -> voters.remove(departure.member()));
     String reason = "the group restarted as generation " + restart.generation();

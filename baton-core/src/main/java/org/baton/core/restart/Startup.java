@@ -108,7 +108,8 @@ public final class Startup {
     Peer self = local.self();
     EpochStart start = EpochStart.found(self, local.config().modules());
     if (local.platform().getDisk().isPresent()) {
-      ViewRecord record = new ViewRecord(self.id(), new ViewRecord.Version(1, 1), 1, List.of());
+      ViewRecord record =
+          new ViewRecord(self.id(), new ViewRecord.Version(1, 1), 1, List.of(), List.of());
       Durability durability =
           Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
       start =

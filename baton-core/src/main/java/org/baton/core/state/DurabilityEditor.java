@@ -110,7 +110,7 @@ final class DurabilityEditor {
             current.archiveSize(),
             current.restart(),
             established,
-            current.record().revise(membership.epoch(), views),
+            current.record().revise(membership, views),
             preparedPoint,
             current.nomineeIds());
   }

@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import java.util.List;
 import java.util.Set;
+import org.baton.api.Departure;
 import org.baton.api.Peer;
 
 /**
@@ -11,8 +12,12 @@ import org.baton.api.Peer;
  *
  * @param groupId the id of the first member, which tells apart groups with the same name
  * @param epoch no view that this record lists has an id above {@code epoch + 1}
+ * @param departed the latest members to depart, which an archive that ends earlier may not know
  */
-public record ViewRecord(long groupId, Version version, long epoch, List<DurableView> views) {
+public record ViewRecord(
+    long groupId, Version version, long epoch, List<DurableView> views, List<Peer> departed) {
+  private static final int MAX_DEPARTED_COUNT = 256;
+
   /** Orders the records of one group. */
   public record Version(long generation, long revision) {
     public boolean isAfter(Version other) {
@@ -41,8 +46,21 @@ public record ViewRecord(long groupId, Version version, long epoch, List<Durable
     return views.stream().flatMap(view -> view.archiveMembers().stream()).distinct().toList();
   }
 
-  ViewRecord revise(long newEpoch, List<DurableView> newViews) {
+  /** Returns the members that a record lists for {@code departures}, which are oldest first. */
+  public static List<Peer> selectDeparted(List<Departure> departures) {
+    return departures.stream()
+        .skip(Math.max(departures.size() - MAX_DEPARTED_COUNT, 0))
+        .map(Departure::member)
+        .toList();
+  }
+
+  ViewRecord revise(Membership membership, List<DurableView> newViews) {
     Version next = new Version(version.generation(), version.revision() + 1);
-    return new ViewRecord(groupId, next, newEpoch, List.copyOf(newViews));
+    return new ViewRecord(
+        groupId,
+        next,
+        membership.epoch(),
+        List.copyOf(newViews),
+        selectDeparted(membership.departures()));
   }
 }
