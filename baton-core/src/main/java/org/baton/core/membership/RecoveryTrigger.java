@@ -63,7 +63,11 @@ final class RecoveryTrigger {
     boolean stalled =
         stallNanos > (turnIsLost ? VERIFIED_FAILURE_NANOS : getStallTimeoutNanos(roster));
     boolean mustUnseal = standbyIndex == 0 && nowNanos - noMemberSealedNanos > STALL_NANOS;
-    if (stalled || mustUnseal) {
+    // Two coordinators that can only send would otherwise supersede each other indefinitely, and
+    // each new round postpones the candidates that can win.
+    boolean yields =
+        !health.hasMajorityContact() && progress.lastRecoveryNanos() > progress.lastProgressNanos();
+    if ((stalled || mustUnseal) && !yields) {
       List<Long> demoted = health.listDemotionCandidates(roster);
       boolean orderStalled =
           stalled
