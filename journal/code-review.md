@@ -120,6 +120,33 @@ reader whose next segment has been deleted now says so.
 
 The packages below `org.baton.core` have no dependency cycle.
 
+## Third review
+
+Also model-labelled. It covers flow control, resending and the grid from 0fbb72c to 0dc59e8, and found no way
+to lose, duplicate or reorder a message. Reading found the first two bugs below. A sweep of 100,000 seeds,
+30,000 with an archive and 20 at 400 members found the other two, in older code.
+
+| Problem | Fix |
+| --- | --- |
+| Only an acceptance ended a window of `QueueDelayLimit`, so the limit outlasted any idle time. An empty queue admitted 320 of a burst of 1,000. | An idle window ends the limit (5bcda82). |
+| An application that blocked soon after an overload kept its measured rate for 10 s. It delayed all senders by 4.7 s in the new test. | It stops counting after 1.5 s without progress (73d563f). |
+| Archive seed 22532: a member joined and was evicted after the end of the recovered archive, so `resolve` returned `SENDER_UNKNOWN`. | The view record lists the last 256 departed members (bc6d327). Adding the archive's learners would have covered this seed, but not a later joiner. |
+| Seed 80331: two coordinators behind a one-way partition opened rounds alternately. Each round postponed the third, so the majority stalled until the partition healed. | A coordinator without contact with a majority yields to another candidate (4002285). The third now starts after 2.2 s. |
+
+With those fixes, the sweep fails only in archive seed 28588, where the checker is wrong. A view of 6 voters
+was committed and on disk, but power was lost before its announcement. Four of the 6 restarted the group, and
+the checker counted 4 of the previous 9. The histories do not show that eviction, so excusing it would weaken the check.
+
+Ten power losses on five machines lost none of 152,277 accepted messages at 0dc59e8. `docs/archive.md` has the
+ten with the fixes.
+
+| Test | Verdict |
+| --- | --- |
+| `SendQueueTest` | As strict. It checks the same run boundaries at the real limit. |
+| `RoutesTest`, `Overlay` | Looser, by the cost of the new grid. With 160 blocks for both, the depth grew from 3 to 4, and the highest upload ratio from 1.19 to 1.30 at 400 members and from 1.21 to 1.27 at 1,000. No case bounds the upload of a grid with demoted members. |
+| `CongestionTest` | The new case fails without the check for an overtaken run. |
+| `OverloadTest` | The new cases fail without, respectively, the exemption of a blocked application, each `BacklogGauge`, and the index limit. The sustained overload still passes without `SaturationGauge`, and without the share in `SendCredit`. |
+
 ## Open
 
 - `StandbyLinks` assumes that lane writers have the first 12 ranks, which is a choice of the
@@ -131,7 +158,8 @@ The packages below `org.baton.core` have no dependency cycle.
   class path.
 - A process loses its POSIX locks on a file when it closes any descriptor of it. If a process other
   than the member has two readers of one file, the second can therefore still get an `EOFException`.
-- `OutboxModule` mixes its retransmission timeout with its sending logic.
+- Ordinary voters that can only send could still supersede each other's last-resort recoveries, if no
+  coordinator can receive either. This was not reproduced.
 - If direct memory runs out after a partial socket write, the member fails, but its last flush may
   append frames to the truncated one. TLS and block checksums reject that; plaintext control frames
   have no checksum. This was not reproduced.
