@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
+import org.baton.api.View;
 import org.baton.checker.history.HistoryEvent;
 import org.baton.checker.history.HistoryEvent.Restarted;
 import org.baton.checker.history.HistoryEvent.SwapReported;
@@ -20,12 +23,15 @@ import org.baton.checker.history.HistoryEvent.SwapReported;
 final class RestartCheck {
   private final Timeline timeline;
   private final Generations generations;
+  private final Map<Long, View> committedViews;
   private final Findings order;
   private final Findings majority;
   private final Findings swaps;
 
-  RestartCheck(Timeline timeline, Function<Invariant, Findings> findings) {
+  RestartCheck(
+      Timeline timeline, Map<Long, View> committedViews, Function<Invariant, Findings> findings) {
     this.timeline = timeline;
+    this.committedViews = committedViews;
     generations = timeline.getGenerations();
     order = findings.apply(Invariant.TOTAL_ORDER);
     majority = findings.apply(Invariant.MAJORITY_REQUIRED);
@@ -68,7 +74,9 @@ final class RestartCheck {
     }
   }
 
-  /** The view on disk may be a later one that was never announced, with more voters. */
+  /**
+   * The view on disk may be a later one that was never announced. If unknown, it may add voters.
+   */
   private void checkMajority(Restarted restart) {
     GroupView view = timeline.findLastView(restart.generation() - 1).orElse(null);
     if (view == null) {
@@ -81,7 +89,12 @@ final class RestartCheck {
             .mapToLong(member -> member.getHistory().getStartNanos())
             .min()
             .orElseThrow();
-    int voterCount = view.memberIds().size();
+    Optional<View> successor = findCommittedSuccessor(view);
+    Set<Long> voterIds =
+        successor
+            .map(it -> it.members().stream().map(Peer::id).collect(Collectors.toSet()))
+            .orElse(view.memberIds());
+    int voterCount = voterIds.size();
     int absentCount = 0;
     for (Incarnation member : timeline.getMembers()) {
       // A voter can have taken part if it had been started again, or had never been killed.
@@ -90,9 +103,9 @@ final class RestartCheck {
               && timeline
                   .findMemberAt(member.getMemberIndex(), restart.timeNanos())
                   .equals(Optional.of(member));
-      if (isAbsent && view.contains(member)) {
+      if (isAbsent && voterIds.contains(member.getId())) {
         absentCount++;
-      } else if (!isAbsent && isJoinerAfter(member, view)) {
+      } else if (!isAbsent && successor.isEmpty() && isJoinerAfter(member, view)) {
         voterCount++;
       }
     }
@@ -103,12 +116,23 @@ final class RestartCheck {
           "started at",
           timeline.formatTime(restart.timeNanos()),
           "with only",
-          view.memberIds().size() - absentCount,
+          voterIds.size() - absentCount,
           "of the",
-          view.memberIds().size(),
+          voterIds.size(),
           "members of view",
-          view.id());
+          successor.map(View::id).orElse(view.id()));
     }
+  }
+
+  /** Returns the later view that a majority of {@code announced} is known to have committed. */
+  private Optional<View> findCommittedSuccessor(GroupView announced) {
+    Map<View, Set<Long>> memberIdsByView =
+        committedViews.keySet().stream()
+            .collect(Collectors.groupingBy(committedViews::get, Collectors.toSet()));
+    return memberIdsByView.entrySet().stream()
+        .filter(e -> e.getKey().id() > announced.id() && announced.isMajority(e.getValue()))
+        .map(Map.Entry::getKey)
+        .findAny();
   }
 
   /**

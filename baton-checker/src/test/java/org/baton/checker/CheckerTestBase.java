@@ -3,8 +3,10 @@ package org.baton.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.baton.api.View;
 import org.baton.checker.fixture.ScriptedGroup;
 import org.baton.checker.history.MemoryHistorySink;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** Starts each test with five members that have exchanged messages for one second. */
 abstract class CheckerTestBase {
   ScriptedGroup group;
+  final Map<Long, View> committedViews = new HashMap<>();
   private final List<MemoryHistorySink> sinks = new ArrayList<>();
   private Map<Invariant, InvariantResult> results;
 
@@ -36,7 +39,9 @@ abstract class CheckerTestBase {
     if (results == null) {
       FaultLog faultLog = group.finish();
       results =
-          Checker.check(sinks.stream().map(MemoryHistorySink::readHistory).toList(), faultLog);
+          Checker.check(
+              new Timeline(sinks.stream().map(MemoryHistorySink::readHistory).toList(), faultLog),
+              committedViews);
     }
     return results;
   }

@@ -52,6 +52,13 @@ class RestartCheckTest extends CheckerTestBase {
     return message;
   }
 
+  /** Commits the next view on {@code members}, without a callback. */
+  private void commitView(List<ScriptedMember> voters, List<ScriptedMember> members) {
+    View view =
+        new View(++group.viewId, group.lastIndex, voters.stream().map(Member::getSelf).toList());
+    members.forEach(member -> committedViews.put(member.getSelf().id(), view));
+  }
+
   private void losePower() {
     group.kill(0, 1, 2, 3, 4);
     group.advance(8000);
@@ -129,6 +136,30 @@ class RestartCheckTest extends CheckerTestBase {
 
   @Test
   void minorityMustNotRestartTheGroup() {
+    losePower();
+    restartFromDisk(2, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
+  void majorityOfACommittedViewMayRestartTheGroupBeforeItsAnnouncement() {
+    commitView(group.select(0, 1, 2), group.select(0, 1, 2));
+    losePower();
+    restartFromDisk(2, false);
+    assertNoViolation();
+  }
+
+  @Test
+  void minorityOfACommittedViewMustNotRestartTheGroup() {
+    commitView(group.select(2, 3, 4), group.select(2, 3, 4));
+    losePower();
+    restartFromDisk(3, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 1 of the 3 members");
+  }
+
+  @Test
+  void viewThatOnlyAMinorityCommittedDoesNotJustifyARestart() {
+    commitView(group.select(0, 1), group.select(0, 1));
     losePower();
     restartFromDisk(2, false);
     assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");

@@ -7,6 +7,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.baton.api.View;
 import org.baton.checker.Checker;
 import org.baton.checker.Fault;
 import org.baton.checker.FaultLog;
@@ -52,7 +54,14 @@ final class HistoryCheck {
   }
 
   private Map<Invariant, InvariantResult> runChecker(List<Fault> faults) {
-    return new EnumMap<>(Checker.check(histories, new FaultLog(startNanos, endNanos, faults)));
+    Map<Long, View> committedViews =
+        cluster.getIncarnations().stream()
+            .collect(Collectors.toMap(it -> it.getSelf().id(), it -> it.getStatus().view()));
+    return new EnumMap<>(Checker.check(createTimeline(faults), committedViews));
+  }
+
+  private Timeline createTimeline(List<Fault> faults) {
+    return new Timeline(histories, new FaultLog(startNanos, endNanos, faults));
   }
 
   private void report(Map<Invariant, InvariantResult> results) {
@@ -75,7 +84,7 @@ final class HistoryCheck {
       return strictResult;
     }
     List<Fault> faults = new ArrayList<>(cluster.getFaults().getLog());
-    Timeline timeline = new Timeline(histories, new FaultLog(startNanos, endNanos, faults));
+    Timeline timeline = createTimeline(faults);
     faults.removeIf(
         it -> it.kind() == Fault.Kind.SLOW_CONSUMER || it.kind() == Fault.Kind.SLOW_CONSUMER_END);
     for (Incarnation member : timeline.getMembers()) {
