@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -125,13 +124,7 @@ final class EvictionTest {
         36,
         cluster -> {
           cluster.forbidEvictions();
-          List<SimulatedMember> demoted =
-              Scripts.listOrdinary(cluster).stream()
-                  .sorted(
-                      Comparator.comparingInt(
-                          it -> it.getApplication().getView().members().indexOf(it.getSelf())))
-                  .limit(13)
-                  .toList();
+          List<SimulatedMember> demoted = Scripts.listOrdinaryByRank(cluster).subList(0, 13);
           demoted.forEach(it -> cluster.getFaults().crash(it, true));
           Scripts.awaitCondition(
               cluster,

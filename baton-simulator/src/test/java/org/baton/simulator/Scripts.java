@@ -3,6 +3,7 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,6 +56,14 @@ public final class Scripts {
   public static List<SimulatedMember> listOrdinary(Cluster cluster) {
     List<SimulatedMember> coordinators = cluster.listCoordinators();
     return cluster.listActive().stream().filter(member -> !coordinators.contains(member)).toList();
+  }
+
+  public static List<SimulatedMember> listOrdinaryByRank(Cluster cluster) {
+    return listOrdinary(cluster).stream()
+        .sorted(
+            Comparator.comparingInt(
+                it -> it.getApplication().getView().members().indexOf(it.getSelf())))
+        .toList();
   }
 
   public static SwapRecord swap(Cluster cluster, ModuleSpec module, Artifact... jars) {

@@ -2,9 +2,11 @@ package org.baton.core.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.baton.api.Peer;
@@ -33,6 +35,11 @@ import org.slf4j.Logger;
  *   <li>The grantee appends the opening slot, which gives the candidate the next turn.
  *   <li>The candidate sends that slot to everyone, collects the votes, and announces the decision.
  * </ol>
+ *
+ * <p>Each new round postpones the other candidates, so members that can send but not receive could
+ * stall the group indefinitely. After repeated failures, an ordinary voter therefore starts with a
+ * pre-vote, which changes no state and shows that it hears a majority. A coordinator knows that
+ * from the members' reports.
  */
 final class Election {
   private static final Logger LOG = PlainTextLogger.getLogger(Election.class);
@@ -42,6 +49,12 @@ final class Election {
 
   /** A candidacy without a majority ends this long after it was last requested. */
   private static final long REQUEST_EXPIRY_NANOS = MILLISECONDS.toNanos(300);
+
+  /**
+   * The terms after the decided one that need no pre-vote. A pre-vote postpones nobody, so more
+   * voters compete during it.
+   */
+  private static final int TERMS_WITHOUT_PRE_VOTE = 2;
 
   /** The slots before the decided index that are sent along with the opening slot. */
   private static final int OVERLAP_SLOTS = 2;
@@ -59,7 +72,12 @@ final class Election {
   record Grant(Round round, Position held, long decidedIndex, List<Command> commands)
       implements Message {}
 
+  record PreVote(Round round, long decidedIndex) implements Message {}
+
+  record PreVoteReply(Round round) implements Message {}
+
   private enum Phase {
+    PRE_VOTING,
     PREPARING,
     GRANTED,
     DECIDING
@@ -70,13 +88,23 @@ final class Election {
   private static final class Candidacy {
     final Round round;
     final Map<Peer, Position> promises = new LinkedHashMap<>();
-    Phase phase = Phase.PREPARING;
+    final Set<Peer> preVoters = new HashSet<>();
+    Phase phase;
     List<Command> commands = List.of();
     long deadlineNanos;
     boolean openingSlotSent;
 
-    Candidacy(Round round) {
+    Candidacy(Round round, Phase phase) {
       this.round = round;
+      this.phase = phase;
+    }
+
+    boolean isAt(Round expectedRound, Phase expectedPhase) {
+      return round.equals(expectedRound) && phase == expectedPhase;
+    }
+
+    boolean lacksPromises() {
+      return phase == Phase.PRE_VOTING || phase == Phase.PREPARING;
     }
   }
 
@@ -143,7 +171,7 @@ final class Election {
     long nowNanos = clock.getNanos();
     Candidacy current = candidacy;
     if (current != null && current.round.attempt() == 0) {
-      if (current.phase == Phase.PREPARING) {
+      if (current.lacksPromises()) {
         current.commands = commands;
         current.deadlineNanos = nowNanos + REQUEST_EXPIRY_NANOS;
       }
@@ -190,7 +218,7 @@ final class Election {
   /** Advances the candidacy after the log has changed. */
   void onLogChanged() {
     Candidacy current = candidacy;
-    if (current == null || current.phase == Phase.PREPARING) {
+    if (current == null || current.lacksPromises()) {
       return;
     }
     Replica state = replica.get();
@@ -211,13 +239,20 @@ final class Election {
       return;
     }
     LOG.debug("{} is a candidate for {} with {}", self, round, commands);
-    Candidacy started = new Candidacy(round);
+    Candidacy started =
+        new Candidacy(round, needsPreVote(round) ? Phase.PRE_VOTING : Phase.PREPARING);
     started.commands = commands;
     started.deadlineNanos = clock.getNanos() + REQUEST_EXPIRY_NANOS;
     candidacy = started;
     recordRound(round);
     transmit(started);
     grantIfMajority(started);
+  }
+
+  private boolean needsPreVote(Round round) {
+    Replica state = replica.get();
+    return round.term() > state.getDecidedRound().term() + TERMS_WITHOUT_PRE_VOTE
+        && !state.getRoster().getCoordinators().contains(self);
   }
 
   private void enterPhase(Candidacy current, Phase phase) {
@@ -231,7 +266,7 @@ final class Election {
     if (current == null) {
       return;
     }
-    if (current.phase == Phase.PREPARING && clock.getNanos() >= current.deadlineNanos) {
+    if (current.lacksPromises() && clock.getNanos() >= current.deadlineNanos) {
       candidacy = null;
     } else {
       retryInterval.recordSpuriousExpiry();
@@ -243,6 +278,7 @@ final class Election {
     Replica state = replica.get();
     long decidedIndex = state.getLog().getDecidedIndex();
     switch (current.phase) {
+      case PRE_VOTING -> channel.send(listOthers(), new PreVote(current.round, decidedIndex));
       case PREPARING -> channel.send(listOthers(), new Prepare(current.round, decidedIndex));
       case GRANTED -> {
         Map.Entry<Peer, Position> best = findHighestPromise(current);
@@ -276,11 +312,10 @@ final class Election {
   private void onMessage(Peer source, Message message) {
     Replica state = replica.get();
     if (message.round().epoch() != state.getEpoch()) {
-      if (message instanceof Prepare prepare && prepare.round().epoch() < state.getEpoch()) {
-        sendChain(source, prepare.round().epoch(), prepare.decidedIndex());
-      } else if (message instanceof Prepare) {
-        // The candidate may need this member for its majority.
-        repair.catchUpFrom(source);
+      if (message instanceof Prepare prepare) {
+        reconcileEpochs(source, prepare.round().epoch(), prepare.decidedIndex());
+      } else if (message instanceof PreVote preVote) {
+        reconcileEpochs(source, preVote.round().epoch(), preVote.decidedIndex());
       }
       return;
     }
@@ -292,17 +327,54 @@ final class Election {
       case Promise promise -> onPromise(source, promise);
       case Refuse refuse -> onRefuse(refuse);
       case Grant grant -> onGrant(source, grant);
+      case PreVote preVote -> onPreVote(source, preVote);
+      case PreVoteReply reply -> onPreVoteReply(source, reply);
+    }
+  }
+
+  private void reconcileEpochs(Peer candidate, long epoch, long decidedIndex) {
+    if (epoch < replica.get().getEpoch()) {
+      sendChain(candidate, epoch, decidedIndex);
+    } else {
+      // The candidate may need this member for its majority.
+      repair.catchUpFrom(candidate);
+    }
+  }
+
+  private boolean isStale(long decidedIndex) {
+    long staleBeforeNanos = clock.getNanos() - STALE_CANDIDATE_NANOS;
+    return replica.get().getLog().wasDecidedBefore(decidedIndex + 1, staleBeforeNanos);
+  }
+
+  private void onPreVote(Peer candidate, PreVote preVote) {
+    if (isStale(preVote.decidedIndex())) {
+      sendChain(candidate, preVote.round().epoch(), preVote.decidedIndex());
+    } else {
+      channel.send(candidate, new PreVoteReply(preVote.round()));
+    }
+  }
+
+  private void onPreVoteReply(Peer voter, PreVoteReply reply) {
+    Candidacy current = candidacy;
+    if (current != null && current.isAt(reply.round(), Phase.PRE_VOTING)) {
+      current.preVoters.add(voter);
+      if (current.preVoters.size() + 1 >= replica.get().getRoster().getMajority()) {
+        current.phase = Phase.PREPARING;
+        current.deadlineNanos = clock.getNanos() + REQUEST_EXPIRY_NANOS;
+        transmit(current);
+      }
     }
   }
 
   private void onPrepare(Peer candidate, Prepare prepare) {
     Replica state = replica.get();
-    long staleBeforeNanos = clock.getNanos() - STALE_CANDIDATE_NANOS;
-    if (state.getLog().wasDecidedBefore(prepare.decidedIndex() + 1, staleBeforeNanos)) {
+    if (isStale(prepare.decidedIndex())) {
       sendChain(candidate, state.getEpoch(), prepare.decidedIndex());
     } else if (state.getPromisedRound().isAfter(prepare.round())) {
       channel.send(candidate, new Refuse(prepare.round(), state.getPromisedRound()));
-    } else if (candidacy != null && candidacy.round.isAfter(prepare.round())) {
+    } else if (candidacy != null
+        && candidacy.phase != Phase.PRE_VOTING
+        && candidacy.round.isAfter(prepare.round())) {
       channel.send(candidate, new Refuse(prepare.round(), candidacy.round));
     } else {
       candidacy = null;
@@ -314,9 +386,7 @@ final class Election {
 
   private void onPromise(Peer voter, Promise promise) {
     Candidacy current = candidacy;
-    if (current != null
-        && current.phase == Phase.PREPARING
-        && current.round.equals(promise.round())) {
+    if (current != null && current.isAt(promise.round(), Phase.PREPARING)) {
       current.promises.put(voter, promise.held());
       grantIfMajority(current);
     }
