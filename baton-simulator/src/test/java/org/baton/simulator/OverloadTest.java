@@ -203,6 +203,36 @@ final class OverloadTest {
         });
   }
 
+  /**
+   * The limit is 1.2 s of consumption, which each sender may exceed by one run. Without a share of
+   * it, each of the ten senders would use all of it.
+   */
+  @Test
+  void concurrentSendersShareTheBacklogLimit() {
+    Duration messageCost = Duration.ofMillis(10);
+    Scripts.assertPasses(
+        10,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getWorkload().stop();
+          List<SimulatedMember> members = cluster.getMembers();
+          members.forEach(it -> cluster.getFaults().slowConsumer(it, messageCost, FOREVER));
+          SimulatedMember observed = members.getLast();
+          long maxMessageCount = 0;
+          for (int index = 0; index < 300 * 12; index++) {
+            members.get(index % members.size()).send(new byte[20_000]);
+            cluster.runFor(Duration.ofSeconds(1).dividedBy(300));
+            long messageCount =
+                observed.getStatus().orderedIndex() - observed.getApplication().getLastIndex();
+            maxMessageCount = Math.max(maxMessageCount, messageCount);
+          }
+
+          assertThat(messageCost.multipliedBy(maxMessageCount))
+              .as("highest backlog of %s", observed)
+              .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(3));
+        });
+  }
+
   /** Each copy of the block occupies the sender's link for 50 ms, or five repair timeouts. */
   @Test
   void repairOfLargeBlocksDoesNotFloodASlowLink() {

@@ -142,6 +142,16 @@ class RoutesTest {
     assertThat(overlay.getMaxUploadRatio()).isLessThanOrEqualTo(maxUploadRatio);
   }
 
+  /** The eligible members of a row share its upload, so the most demoted row sets the ratio. */
+  @ParameterizedTest
+  @CsvSource({"400, 12, 1.7", "400, 30, 2.0", "1000, 12, 1.9"})
+  void gridSpreadsTheUploadOfDemotedMembers(
+      int voterCount, int demotedPercent, double maxUploadRatio) {
+    Overlay overlay = createOverlay("grid", TestGroup.create(voterCount, 0, demotedPercent, 1));
+
+    assertThat(overlay.getMaxUploadRatio()).isLessThanOrEqualTo(maxUploadRatio);
+  }
+
   @Property(tries = 12)
   void demotionOrDepartureReplacesFewLinks(
       @ForAll("names") String name, @ForAll @IntRange(min = 3, max = 399) int rank) {
