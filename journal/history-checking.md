@@ -83,3 +83,20 @@ old one. Instead each index is attributed to the generation that ordered it, and
 is the same. The check of accepted messages needed no change: the per-sender cells pass through the archived snapshot
 and the replay to the final survivors. The member that restarts the group receives old views and swaps again; those
 callbacks are ignored, since their times would otherwise look like commits without a majority.
+
+### A restart from a view that was never announced
+
+Archive seed 28588 failed with "only 4 of the 9 members of view 6". In its trace, the five running members of view 6
+execute the eviction of the other four at 4.296 s, and all crash at 4.297 s, before any callback. Three of those five
+and two former joiners restart the group. That is safe: the absent members can form a majority of view 6 only with
+the two that recorded view 7, which makes them wait for a majority of view 7 too. The histories have no trace of view 7.
+
+| Option | Verdict |
+| --- | --- |
+| Assume that a member which crashed long enough ago was evicted | Would also excuse a minority's restart when no eviction was committed. |
+| Believe the last status of any one member | Would excuse a minority that evicts the majority and then restarts. |
+| Believe a view that is in the last status of a majority of the announced view | Chosen. |
+
+The committed view replaces the announced one, so a restart by a majority of the old view alone is now a violation,
+which it was not before. `RestartCheckTest` has that case and the minority's commit. A false alarm remains possible
+if only a minority has learned of a correct commit. Archive seeds 1 to 2,500 have none.

@@ -115,6 +115,45 @@ The fourth sweep failed in 1 of 30,000 seeds with an archive. The founder of a p
 one and stopped. Six members that it had admitted kept a majority among themselves, and only a founder looked for later
 generations, so they never joined the group. Every member of a provisional generation now does.
 
+## Voters that can send but not receive
+
+Seed 80331 had shown two such coordinators superseding each other. No random seed showed it for ordinary voters: it needs
+all three coordinators gone and the lowest ranks behind the partition, and the stall ends with the partition. A directed
+script found it at once. Each `Prepare` restarts every receiver's timeout, and the isolated voters have the shortest
+timeouts, so they always go first. No check reported a violation, so the test asserts an acceptance during the partition.
+
+| Members | Coordinators | Isolated ordinary voters | Stall before | Stall after |
+| --- | --- | --- | --- | --- |
+| 9 | Crashed | 1 | 1.8 s | 1.8 s |
+| 31 | Crashed | 12 | Over 20 s | 3.1 s |
+| 400 | Crashed | 12 | Not run | 4.4 s |
+| 9 | Isolated too | 1 | 7.5 s | 7.5 s |
+| 15 | Isolated too | 4 | Over 20 s | 7.9 s |
+| 31 | Isolated too | 12 | Over 20 s | 9.3 s |
+
+An ordinary voter now needs replies to a pre-vote from a majority before it prepares the third term after the decided
+one, or any later term. Two options were rejected unmeasured. A pre-vote before every candidacy postpones nobody, so in a
+large group with cold connections most voters would broadcast at once. Ignoring a `Prepare` for the timeout has the
+same effect.
+
+Two delays remain. Isolated coordinators are still heard, so the majority waits for its last-resort timeout of over 3 s,
+which each of the first two terms restarts. And with the 12 isolated voters, the crashed coordinators were removed after
+5.04 s at 31 members and 5.9 s at 400; with 60 isolated voters of 400, after 7.5 s.
+
+## Tests of the overload limits
+
+The sustained-overload test passed with either of two mechanisms disabled, and no test covered the third.
+
+| Disabled | Test | With it | Without it |
+| --- | --- | --- | --- |
+| A sender's share in `SendCredit` | `OverloadTest`, ten senders | A backlog of 2.9 s | 10.0 s |
+| `SaturationGauge` | `BacklogPolicyTest` | A limit of 1.2 s | No limit |
+| Turns among the relays of a `grid` row | `RoutesTest`, 12% of 400 demoted | An upload ratio of 1.55 | 2.85 |
+
+A simulated test of the gauge did not work. One sender of 20 kB messages on 12 MB/s links ordered between 12 and 276
+messages/s from one half second to the next. The backlog of an application that consumed 100/s reached 4.1 s with the gauge
+and 2.1 s without, in one run of each. The policy's unit test therefore shows what the gauge computes, but not what it gains.
+
 ## Speed
 
 On a 32-core machine that other work kept at a load of 40 to 330, so only CPU times are meaningful:
