@@ -46,6 +46,7 @@ public final class Baton {
    *
    * @param applications creates throwaway instances, which must have no external effect
    * @param payloads returns a typical message on each call
+   * @throws IllegalStateException if the private group fails three times
    */
   public static void warmUp(
       MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)

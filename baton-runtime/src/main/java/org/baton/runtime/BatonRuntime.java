@@ -48,10 +48,7 @@ public final class BatonRuntime implements Baton.Implementation {
   public void warmUp(
       MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
       throws IOException, InterruptedException {
-    try (var group = new WarmUpGroup(config, applications, payloads)) {
-      group.run();
-    }
-    WarmUpGroup.awaitCompiler();
+    WarmUpGroup.warmUp(config, applications, payloads);
   }
 
   @Override

@@ -28,15 +28,20 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The private group behind {@link Baton#warmUp}. */
 final class WarmUpGroup implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUpGroup.class);
+
   /** Three coordinators, a member that shares blocks, and one that reads them. */
   private static final List<String> HOSTS = List.of("a", "b", "c", "c", "c");
 
   /** Enough to compile the methods that run for each message, block or frame. */
   private static final int ROUND_COUNT = 240;
 
+  private static final int MAX_ATTEMPTS = 3;
   private static final int SWAP_COUNT = 3;
   private static final int MAX_RUN_LENGTH = 40;
   private static final long STEP_TIMEOUT_SECONDS = 60;
@@ -50,7 +55,7 @@ final class WarmUpGroup implements AutoCloseable {
   private final Path credentialsDirectory = Files.createTempDirectory("baton-warm-up");
   private final List<Member> members = new ArrayList<>();
 
-  WarmUpGroup(
+  private WarmUpGroup(
       MemberConfig template, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
       throws IOException {
     this.template = template;
@@ -58,7 +63,28 @@ final class WarmUpGroup implements AutoCloseable {
     this.payloads = payloads;
   }
 
-  void run() throws InterruptedException {
+  /**
+   * On a machine that is short of CPU, loading classes can silence a member until it is evicted.
+   * The next attempt finds those classes loaded.
+   */
+  static void warmUp(
+      MemberConfig template, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
+      throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try (var group = new WarmUpGroup(template, applications, payloads)) {
+        group.run();
+        break;
+      } catch (IllegalStateException e) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+        LOG.warn("Warm-up attempt {} of {} failed", attempt, MAX_ATTEMPTS, e);
+      }
+    }
+    awaitCompiler();
+  }
+
+  private void run() throws InterruptedException {
     if (isSecure()) {
       Baton.createCredentials(credentialsDirectory, name);
     }
@@ -86,7 +112,7 @@ final class WarmUpGroup implements AutoCloseable {
   }
 
   /** Waits, for a limited time, until the JIT compiler has worked off its queue. */
-  static void awaitCompiler() throws InterruptedException {
+  private static void awaitCompiler() throws InterruptedException {
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     long previousMillis = -1;
     for (int checkCount = 0;

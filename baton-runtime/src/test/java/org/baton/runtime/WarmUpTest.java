@@ -1,6 +1,7 @@
 package org.baton.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -8,9 +9,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.MemberConfig;
+import org.baton.api.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,5 +43,35 @@ class WarmUpTest extends GroupTestBase {
       assertThat(seed.accept()).isNull();
       assertThat(directory).isEmptyDirectory();
     }
+  }
+
+  @Test
+  void warmUpRepeatsAfterItsGroupFails() throws Exception {
+    var applicationCount = new AtomicInteger();
+
+    runWarmUp(() -> applicationCount.incrementAndGet() <= 5 ? WarmUpTest::failDelivery : _ -> {});
+
+    assertThat(applicationCount).hasValue(10);
+  }
+
+  @Test
+  void warmUpThrowsAfterThreeFailures() {
+    assertThatThrownBy(() -> runWarmUp(() -> WarmUpTest::failDelivery))
+        .isInstanceOf(IllegalStateException.class)
+        .hasStackTraceContaining("planted failure");
+  }
+
+  private static void runWarmUp(Supplier<Application> applications) throws Exception {
+    MemberConfig config =
+        MemberConfig.builder("orders", "127.0.0.1:0")
+            .memoryOnly()
+            .disableSharedMemory()
+            .disableSecurity()
+            .build();
+    Baton.warmUp(config, applications, () -> ByteBuffer.allocate(100));
+  }
+
+  private static void failDelivery(Message message) {
+    throw new IllegalArgumentException("planted failure in " + message.getClass());
   }
 }
