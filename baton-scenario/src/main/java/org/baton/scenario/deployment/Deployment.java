@@ -31,6 +31,9 @@ public interface Deployment extends Closeable {
   /** Returns what to add to a local time to get the time on the clock of the histories. */
   long getClockOffsetNanos();
 
+  /** Waits until member 0 listens, if another machine runs it. */
+  default void awaitFounder() throws IOException, InterruptedException {}
+
   /** Returns the scenario's time 0. Call it once the group has formed. */
   long chooseStartNanos() throws IOException;
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class SeveralMachines implements Deployment {
   private static final int READING_COUNT = 50;
   private static final Duration READING_INTERVAL = Duration.ofMillis(10);
+  private static final Duration FOUNDER_POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration FINISH_POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -133,8 +136,11 @@ public final class SeveralMachines implements Deployment {
 
   @Override
   public Testbed openTestbed(int indexCount) {
-    return index ->
-        options.hosts().get(findMachine(index)) + ":" + (options.firstPort() + 1 + index);
+    return index -> options.hosts().get(findMachine(index)) + ":" + getPort(index);
+  }
+
+  private int getPort(int memberIndex) {
+    return options.firstPort() + 1 + memberIndex;
   }
 
   @Override
@@ -149,19 +155,41 @@ public final class SeveralMachines implements Deployment {
     return reading.offsetNanos();
   }
 
+  /** Machines prepare at different speeds, and a joiner waits only 30 s for its seed. */
+  @Override
+  public void awaitFounder() throws IOException, InterruptedException {
+    var address = new InetSocketAddress(serverAddress.getAddress(), getPort(0));
+    while (!isLocal(0)) {
+      try (var socket = new Socket()) {
+        socket.connect(address, CONNECT_TIMEOUT_MILLIS);
+        return;
+      } catch (IOException e) {
+        if (getStartNanos() < System.nanoTime()) {
+          throw new IOException("member 0 did not listen on " + address + " by the start time", e);
+        }
+        Thread.sleep(FOUNDER_POLL_INTERVAL);
+      }
+    }
+  }
+
   @Override
   public long chooseStartNanos() throws IOException {
     if (reading.finishedRunCount() != finishedRunCount) {
       throw new IOException("the control run cannot start: a machine did not finish the first run");
     }
-    long delayNanos = finishedRunCount == 0 ? 0 : CONTROL_START_DELAY.toNanos();
-    long startNanos = reading.baseNanos() + delayNanos - reading.offsetNanos();
+
+    long startNanos = getStartNanos();
     if (startNanos < System.nanoTime()) {
       throw new IOException(
           "the group formed %d ms after the start time"
               .formatted((System.nanoTime() - startNanos) / 1_000_000));
     }
     return startNanos;
+  }
+
+  private long getStartNanos() {
+    long delayNanos = finishedRunCount == 0 ? 0 : CONTROL_START_DELAY.toNanos();
+    return reading.baseNanos() + delayNanos - reading.offsetNanos();
   }
 
   /** The bound covers the first reading's error, and any drift that a second reading shows. */

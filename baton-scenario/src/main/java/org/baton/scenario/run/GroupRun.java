@@ -85,6 +85,7 @@ final class GroupRun {
       Group group =
           cleanup.register(new Group(launcher, deployment, display, planner::recordActivation));
       prepareProcesses(group, listPreparedIndexes(indexCount, launcher));
+      deployment.awaitFounder();
       formGroup(group);
       warmUp(events, launcher);
       var swaps = new SwapDriver(scenario, group, planner, launcher, display);
