@@ -32,6 +32,8 @@ other cores were overloaded. The first series ran `java` directly on 2 cores. Th
   is named. That gain was not timed by itself.
 - The launcher's search for a JDK started two processes for each candidate. Without them, the launcher takes
   29 ms instead of 75. The table predates that.
+- At 400 members `status` still took 0.90 to 1.35 s. It now loads the TLS libraries while it parses its options: 0.60 to
+  0.76 s against 0.77 to 0.89 s, for a local group on 8 cores.
 - Wrong guess: that extracting Netty's native libraries was the main cost. Avoiding them was slower.
 
 ## What remains

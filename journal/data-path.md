@@ -46,7 +46,7 @@ measure heap blocks; that arithmetic decided it.
 | Mechanism | Rule | Why |
 | --- | --- | --- |
 | Batches | A sender or writer waits a quarter of its recent latency between batches | No delay when idle, and larger batches exactly when the group is slow |
-| Send window | A floor, plus what was accepted in the last 200 ms | The group's backlog is about 200 ms at any capacity, which keeps views inside the 5 s bound |
+| Send window | A floor, plus what was accepted in the last 400 ms; at first 200 ms | The unordered backlog is about that long at any capacity. [Applications' backlogs](backlog-control.md) need more |
 | Repair | Only a lane that has stopped is pulled, after a timeout that grows when a pull proves needless | Pulling a lane that is merely late doubles the load that made it late |
 | Resend | The timeout runs only while slots are executed | After a leader failover nothing is lost, so nobody should resend |
 

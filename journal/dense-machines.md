@@ -91,3 +91,10 @@ would vote for the others, and their delivery threads would follow a log in shar
 
 With C1, which starts fastest, 400 processes on 32 cores held 50,000 messages/s with the archive, at a median of
 308 ms and a p99 of 680 ms, while other work used a third of the machine. The [baseline](baseline.md) held 5,000.
+
+## Third attempt
+
+With [bounded backlogs](backlog-control.md), C2 for only the hottest methods, priority for the protocol thread and twice the
+batch interval, the 400 members kept every promise under the full offered load, and delivered half of it: 148,000
+messages/s, and about 180,000 at the peak of a ramp. A delivery took 143 to 200 ns, of which 36 to 39% was the recorder's
+checksum. The protocol threads took 11 to 13 of the 32 cores. Blocks of 512 KB did not help.

@@ -70,3 +70,17 @@ At 85,000 messages/s without TLS, nothing else made a difference:
 
 The protocol thread spent 41% of its time in the kernel there, 36% in C2 code, and 8% in C1 or interpreted
 code. The rest of the cost is the number of frames and wake-ups, which no JVM option changes.
+
+## Thread priorities
+
+With one member per core, a protocol thread that is ready waits behind other members' delivery and compiler threads, and each
+hop of a block pays that wait. 32 members at 300,000 messages/s, on a machine with varying steal time:
+
+| Change | p99 of each run, ms |
+| --- | --- |
+| None | 32, 39, 27, 31 |
+| Priority for the protocol thread | 31, 29 |
+| [Slots at least 3.2 ms apart](order-overlay.md) | 43, 31 |
+| Both (chosen) | 18, 22, 28 |
+
+Neither change gains anything by itself.

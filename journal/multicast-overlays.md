@@ -50,3 +50,11 @@ for their fewer links and shorter gaps. The gap at resumption was unexpected, an
 A sender uses one writer, and one more per 2.6 MB/s, measured over 50 ms. Spreading every sender would give each
 writer 400 links and reorder the runs of light senders. Even so, a writer has n/8 senders: 50 at 400 members and
 125 at 1,000. More lanes would lower that, but each lane adds blocks, and each block costs every member a message.
+
+## The grid on real machines
+
+The first grid made coordinators and archive members relay like everyone else, and gave a demoted member's whole share to
+one neighbor. On 40 two-core machines at 300,000 FIX messages/s, its median latency was about 125 ms, against 42 for the
+trees. Busy and demoted members now pass their share to their whole row, and a grid has 8 writers. At 270,000/s the median
+fell from 63 to 51 ms, in one run each. The price is a fourth hop past a busy member, and an upload of 1.30 instead of 1.19
+over the same 160 blocks. With 12% of 400 members demoted, the highest upload is 1.55 instead of 2.85.

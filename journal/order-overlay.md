@@ -53,6 +53,10 @@ rate. The default interval of 15 µs per member is a budget, not a measured opti
 of CPU time per member, counting both ends. With a window of 1 every decision rides on the next slot, which is the
 setting to try when CPU time is short. A window of 4 gained nothing.
 
+On real processes a slot costs the leader three frames per member, and its thread was 90% busy with 32 members. The
+default is now 100 µs per member, up to 3 ms plus 8 µs per member. That leaves 400 members at about 6 ms.
+[The member's JVM](member-jvm.md#thread-priorities) has the gain.
+
 ## Leader failure
 
 400 members with `striped-tree`.
