@@ -1,6 +1,7 @@
 package org.baton.core.block;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ final class BlockRepair {
   private static final int MAX_REQUESTS_PER_LANE = 16;
   private static final int MAX_SCAN_LENGTH = 1024;
   private static final int LATE_RETRY_FACTOR = 4;
+  private static final long MAX_TIMEOUT_MILLIS = 400;
 
   sealed interface Message {}
 
@@ -77,7 +79,7 @@ final class BlockRepair {
               }
             });
     this.timer = new Timer(context, this::retryOverdueGaps);
-    this.timeout = new AdaptiveTimeout(clock, 10, 75, 400);
+    this.timeout = new AdaptiveTimeout(clock, 10, 75, MAX_TIMEOUT_MILLIS);
   }
 
   void updateRoster(Roster roster) {
@@ -133,11 +135,12 @@ final class BlockRepair {
   }
 
   private void postpone(Gap gap) {
-    long delayNanos = timeout.getNanos() * delayFactor.getAsInt();
+    long delayNanos = timeout.getNanos();
     if (gap.attempt > RepairSources.CYCLE_LENGTH) {
-      delayNanos *= LATE_RETRY_FACTOR;
+      delayNanos =
+          Math.min(LATE_RETRY_FACTOR * delayNanos, MILLISECONDS.toNanos(MAX_TIMEOUT_MILLIS));
     }
-    gap.deadlineNanos = clock.getNanos() + delayNanos;
+    gap.deadlineNanos = clock.getNanos() + delayNanos * delayFactor.getAsInt();
     timer.scheduleIfIdle(timeout.getNanos());
   }
 

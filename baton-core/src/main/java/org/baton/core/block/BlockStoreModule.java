@@ -148,6 +148,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   @Override
   public void updateRoster(Roster roster) {
     repair.updateRoster(roster);
+    repairLimiter.updateRoster(roster);
     shared.updateRoster(roster);
     announcer.updateRoster(roster);
     if (isLive) {
@@ -355,6 +356,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private Lane.Entry store(Lane lane, Block block) {
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
 
+    repairLimiter.recordStored(block);
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();
     if (lane.store(entry)) {
