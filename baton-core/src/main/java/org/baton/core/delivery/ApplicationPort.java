@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** The application's side of a member. The protocol thread calls it, so no method may block. */
 public interface ApplicationPort {
   /**
-   * Takes the oldest queued messages that have not been taken yet, as one run. Returns null if
-   * there is none; the port must then call {@code ProtocolStack.onSendQueued} after the next send.
+   * Takes the oldest queued messages that have not been taken yet, as one run, which exceeds {@code
+   * maxBytes} only if it has one message. Returns null if there is none; the port must then call
+   * {@code ProtocolStack.onSendQueued} after the next send.
    */
-  @Nullable SealedRun pollRun();
+  @Nullable SealedRun pollRun(int maxBytes);
 
   /** This member's messages up to {@code sequence} are accepted. */
   void onAccepted(long sequence);

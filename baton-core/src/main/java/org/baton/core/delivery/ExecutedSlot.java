@@ -55,6 +55,15 @@ public final class ExecutedSlot {
     return lastIndex - firstIndex + 1;
   }
 
+  /** Returns the uncompressed size of the messages, if the runs of a block had equal sizes. */
+  long estimateByteCount() {
+    long byteCount = 0;
+    for (DeliveredRun run : runs) {
+      byteCount += run.block().getUncompressedByteCount() / run.block().getRunCount();
+    }
+    return byteCount;
+  }
+
   public List<Command> getCommands() {
     return commands;
   }

@@ -130,13 +130,15 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public void onOrdered(long sequence) {
     long nowNanos = clock.getNanos();
     long lastSentNanos = nowNanos;
+    long byteCount = 0;
     while (!unacceptedRuns.isEmpty()
         && unacceptedRuns.element().run().getLastSequence() <= sequence) {
       SentRun accepted = unacceptedRuns.remove();
-      window.recordAccepted(accepted.run().getByteCount(), nowNanos);
+      byteCount += accepted.run().getByteCount();
       credit.recordOrdered(accepted.run().getMessageCount());
       lastSentNanos = accepted.sentNanos();
     }
+    window.recordOrdered(byteCount, nowNanos - lastSentNanos, nowNanos);
     pacer.recordLatency(nowNanos - lastSentNanos);
     timeout.recordOrdered(sequence, nowNanos - lastSentNanos);
     dependsOnBypass = sequence <= lastBypassedSequence;
@@ -151,6 +153,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public void onExecuted(ExecutedSlot slot) {
 
     credit.recordSlot(slot);
+    window.recordOrderedByGroup(slot.estimateByteCount(), clock.getNanos());
     if (batchIntervalNanos > 0 && timer.isScheduled()) {
       // This thread is awake anyway, and the run can still make the next slot.
       timer.schedule(0);
@@ -200,7 +203,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
     long nowNanos = clock.getNanos();
     while (window.getAvailableBytes(nowNanos) > 0 && credit.allowsRun()) {
-      SealedRun run = application.pollRun();
+      int maxRunBytes = window.getMaxRunBytes(nowNanos);
+      SealedRun run = application.pollRun(maxRunBytes);
       if (run == null) {
         queuedSinceNanos = Long.MAX_VALUE;
         return;
@@ -211,7 +215,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       timeout.recordSent(run.getLastSequence());
       pacer.recordBatch(nowNanos);
       multicast.multicast(run);
-      if (run.getByteCount() < SealedRun.MAX_BYTES / 2) {
+      if (run.getByteCount() < maxRunBytes / 2) {
         queuedSinceNanos = Long.MAX_VALUE;
 
         // Polling again later costs one wake-up. An empty poll now would cost two.

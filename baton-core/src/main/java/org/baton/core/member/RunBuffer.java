@@ -27,6 +27,29 @@ final class RunBuffer {
     int getUntakenBytes() {
       return bytes.position() - head;
     }
+
+    SealedRun takeRun(long firstSequence, int maxBytes) {
+      int messageCount = untakenCount;
+      int byteCount = getUntakenBytes();
+      if (byteCount > maxBytes) {
+        messageCount = 0;
+        byteCount = 0;
+        do {
+          byteCount += getMessageBytes(head + byteCount);
+          messageCount++;
+        } while (byteCount < maxBytes && byteCount + getMessageBytes(head + byteCount) <= maxBytes);
+      }
+
+      var run = new SealedRun(firstSequence, messageCount, bytes.slice(head, byteCount));
+      head += byteCount;
+      untakenCount -= messageCount;
+      runCount++;
+      return run;
+    }
+
+    private int getMessageBytes(int offset) {
+      return SealedRun.LENGTH_BYTES + bytes.getInt(offset);
+    }
   }
 
   private record TakenRun(SealedRun run, Chunk chunk) {}
@@ -70,24 +93,17 @@ final class RunBuffer {
     return next;
   }
 
-  /** Returns the untaken messages of the first chunk. */
-  @Nullable SealedRun pollRun() {
+  /** Returns untaken messages of the first chunk: those that fit {@code maxBytes}, or one. */
+  @Nullable SealedRun pollRun(int maxBytes) {
     Chunk chunk = openChunks.peekFirst();
     if (chunk == null || chunk.getUntakenBytes() == 0) {
       return null;
     }
 
-    var run =
-        new SealedRun(
-            takenSequence + 1,
-            chunk.untakenCount,
-            chunk.bytes.slice(chunk.head, chunk.getUntakenBytes()));
+    SealedRun run = chunk.takeRun(takenSequence + 1, maxBytes);
     takenSequence = run.getLastSequence();
     takenRuns.addLast(new TakenRun(run, chunk));
-    chunk.runCount++;
-    chunk.head = chunk.bytes.position();
-    chunk.untakenCount = 0;
-    if (openChunks.size() > 1) {
+    if (chunk.untakenCount == 0 && openChunks.size() > 1) {
       openChunks.removeFirst();
     }
     return run;

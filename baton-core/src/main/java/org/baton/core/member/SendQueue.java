@@ -127,8 +127,8 @@ final class SendQueue {
   }
 
   /** See {@link ApplicationPort#pollRun}. */
-  synchronized @Nullable SealedRun pollRun() {
-    SealedRun run = runs.pollRun();
+  synchronized @Nullable SealedRun pollRun(int maxBytes) {
+    SealedRun run = runs.pollRun(maxBytes);
     consumerIdle |= run == null;
     return run;
   }

@@ -137,8 +137,8 @@ final class StackDriver {
 
   private final class Port implements ApplicationPort {
     @Override
-    public @Nullable SealedRun pollRun() {
-      return sendQueue.pollRun();
+    public @Nullable SealedRun pollRun(int maxBytes) {
+      return sendQueue.pollRun(maxBytes);
     }
 
     @Override

@@ -99,9 +99,20 @@ class SendQueueTest {
     int half = SealedRun.MAX_BYTES / 2 - SealedRun.LENGTH_BYTES;
     IntStream.of(half, half, half, SealedRun.MAX_BYTES, half).forEach(this::offerBytes);
 
-    assertThat(Stream.generate(() -> queue.pollRun()).takeWhile(Objects::nonNull))
+    assertThat(
+            Stream.generate(() -> queue.pollRun(SealedRun.MAX_BYTES)).takeWhile(Objects::nonNull))
         .map(run -> List.of(run.getFirstSequence(), run.getLastSequence()))
         .containsExactly(List.of(1L, 2L), List.of(3L, 3L), List.of(4L, 4L), List.of(5L, 5L));
+  }
+
+  @Test
+  void smallLimitSplitsAChunkBetweenMessages() {
+    queue.open();
+    IntStream.of(46, 46, 46, 200, 46).forEach(this::offerBytes);
+
+    assertThat(Stream.generate(() -> queue.pollRun(100)).takeWhile(Objects::nonNull))
+        .map(SealedRun::getByteCount)
+        .containsExactly(100, 50, 204, 50);
   }
 
   @Test
@@ -119,13 +130,16 @@ class SendQueueTest {
       assertThat(payload.position()).isEqualTo(3);
       expected.writeInt(payload.remaining()).writeBytes(payload);
       if (random.nextInt(4) == 0) {
-        Stream.ofNullable(queue.pollRun()).forEach(unacceptedRuns::add);
+        int maxBytes = step % 3 == 0 ? step : SealedRun.MAX_BYTES;
+        Stream.ofNullable(queue.pollRun(maxBytes)).forEach(unacceptedRuns::add);
       }
       if (unacceptedRuns.size() > (step / 500 % 2) * 50) {
         acceptRun(unacceptedRuns.remove(), actual);
       }
     }
-    Stream.generate(() -> queue.pollRun()).takeWhile(Objects::nonNull).forEach(unacceptedRuns::add);
+    Stream.generate(() -> queue.pollRun(SealedRun.MAX_BYTES))
+        .takeWhile(Objects::nonNull)
+        .forEach(unacceptedRuns::add);
     unacceptedRuns.forEach(run -> acceptRun(run, actual));
 
     assertThat(ByteBufUtil.getBytes(actual)).isEqualTo(ByteBufUtil.getBytes(expected));
@@ -141,12 +155,12 @@ class SendQueueTest {
     queue.open();
     offerBytes(1);
     offerBytes(1);
-    queue.pollRun();
+    queue.pollRun(SealedRun.MAX_BYTES);
     offerBytes(1);
-    queue.pollRun();
+    queue.pollRun(SealedRun.MAX_BYTES);
     assertThat(wakeCount).hasValue(1);
 
-    assertThat(queue.pollRun()).isNull();
+    assertThat(queue.pollRun(SealedRun.MAX_BYTES)).isNull();
     offerBytes(1);
     assertThat(wakeCount).hasValue(2);
   }
@@ -155,7 +169,7 @@ class SendQueueTest {
   void resultsAreAcceptedOrUnknown() {
     queue.open();
     var first = queue.multicast(ByteBuffer.allocate(8));
-    queue.pollRun();
+    queue.pollRun(SealedRun.MAX_BYTES);
     var second = queue.multicast(ByteBuffer.allocate(8));
     queue.acceptUpTo(1);
     assertThat(first).isCompletedWithValue(new SendResult.Accepted(new MessageId(SENDER_ID, 1)));
@@ -172,7 +186,7 @@ class SendQueueTest {
   void awaitCapacityReturnsWhenBackpressureEnds(String event) throws Exception {
     queue.open();
     offerBytes(Member.MAX_MESSAGE_BYTES);
-    queue.pollRun();
+    queue.pollRun(SealedRun.MAX_BYTES);
     assertThat(queue.awaitCapacity(Member.MAX_MESSAGE_BYTES, Duration.ofMillis(1))).isFalse();
     FutureTask<Boolean> waiter =
         new FutureTask<>(
