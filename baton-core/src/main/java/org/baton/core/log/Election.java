@@ -2,12 +2,11 @@ package org.baton.core.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
@@ -22,6 +21,7 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 import org.baton.spi.service.Timer;
+import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -36,10 +36,9 @@ import org.slf4j.Logger;
  *   <li>The candidate sends that slot to everyone, collects the votes, and announces the decision.
  * </ol>
  *
- * <p>Each new round postpones the other candidates, so members that can send but not receive could
- * stall the group indefinitely. After repeated failures, an ordinary voter therefore starts with a
- * pre-vote, which changes no state and shows that it hears a majority. A coordinator knows that
- * from the members' reports.
+ * <p>A {@link Prepare} postpones its receiver's own candidacy, so a candidate that can send but not
+ * receive could stall the group. It therefore goes only to members that the candidate has just
+ * heard. The others first get a {@link PreVote}, which changes no state. See journal/eviction.md.
  */
 final class Election {
   private static final Logger LOG = PlainTextLogger.getLogger(Election.class);
@@ -51,10 +50,13 @@ final class Election {
   private static final long REQUEST_EXPIRY_NANOS = MILLISECONDS.toNanos(300);
 
   /**
-   * The terms after the decided one that need no pre-vote. A pre-vote postpones nobody, so more
-   * voters compete during it.
+   * A member that was heard this recently needs no pre-vote. It exceeds the interval of the reports
+   * to a coordinator, and is shorter than the stall after which an ordinary voter is a candidate.
    */
-  private static final int TERMS_WITHOUT_PRE_VOTE = 2;
+  private static final long RECENT_CONTACT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The minimum timeout of an ordinary voter for the promises beyond a majority. */
+  private static final long MIN_LATE_PROMISE_NANOS = MILLISECONDS.toNanos(20);
 
   /** The slots before the decided index that are sent along with the opening slot. */
   private static final int OVERLAP_SLOTS = 2;
@@ -77,7 +79,6 @@ final class Election {
   record PreVoteReply(Round round) implements Message {}
 
   private enum Phase {
-    PRE_VOTING,
     PREPARING,
     GRANTED,
     DECIDING
@@ -88,15 +89,15 @@ final class Election {
   private static final class Candidacy {
     final Round round;
     final Map<Peer, Position> promises = new LinkedHashMap<>();
-    final Set<Peer> preVoters = new HashSet<>();
-    Phase phase;
+    Phase phase = Phase.PREPARING;
     List<Command> commands = List.of();
+    long startNanos;
     long deadlineNanos;
+    boolean awaitsLatePromises;
     boolean openingSlotSent;
 
-    Candidacy(Round round, Phase phase) {
+    Candidacy(Round round) {
       this.round = round;
-      this.phase = phase;
     }
 
     boolean isAt(Round expectedRound, Phase expectedPhase) {
@@ -104,12 +105,13 @@ final class Election {
     }
 
     boolean lacksPromises() {
-      return phase == Phase.PRE_VOTING || phase == Phase.PREPARING;
+      return phase == Phase.PREPARING;
     }
   }
 
   private final Peer self;
   private final Clock clock;
+  private final Transport transport;
   private final Supplier<Replica> replica;
   private final Channel<LogMessage> logChannel;
   private final LogRepair repair;
@@ -135,6 +137,7 @@ final class Election {
       BooleanSupplier hasEntered) {
     this.self = local.self();
     this.clock = context.require(Clock.SERVICE);
+    this.transport = context.require(Transport.SERVICE);
     this.replica = replica;
     this.logChannel = logChannel;
     this.repair = repair;
@@ -239,20 +242,14 @@ final class Election {
       return;
     }
     LOG.debug("{} is a candidate for {} with {}", self, round, commands);
-    Candidacy started =
-        new Candidacy(round, needsPreVote(round) ? Phase.PRE_VOTING : Phase.PREPARING);
+    Candidacy started = new Candidacy(round);
     started.commands = commands;
-    started.deadlineNanos = clock.getNanos() + REQUEST_EXPIRY_NANOS;
+    started.startNanos = clock.getNanos();
+    started.deadlineNanos = started.startNanos + REQUEST_EXPIRY_NANOS;
     candidacy = started;
     recordRound(round);
     transmit(started);
     grantIfMajority(started);
-  }
-
-  private boolean needsPreVote(Round round) {
-    Replica state = replica.get();
-    return round.term() > state.getDecidedRound().term() + TERMS_WITHOUT_PRE_VOTE
-        && !state.getRoster().getCoordinators().contains(self);
   }
 
   private void enterPhase(Candidacy current, Phase phase) {
@@ -266,7 +263,10 @@ final class Election {
     if (current == null) {
       return;
     }
-    if (current.lacksPromises() && clock.getNanos() >= current.deadlineNanos) {
+    if (current.lacksPromises() && current.awaitsLatePromises) {
+      current.commands = demoteMissingVoters(current);
+      grantRound(current);
+    } else if (current.lacksPromises() && clock.getNanos() >= current.deadlineNanos) {
       candidacy = null;
     } else {
       retryInterval.recordSpuriousExpiry();
@@ -278,8 +278,7 @@ final class Election {
     Replica state = replica.get();
     long decidedIndex = state.getLog().getDecidedIndex();
     switch (current.phase) {
-      case PRE_VOTING -> channel.send(listOthers(), new PreVote(current.round, decidedIndex));
-      case PREPARING -> channel.send(listOthers(), new Prepare(current.round, decidedIndex));
+      case PREPARING -> requestPromises(current.round, listOthers());
       case GRANTED -> {
         Map.Entry<Peer, Position> best = findHighestPromise(current);
         channel.send(
@@ -289,6 +288,15 @@ final class Election {
       case DECIDING -> sendOpeningSlot(current);
     }
     retryTimer.schedule(retryInterval.getNanos());
+  }
+
+  private void requestPromises(Round round, List<Peer> members) {
+    long decidedIndex = replica.get().getLog().getDecidedIndex();
+    long recentNanos = clock.getNanos() - RECENT_CONTACT_NANOS;
+    Predicate<Peer> wasHeard = member -> transport.getLastHeardNanos(member) > recentNanos;
+    List<Peer> unheard = members.stream().filter(wasHeard.negate()).toList();
+    channel.send(members.stream().filter(wasHeard).toList(), new Prepare(round, decidedIndex));
+    channel.send(unheard, new PreVote(round, decidedIndex));
   }
 
   /** A retry is as small as possible, or it would queue behind itself in a large group. */
@@ -356,13 +364,8 @@ final class Election {
 
   private void onPreVoteReply(Peer voter, PreVoteReply reply) {
     Candidacy current = candidacy;
-    if (current != null && current.isAt(reply.round(), Phase.PRE_VOTING)) {
-      current.preVoters.add(voter);
-      if (current.preVoters.size() + 1 >= replica.get().getRoster().getMajority()) {
-        current.phase = Phase.PREPARING;
-        current.deadlineNanos = clock.getNanos() + REQUEST_EXPIRY_NANOS;
-        transmit(current);
-      }
+    if (current != null && current.isAt(reply.round(), Phase.PREPARING)) {
+      requestPromises(current.round, List.of(voter));
     }
   }
 
@@ -372,9 +375,7 @@ final class Election {
       sendChain(candidate, state.getEpoch(), prepare.decidedIndex());
     } else if (state.getPromisedRound().isAfter(prepare.round())) {
       channel.send(candidate, new Refuse(prepare.round(), state.getPromisedRound()));
-    } else if (candidacy != null
-        && candidacy.phase != Phase.PRE_VOTING
-        && candidacy.round.isAfter(prepare.round())) {
+    } else if (candidacy != null && candidacy.round.isAfter(prepare.round())) {
       channel.send(candidate, new Refuse(prepare.round(), candidacy.round));
     } else {
       candidacy = null;
@@ -392,12 +393,40 @@ final class Election {
     }
   }
 
-  /** The candidate promises last, so an isolated member does not exclude itself from voting. */
+  /**
+   * An ordinary voter has not observed the others, so the promises tell it which ones can be its
+   * standbys and relays. Its timeout for the late promises is the time that the majority took.
+   */
   private void grantIfMajority(Candidacy current) {
     Replica state = replica.get();
     if (current.promises.size() + 1 < state.getRoster().getMajority()) {
       return;
     }
+    if (current.round.attempt() > 0 || state.getRoster().getCoordinators().contains(self)) {
+      grantRound(current);
+    } else if (!current.awaitsLatePromises) {
+      current.awaitsLatePromises = true;
+      long elapsedNanos = clock.getNanos() - current.startNanos;
+      retryTimer.schedule(
+          Math.clamp(elapsedNanos, MIN_LATE_PROMISE_NANOS, retryInterval.getNanos()));
+    }
+  }
+
+  /** Returns the candidacy's commands, whose recovery also demotes each voter without a promise. */
+  private List<Command> demoteMissingVoters(Candidacy current) {
+    List<Long> missingIds =
+        replica.get().getRoster().getVoters().stream()
+            .filter(voter -> !voter.equals(self) && !current.promises.containsKey(voter))
+            .map(Peer::id)
+            .toList();
+    return current.commands.stream()
+        .map(it -> it instanceof Command.Recover recovery ? recovery.addDemoted(missingIds) : it)
+        .toList();
+  }
+
+  /** The candidate promises last, so an isolated member does not exclude itself from voting. */
+  private void grantRound(Candidacy current) {
+    Replica state = replica.get();
     if (state.getPromisedRound().isAfter(current.round)) {
       abandon();
       return;

@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 
@@ -58,7 +59,12 @@ public sealed interface Command {
    *
    * @param orderStalled the order module made no progress although its members were responsive
    */
-  record Recover(long leaderId, List<Long> demoted, boolean orderStalled) implements Command {}
+  record Recover(long leaderId, List<Long> demoted, boolean orderStalled) implements Command {
+    public Recover addDemoted(List<Long> memberIds) {
+      List<Long> allIds = Stream.concat(demoted.stream(), memberIds.stream()).distinct().toList();
+      return new Recover(leaderId, allIds, orderStalled);
+    }
+  }
 
   record StartSwap(SwapProposal proposal) implements Command {}
 
