@@ -64,6 +64,9 @@ final class HealthTable {
     /** When the member's application last made progress. */
     long consumedNanos;
 
+    /** When a report last showed that the member receives the group's decisions. */
+    long receivingNanos;
+
     long readySinceNanos;
     long responsiveSinceNanos;
     long firstUnansweredPingNanos = NONE;
@@ -86,6 +89,12 @@ final class HealthTable {
 
     private long getObservedSilenceNanos(long nowNanos) {
       return nowNanos - Math.max(lastHeardNanos, observedSinceNanos);
+    }
+
+    /** Tells whether the member is silent, or is heard but cannot receive. */
+    boolean isDisconnected(long nowNanos) {
+      return getSilenceNanos(nowNanos) >= CONTACT_NANOS
+          || nowNanos - Math.max(receivingNanos, observedSinceNanos) >= CONTACT_NANOS;
     }
 
     /** Returns the last status of a responsive member, if it is recent. */
@@ -190,23 +199,26 @@ final class HealthTable {
     return clock.getNanos() - observingSinceNanos >= Math.min(answerNanos, CONTACT_NANOS);
   }
 
-  /** Returns the members that are silent, if this member has observed for long enough to tell. */
+  /** Returns the disconnected members, if this member has observed for long enough to tell. */
   Optional<List<Long>> listSilentIds() {
     long nowNanos = clock.getNanos();
     if (!hasObservedLongEnough()) {
       return Optional.empty();
     }
-    return Optional.of(listIds(entry -> entry.getSilenceNanos(nowNanos) >= CONTACT_NANOS));
+    return Optional.of(listIds(entry -> entry.isDisconnected(nowNanos)));
   }
 
   /**
-   * Returns the eligible members that are unresponsive. If those are half of the voters, nothing is
-   * ordered until most of them return, and demoting them then would only do harm.
+   * Returns the eligible members that are unresponsive or disconnected. If those are half of the
+   * voters, nothing is ordered until most of them return, and demoting them then would only do
+   * harm.
    */
   List<Long> listDemotionCandidates(Roster roster) {
-    return lacksMajorityWithout(e -> e.unresponsive, roster)
+    long nowNanos = clock.getNanos();
+    Predicate<Entry> isUnreachable = e -> e.unresponsive || e.isDisconnected(nowNanos);
+    return lacksMajorityWithout(isUnreachable, roster)
         ? List.of()
-        : listIds(e -> e.unresponsive && roster.isEligible(e.peer));
+        : listIds(isUnreachable.and(e -> roster.isEligible(e.peer)));
   }
 
   /**
@@ -255,7 +267,7 @@ final class HealthTable {
     return ids;
   }
 
-  void recordStatus(Peer source, Status status) {
+  void recordStatus(Peer source, Status status, long ownExecutedSlot) {
     Entry entry = entries.get(source.id());
     if (entry != null
         && (entry.status == null || entry.status.executedSlot() <= status.executedSlot())) {
@@ -267,6 +279,9 @@ final class HealthTable {
       }
       if (entry.status == null || !entry.status.ready()) {
         entry.readySinceNanos = clock.getNanos();
+      }
+      if (!status.stalled() || status.executedSlot() >= ownExecutedSlot) {
+        entry.receivingNanos = clock.getNanos();
       }
       entry.status = status;
       entry.statusNanos = clock.getNanos();

@@ -224,7 +224,9 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
         inheritedSilences.watchIfOrphaned(roster);
         recovery.runAsVoter(roster, nowNanos);
       }
-      tickTimer.schedule(reporter.getNanosUntilReport());
+      tickTimer.schedule(
+          Math.min(
+              reporter.getNanosUntilReport(), recovery.getMaxVoterTickNanos(roster, nowNanos)));
     }
   }
 
@@ -235,7 +237,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     switch (message) {
       case HealthMessage.Report report -> onReport(source, report.status(), state, roster);
       case HealthMessage.Ping _ -> reporter.reportTo(source);
-      case HealthMessage.Beacon _ -> {}
+      case HealthMessage.Beacon _ -> recovery.recordBeacon(clock.getNanos());
       case HealthMessage.Refutation refutation -> {
         Peer suspect = roster.findMember(refutation.suspectId());
         if (suspect != null && reporter.suspects(suspect.id())) {
@@ -259,7 +261,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       }
       return;
     }
-    health.recordStatus(source, status);
+    health.recordStatus(source, status, executedSlot);
     if (!isCoordinator(members) || ownDeparture != null) {
       return;
     }

@@ -27,12 +27,19 @@ final class RecoveryTrigger {
   private static final long ORPHAN_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long LAST_RESORT_NANOS = SECONDS.toNanos(3);
 
+  /**
+   * A coordinator's frames count for this long after the last decision or beacon. Only those two
+   * show that it can also receive.
+   */
+  private static final long BEACON_GRACE_NANOS = MILLISECONDS.toNanos(500);
+
   private final Peer self;
   private final GroupLog log;
   private final Transport transport;
   private final HealthTable health;
   private long coordinatorsChangedNanos;
   private long noMemberSealedNanos;
+  private long lastBeaconNanos;
 
   RecoveryTrigger(ModuleContext context, Peer self, HealthTable health) {
     this.self = self;
@@ -43,6 +50,10 @@ final class RecoveryTrigger {
 
   void onRosterChanged(long nowNanos) {
     coordinatorsChangedNanos = nowNanos;
+  }
+
+  void recordBeacon(long nowNanos) {
+    lastBeaconNanos = nowNanos;
   }
 
   /** {@code standbyIndex} counts the responsive coordinators ahead of this one. */
@@ -83,7 +94,8 @@ final class RecoveryTrigger {
    * ranks do not count, or each failover would take longer than the last.
    */
   void runAsVoter(Roster roster, long nowNanos) {
-    long stallNanos = getStallNanos(log.getProgress(), nowNanos);
+    GroupLog.Progress progress = log.getProgress();
+    long stallNanos = getStallNanos(progress, nowNanos);
     if (stallNanos <= STALL_NANOS) {
       return;
     }
@@ -94,11 +106,12 @@ final class RecoveryTrigger {
     if (stallNanos <= timeoutNanos) {
       return;
     }
+    long graceEndNanos =
+        Math.max(progress.lastProgressNanos(), lastBeaconNanos) + BEACON_GRACE_NANOS;
     List<Long> silentIds = new ArrayList<>();
     for (Peer coordinator : roster.getCoordinators()) {
-      long heardNanos =
-          Math.max(transport.getLastHeardNanos(coordinator), coordinatorsChangedNanos);
-      if (nowNanos - heardNanos > timeoutNanos) {
+      long heardNanos = Math.min(transport.getLastHeardNanos(coordinator), graceEndNanos);
+      if (nowNanos - Math.max(heardNanos, coordinatorsChangedNanos) > timeoutNanos) {
         silentIds.add(coordinator.id());
       }
     }
@@ -106,6 +119,17 @@ final class RecoveryTrigger {
         || stallNanos > LAST_RESORT_NANOS + rank * ORPHAN_DELAY_NANOS) {
       log.recover(new Command.Recover(self.id(), silentIds, false), 0);
     }
+  }
+
+  /**
+   * Returns the longest time until {@link #runAsVoter} must run again. The report interval of a
+   * large group spans several tiers, which would otherwise start together.
+   */
+  long getMaxVoterTickNanos(Roster roster, long nowNanos) {
+    long beaconDueNanos = StatusReporter.STALL_NANOS + StatusReporter.getIntervalNanos(roster);
+    return getStallNanos(log.getProgress(), nowNanos) > beaconDueNanos
+        ? ORPHAN_DELAY_NANOS
+        : Long.MAX_VALUE;
   }
 
   /**

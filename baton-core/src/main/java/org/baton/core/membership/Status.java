@@ -16,7 +16,8 @@ import org.baton.spi.service.Round;
  * @param multicastFailing the member's blocks or runs have lately moved by repair alone
  * @param suspectIds members that its failure detector suspects
  * @param downIds members whose address has refused it a connection
- * @param silentIds from a coordinator that has observed long enough: the members silent to it
+ * @param silentIds from a coordinator that has observed long enough: the members that are silent to
+ *     it, or cannot receive
  */
 record Status(
     long entryEpoch,
