@@ -105,6 +105,12 @@ public final class RepairSources {
     if (isUsable(neighbor)) {
       return neighbor;
     }
+    if (holder != null
+        && attempt % 2 == 1
+        && isLinked(holder)
+        && hasFewHolders(attempt, originId)) {
+      return holder;
+    }
     List<Peer> substitutes = members.stream().filter(this::canSubstitute).toList();
     if (!substitutes.isEmpty()) {
       return pickRandom(substitutes);
@@ -119,9 +125,30 @@ public final class RepairSources {
     }
   }
 
+  /**
+   * Tells whether few members are likely to have the data: a whole cycle of attempts has failed, or
+   * its origin is demoted and may use outdated routes.
+   */
+  private boolean hasFewHolders(int attempt, long originId) {
+    Roster current = requireNonNull(roster);
+    Peer origin = current.findMember(originId);
+    return attempt >= CYCLE_LENGTH || (origin != null && !current.isEligible(origin));
+  }
+
+  /** Ignores demotions, because the slot that reverts one may be waiting for the missing data. */
+  private boolean isLinked(Peer member) {
+    Roster current = requireNonNull(roster);
+    return !member.equals(current.getSelf())
+        && !isSilent(member)
+        && (wasJustHeard(member) || current.getCoordinators().contains(member));
+  }
+
   private boolean canSubstitute(Peer member) {
-    return clock.getNanos() - transport.getLastHeardNanos(member) < RECENT_CONTACT_NANOS
-        && isUsable(member);
+    return wasJustHeard(member) && isUsable(member);
+  }
+
+  private boolean wasJustHeard(Peer member) {
+    return clock.getNanos() - transport.getLastHeardNanos(member) < RECENT_CONTACT_NANOS;
   }
 
   private boolean isSilent(Peer source) {
