@@ -4,18 +4,64 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.baton.api.Peer;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Voters that can send but not receive must not prevent a recovery. They have the lowest ranks
- * here, so their timeouts expire before those of the connected majority.
+ * Isolated voters, which can send but not receive, must not delay a recovery or an eviction. They
+ * have the lowest ranks here, so their timeouts expire before those of the connected majority.
  */
 final class OneWayPartitionTest {
   private static final Duration FOREVER = Duration.ofHours(1);
+
+  /** The last ordinary voter crashes too. At 31 and 151 members, a bare majority remains. */
+  @ParameterizedTest
+  @CsvSource({
+    "11, 3, 0, 1",
+    "11, 0, 3, 1",
+    "31, 3, 0, 11",
+    "31, 2, 1, 11",
+    "31, 0, 3, 11",
+    "151, 3, 0, 71",
+    "151, 0, 3, 71",
+    "151, 2, 0, 72"
+  })
+  void majorityRemovesCrashedMembersWithin5Seconds(
+      int memberCount,
+      int crashedCoordinatorCount,
+      int isolatedCoordinatorCount,
+      int isolatedOrdinaryCount) {
+    Scripts.assertPasses(
+        memberCount,
+        cluster -> {
+          List<SimulatedMember> coordinators = cluster.listCoordinators();
+          List<SimulatedMember> ordinary = Scripts.listOrdinaryByRank(cluster);
+          List<SimulatedMember> crashed =
+              new ArrayList<>(coordinators.subList(0, crashedCoordinatorCount));
+          crashed.add(ordinary.getLast());
+          List<SimulatedMember> isolated =
+              new ArrayList<>(coordinators.reversed().subList(0, isolatedCoordinatorCount));
+          isolated.addAll(ordinary.subList(0, isolatedOrdinaryCount));
+          crashed.forEach(it -> cluster.getFaults().crash(it, true));
+          cluster.getFaults().partition(isolated, true, FOREVER);
+
+          cluster.runFor(Duration.ofSeconds(5));
+
+          List<Peer> crashedPeers = crashed.stream().map(SimulatedMember::getSelf).toList();
+          assertThat(cluster.listActive())
+              .filteredOn(it -> !isolated.contains(it))
+              .hasSize(memberCount - crashed.size() - isolated.size())
+              .flatExtracting(it -> it.getApplication().getView().members())
+              .doesNotContainAnyElementsOf(crashedPeers);
+        });
+  }
 
   @ParameterizedTest
   @CsvSource({"9, 1", "31, 12"})
@@ -27,11 +73,11 @@ final class OneWayPartitionTest {
           cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
           cluster.getFaults().partition(ordinary.subList(0, isolatedCount), true, FOREVER);
 
-          awaitAcceptance(cluster, ordinary.getLast(), Duration.ofSeconds(4));
+          awaitAcceptance(cluster, ordinary.getLast(), Duration.ofSeconds(2));
         });
   }
 
-  /** The majority still hears the coordinators, so it waits 3 s, and 100 ms for each rank. */
+  /** The majority still hears the coordinators, but gets no beacon from them. */
   @ParameterizedTest
   @CsvSource({"9, 1", "15, 4", "31, 12"})
   void majorityReplacesCoordinatorsThatCannotReceive(int memberCount, int ordinaryCount) {
@@ -43,7 +89,35 @@ final class OneWayPartitionTest {
           isolated.addAll(ordinary.subList(0, ordinaryCount));
           cluster.getFaults().partition(isolated, true, FOREVER);
 
-          awaitAcceptance(cluster, ordinary.getLast(), Duration.ofSeconds(10));
+          awaitAcceptance(cluster, ordinary.getLast(), Duration.ofSeconds(3));
+        });
+  }
+
+  /** Each candidate connects to all members, so a full mesh means that every voter was one. */
+  @Test
+  void stalledMinorityDoesNotOpenAFullMesh() {
+    Scripts.assertPasses(
+        151,
+        cluster -> {
+          List<SimulatedMember> isolated = Scripts.listOrdinaryByRank(cluster).subList(0, 72);
+          Set<List<Peer>> links = new HashSet<>();
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setInterceptor(
+                  frame -> {
+                    links.add(List.of(frame.source().getSelf(), frame.destination()));
+                    return frame;
+                  });
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+          cluster.getFaults().partition(isolated, true, FOREVER);
+
+          cluster.runFor(Duration.ofSeconds(5));
+
+          List<Peer> sources = isolated.stream().map(SimulatedMember::getSelf).toList();
+          assertThat(links.stream().filter(link -> sources.contains(link.getFirst())).count())
+              .as("links from isolated voters")
+              .isLessThan((long) isolated.size() * cluster.getMembers().size() / 3);
         });
   }
 
