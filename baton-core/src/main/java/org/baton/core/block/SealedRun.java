@@ -19,6 +19,7 @@ public final class SealedRun implements Run {
   private final ByteBuffer messages;
 
   private @Nullable Peer writer;
+  private boolean full;
   private boolean overdue;
   private boolean released;
 
@@ -55,6 +56,15 @@ public final class SealedRun implements Run {
   /** Returns the writer to which this run was last sent. */
   public @Nullable Peer getWriter() {
     return writer;
+  }
+
+  /** Records that the next queued message did not fit this run. */
+  public void markFull() {
+    full = true;
+  }
+
+  public boolean isFull() {
+    return full;
   }
 
   /** Blames the last writer. That is right only for a run whose predecessors are all ordered. */

@@ -215,7 +215,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       timeout.recordSent(run.getLastSequence());
       pacer.recordBatch(nowNanos);
       multicast.multicast(run);
-      if (run.getByteCount() < maxRunBytes / 2) {
+      if (!run.isFull() && run.getByteCount() < maxRunBytes / 2) {
         queuedSinceNanos = Long.MAX_VALUE;
 
         // Polling again later costs one wake-up. An empty poll now would cost two.

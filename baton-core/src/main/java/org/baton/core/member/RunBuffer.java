@@ -106,6 +106,9 @@ final class RunBuffer {
     if (chunk.untakenCount == 0 && openChunks.size() > 1) {
       openChunks.removeFirst();
     }
+    if (openChunks.getFirst().untakenCount > 0) {
+      run.markFull();
+    }
     return run;
   }
 
