@@ -145,6 +145,25 @@ final class KnownFailureTest {
         });
   }
 
+  /** The standbys still hear the members, so the fault is more likely the leader's. */
+  @Test
+  void leaderWithSeveralBrokenLinksIsReplacedWithoutEvictions() {
+    Scripts.assertPasses(
+        9,
+        cluster -> {
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          View view = leader.getApplication().getView();
+          for (SimulatedMember member : Scripts.listOrdinary(cluster).subList(0, 3)) {
+            cluster.getFaults().breakLink(leader, member, false, Duration.ofSeconds(10));
+          }
+
+          cluster.runFor(Duration.ofSeconds(8));
+
+          assertThat(leader.getApplication().getView()).isEqualTo(view);
+          assertThat(Scripts.getLeader(cluster)).isNotEqualTo(leader);
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void starvedMemberCausesNoEvictionOfAHealthyOne(boolean starvesLeader) {
