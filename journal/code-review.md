@@ -133,9 +133,10 @@ to lose, duplicate or reorder a message. Reading found the first two bugs below.
 | Archive seed 22532: a member joined and was evicted after the end of the recovered archive, so `resolve` returned `SENDER_UNKNOWN`. | The view record lists the last 256 departed members (bc6d327). Adding the archive's learners would have covered this seed, but not a later joiner. |
 | Seed 80331: two coordinators behind a one-way partition opened rounds alternately. Each round postponed the third, so the majority stalled until the partition healed. | A coordinator without contact with a majority yields to another candidate (4002285). The third now starts after 2.2 s. |
 
-With those fixes, the sweep fails only in archive seed 28588, where the checker is wrong. A view of 6 voters
+With those fixes, the sweep failed only in archive seed 28588, where the checker was wrong. A view of 6 voters
 was committed and on disk, but power was lost before its announcement. Four of the 6 restarted the group, and
-the checker counted 4 of the previous 9. The histories do not show that eviction, so excusing it would weaken the check.
+the checker counted 4 of the previous 9. The histories do not show that eviction, so the simulator now passes
+each member's committed view to the checker (b1ebe04).
 
 Ten power losses on five machines lost none of 152,277 accepted messages at 0dc59e8. `docs/archive.md` has the
 ten with the fixes.
@@ -143,9 +144,58 @@ ten with the fixes.
 | Test | Verdict |
 | --- | --- |
 | `SendQueueTest` | As strict. It checks the same run boundaries at the real limit. |
-| `RoutesTest`, `Overlay` | Looser, by the cost of the new grid. With 160 blocks for both, the depth grew from 3 to 4, and the highest upload ratio from 1.19 to 1.30 at 400 members and from 1.21 to 1.27 at 1,000. No case bounds the upload of a grid with demoted members. |
+| `RoutesTest`, `Overlay` | Looser, by the cost of the new grid. With 160 blocks for both, the depth grew from 3 to 4, and the highest upload ratio from 1.19 to 1.30 at 400 members and from 1.21 to 1.27 at 1,000. 75e17c5 added a bound for a grid with demoted members. |
 | `CongestionTest` | The new case fails without the check for an overtaken run. |
-| `OverloadTest` | The new cases fail without, respectively, the exemption of a blocked application, each `BacklogGauge`, and the index limit. The sustained overload still passes without `SaturationGauge`, and without the share in `SendCredit`. |
+| `OverloadTest` | The new cases fail without, respectively, the exemption of a blocked application, each `BacklogGauge`, and the index limit. The sustained overload passed without `SaturationGauge`, and without the share in `SendCredit`; 75e17c5 added tests for both. |
+
+## Fourth review
+
+Also model-labelled. It covers cecd979 to e267954: the send window, the repair budget, the pre-vote, the
+detection of members that cannot receive, and the restart check. It found no way to lose, duplicate or reorder a
+message, and one bug that starved a sender.
+
+`OutboxModule` took each short run for a sign of an empty queue, and paused. A run also ends early if the next
+message does not fit. `RunBuffer` now marks such a run as full (74df55f). Asking the queue after the multicast
+would have been simpler, but each message that arrived meanwhile would have become a tiny run.
+
+| Virtual time to accept 300 messages of 140 KB; 5 members, one run each | Before | After |
+| --- | --- | --- |
+| 1 ms delay | 100 ms | 100 ms |
+| The same, with 100 B before each | 530 ms | 80 ms |
+| 20 ms delay | 1,900 ms | 1,900 ms |
+| The same, with 100 B before each | 11,690 ms | 2,010 ms |
+
+| Suspicion | Why it does not happen |
+| --- | --- |
+| A small window blocks a message of 1 MiB | A sender with nothing in flight may always send one message. On saturated links of 4 MB/s, it was accepted after 1.6 to 2.1 s in three seeds. |
+| The repair budget starves a requester | Neighbors are exempt, the budget refills with time, and any positive budget admits a whole block. |
+| Standbys now also report members that cannot receive, so a leader with broken links evicts those members | The leader's links to 2 to 20 members were broken, in one or both directions. None of 63 runs at 7 to 60 members evicted one. `KnownFailureTest` keeps a case, which fails without `isOwnLinkFaulty`. |
+
+| Test or check | Verdict |
+| --- | --- |
+| `RestartCheck` | As strict as the promise. A later view replaces the announced one only if a majority of the announced one committed it, and then needs its own majority. The evidence is the members' own status, and only the simulator supplies it. |
+| `SendQueueTest`, `LagPolicyTest`, `EvictionTest` | As strict. Their limits and assertions are unchanged. |
+| `SaturatedNetworkTest` | New. Both cases fail with a constant floor of 24 MiB, and the `striped-tree` case without the repair budget. |
+| The others | Only additions. |
+
+### Assumptions about the JDK and the file system
+
+The sources are `src.zip` of JDK 25 and the Linux manual pages. The method was reading.
+
+| Subject | Documented behavior | The code |
+| --- | --- | --- |
+| `FileChannel.force` | Durable only on a local device. `fdatasync` also writes a changed size. | Correct; `docs/operations.md` now asks for a local device. |
+| Directory entries | Need a sync of the directory | `RecordWriter` syncs the file, renames it and syncs the directory. `FileDisk` syncs the parent of each directory that it creates. |
+| `ATOMIC_MOVE` | Replacing the target is implementation specific | Correct on Unix, where it is one `rename`. Both names are in one directory. |
+| A failed sync | Reports `EIO` or `ENOSPC`, with no promise for a retry | `WriteGuard` makes the failure permanent, and no file is reopened for appending. |
+| File locks | Closing any descriptor releases the process's locks | `FileDisk` and `HostDirectory` open a lock file once per process. For readers, see below. |
+| Mapped files | An access beyond the end raises `SIGBUS`, and `force` need not cover a mapping | Shared files are written in full first, and never truncated. The archive maps nothing. |
+| `Arena.close` | Protects only accesses in the arena's own scope | `Segment` uses the global scope on purpose, and relies on its reference count. |
+| `nanoTime` | The origin is arbitrary, and may differ between JVMs | The simulator gives each member a random origin, which may be negative. The scenario runner assumes one origin per machine; `Command` now says so. |
+| Thread priorities | Inherited; a nice value is per thread on Linux | Only latency depends on them. HotSpot's handling of `ThreadPriorityPolicy` was not checked. |
+
+A search for repeated runs of six lines found four identical pairs in 836 files: option declarations, the
+copy methods of `ClusterSettings`, a test fake, and calls to two unrelated classes in `Zstandard`. None was merged.
 
 ## Open
 
@@ -158,8 +208,8 @@ ten with the fixes.
   class path.
 - A process loses its POSIX locks on a file when it closes any descriptor of it. If a process other
   than the member has two readers of one file, the second can therefore still get an `EOFException`.
-- Ordinary voters that can only send could still supersede each other's last-resort recoveries, if no
-  coordinator can receive either. This was not reproduced.
+- A thread inherits its creator's priority. With `bin/shared-cores.options`, a `swap` from a callback can
+  start a background thread at the delivery thread's nice value. Only latency depends on it. This was not reproduced.
 - If direct memory runs out after a partial socket write, the member fails, but its last flush may
   append frames to the truncated one. TLS and block checksums reject that; plaintext control frames
   have no checksum. This was not reproduced.

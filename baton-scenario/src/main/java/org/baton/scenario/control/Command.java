@@ -5,7 +5,10 @@ import org.baton.api.Artifact;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 
-/** A line from the orchestrator to a member process. Times are {@link System#nanoTime} values. */
+/**
+ * A line from the orchestrator to a member process. Times are {@link System#nanoTime} values, whose
+ * origin HotSpot shares between the processes of a Linux machine.
+ */
 public sealed interface Command {
   /**
    * The first command. Paths are absolute.
