@@ -76,6 +76,61 @@ cannot afford.
 The slowest run lost all three coordinators as well. Their successor starts to time the other silences after 1.1 s.
 In 60 further runs, 30 to 49.75% crashed at once or in up to 8 waves, silently or not. The slowest removal took 4.16 s.
 
+## One-way partitions
+
+An *isolated* member can send to the majority, but receives nothing from it. The
+[first pre-vote](simulator.md#voters-that-can-send-but-not-receive) ended the unbounded stall that such members caused, but
+crashes were still removed after more than 5 s. From the third term on, every isolated voter also sent to every member:
+10,800 links from 72 of 151 members.
+
+We expected one cause and found six. Most of them treated a frame from a member as evidence that it can receive.
+
+| Step | Cause | Change |
+| --- | --- | --- |
+| 1 | An isolated candidate's `Prepare` postponed the majority for two terms | The pre-vote is per voter: a `Prepare` goes only to a member that was just heard. Isolated voters postpone each other, and nobody else |
+| 2 | Isolated coordinators were heard, so voters waited for the last-resort timeout | A coordinator's frames count for 500 ms after the last decision or beacon |
+| 3 | The new leader's standbys and relays were isolated, so nobody confirmed a silence | An ordinary voter waits 20 ms or more for late promises, and demotes the other voters in its opening slot |
+| 4 | A voter checked its timeout once per report, so up to four tiers started together | A stalled voter checks it every 100 ms |
+| 5 | A standby heard single frames of isolated members, so leader after leader blamed its own link and resigned | A member whose reports are stalled and behind for 1.5 s counts as disconnected, and is demoted |
+| 6 | An isolated sender's blocks spread only through repair neighbors, of which half were isolated | A linked holder replaces an unusable neighbor, if the writer is demoted or five attempts have failed |
+
+Slowest removal, from the crash to the last connected member's view. The steps are cumulative; 3 and 4 were measured
+only together. A cell has 20 or 40 runs at 31 members, up to 4 at 400, and 1 at 1,000. A dash was not run.
+
+| Members | Coordinators | Isolated ordinary voters | Before | Step 1 | 2 | 3 and 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | Crashed | The 11 lowest ranks | 5.15 s | 3.66 | 3.66 | 3.66 | - | 3.43 |
+| 31 | Isolated | The 1 to 11 lowest | 11.53 s | 7.40 | 4.79 | 3.91 | - | 3.91 |
+| 400 | Crashed | The 195 lowest | - | - | 5.74 | 5.06 | 3.78 | 3.79 |
+| 400 | Isolated | The 9 lowest, 186 random | - | - | - | - | 5.11 | 4.77 |
+| 1,000 | Crashed | The 495 lowest | - | - | - | 6.44 | 4.27 | 4.17 |
+| 1,000 | Crashed | The 9 lowest, 486 random | - | - | - | - | 6.12 | 3.94 |
+| 1,000 | Isolated | The 495 lowest | - | - | - | 4.21 | 4.21 | 4.84 |
+
+For step 6, asking the leader even when the neighbor is usable took 3.43 s instead of 3.94 s. We rejected that, because
+one crashed writer would then send every member to the leader. Our first version also required an eligible holder, and
+one member needed 8.83 s: the isolated leader's last slots had demoted most of the majority, and the slot that restored
+the new leader waited for the missing block. Candidates in a hashed order, one every 50 ms, were rejected on paper.
+They bound the connections, but not the time for every partition.
+
+With all steps, and with various modules and partitions, the slowest of 480 runs at 31 members took 4.46 s, and the
+slowest of 36 at 400 took 4.77 s. At 1,000 members, 2 of 14 runs missed the bound, both with 6.13 s and with exactly 501
+connected members. In one, a coordinator survived, so step 3 did not apply. The other had an archive; we did not trace
+it. A partition that blocks only 80% of the links into 195 of 400 members took 8.05 s before step 6, and was not
+repeated: each of those members hears a majority, so they take the lead and resign in turn.
+
+The crash of all coordinators without a partition:
+
+| Script | Before | After |
+| --- | --- | --- |
+| 31 members, median | 2.65 s | 2.64 s |
+| 20 crashes among 400, 4 runs | 2.85 to 3.41 s | At most 3.21 s |
+| 50 crashes among 1,000, memory-only and with an archive, 1 run each | 3.70 and 3.94 s | 4.04 and 3.30 s |
+| Four times among 30, at intervals of 0.98 to 1.63 s, 800 runs | 5 over 5 s, at most 5.73 s | 12 over 5 s, at most 5.76 s |
+
+The last row's median rose by about 55 ms, probably from the 20 ms of step 3 in each takeover. Ending that wait once
+every voter that is not demoted has promised should recover it, and was not tried.
+
 ## Overload
 
 The old rule spared laggards only while most members lagged. In the simulator, ten members of unequal speed under
