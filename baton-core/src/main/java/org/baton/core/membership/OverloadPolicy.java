@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.baton.api.Peer;
 import org.baton.spi.Roster;
 
 /**
@@ -24,11 +25,16 @@ final class OverloadPolicy {
   /** Lags are measured at checkpoints, so smaller differences are noise. */
   private static final long LAG_RESOLUTION_NANOS = MILLISECONDS.toNanos(150);
 
+  /** A new coordinator is overloaded by its handshakes, and its successor would be too. */
+  private static final long MIN_COORDINATOR_NANOS_PER_VOTER = MILLISECONDS.toNanos(30);
+
   private record Backlog(long memberId, long lagSteps, long unconsumedSlots) {}
 
   private final HealthTable health;
   private final LagPolicy lags;
 
+  private List<Peer> coordinators = List.of();
+  private long coordinatorsChangedNanos;
   private long lastChangeNanos;
 
   OverloadPolicy(HealthTable health, LagPolicy lags) {
@@ -43,10 +49,14 @@ final class OverloadPolicy {
     }
     lastChangeNanos = nowNanos;
 
+    List<Peer> exempt = listNewCoordinators(roster, nowNanos);
     List<Backlog> backlogs = new ArrayList<>();
     for (HealthTable.Entry entry : health.getEntries()) {
       Status status = entry.getFreshStatus(nowNanos);
-      if (status != null && status.overloaded() && roster.isEligible(entry.peer)) {
+      if (status != null
+          && status.overloaded()
+          && roster.isEligible(entry.peer)
+          && !exempt.contains(entry.peer)) {
         long lagNanos = Math.max(lags.getLagNanos(status.consumedSlot(), entry.statusNanos), 0);
         backlogs.add(
             new Backlog(
@@ -65,5 +75,15 @@ final class OverloadPolicy {
         .limit(Math.clamp(budget - demotedCount, 0, Math.ceilDiv(budget, CHANGES_PER_BUDGET)))
         .map(Backlog::memberId)
         .toList();
+  }
+
+  /** Returns the coordinators if they changed recently. */
+  private List<Peer> listNewCoordinators(Roster roster, long nowNanos) {
+    if (!coordinators.equals(roster.getCoordinators())) {
+      coordinators = roster.getCoordinators();
+      coordinatorsChangedNanos = nowNanos;
+    }
+    long minNanos = roster.getVoters().size() * MIN_COORDINATOR_NANOS_PER_VOTER;
+    return nowNanos - coordinatorsChangedNanos < minNanos ? coordinators : List.of();
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.membership;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,6 +26,8 @@ final class RecoveryTrigger {
   private static final long STALL_NANOS_PER_MEMBER = MILLISECONDS.toNanos(1);
   private static final long STANDBY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long ORPHAN_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long CANDIDATE_NANOS_PER_VOTER = MICROSECONDS.toNanos(250);
+  private static final int MAX_TIERED_LINKS = 4096;
   private static final long LAST_RESORT_NANOS = SECONDS.toNanos(3);
 
   /**
@@ -89,10 +92,6 @@ final class RecoveryTrigger {
     }
   }
 
-  /**
-   * Ranks start in tiers of doubling size, so few compete however many members have failed. Demoted
-   * ranks do not count, or each failover would take longer than the last.
-   */
   void runAsVoter(Roster roster, long nowNanos) {
     GroupLog.Progress progress = log.getProgress();
     long stallNanos = getStallNanos(progress, nowNanos);
@@ -100,9 +99,7 @@ final class RecoveryTrigger {
       return;
     }
     int rank = roster.getRank(self.id());
-    long eligibleRank = roster.getVoters().stream().limit(rank).filter(roster::isEligible).count();
-    int tier = Long.SIZE - Long.numberOfLeadingZeros(eligibleRank);
-    long timeoutNanos = STALL_NANOS + tier * ORPHAN_DELAY_NANOS;
+    long timeoutNanos = STALL_NANOS + getCandidacyDelayNanos(roster, rank);
     if (stallNanos <= timeoutNanos) {
       return;
     }
@@ -116,9 +113,39 @@ final class RecoveryTrigger {
       }
     }
     if (silentIds.size() == roster.getCoordinators().size()
-        || stallNanos > LAST_RESORT_NANOS + rank * ORPHAN_DELAY_NANOS) {
+        || stallNanos > LAST_RESORT_NANOS + rank * getCandidateIntervalNanos(roster)) {
       log.recover(new Command.Recover(self.id(), silentIds, false), 0);
     }
+  }
+
+  /**
+   * A candidate connects to every member, so their number must grow slowly in a large group. The
+   * first ranks start in tiers of doubling size. The others follow one at a time in bit-reversed
+   * order, which soon leaves any range of failed ranks. Demoted ranks do not count, or each
+   * failover would take longer than the last. See journal/separate-machines.md.
+   */
+  private static long getCandidacyDelayNanos(Roster roster, int rank) {
+    int voterCount = roster.getVoters().size();
+    int tieredCount = Math.max(MAX_TIERED_LINKS / voterCount, 1);
+    int eligibleRank =
+        (int) roster.getVoters().stream().limit(rank).filter(roster::isEligible).count();
+    if (eligibleRank < tieredCount && (rank < tieredCount || roster.isEligible(roster.getSelf()))) {
+      return countBits(eligibleRank) * ORPHAN_DELAY_NANOS;
+    }
+
+    // Counting down from the last rank makes the first of these candidates far from the tiers.
+    int reversedRank =
+        Integer.reverse(voterCount - 1 - rank) >>> (Integer.SIZE - countBits(voterCount));
+    return countBits(tieredCount) * ORPHAN_DELAY_NANOS
+        + reversedRank * getCandidateIntervalNanos(roster);
+  }
+
+  private static long getCandidateIntervalNanos(Roster roster) {
+    return Math.max(ORPHAN_DELAY_NANOS, roster.getVoters().size() * CANDIDATE_NANOS_PER_VOTER);
+  }
+
+  private static int countBits(int value) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(value);
   }
 
   /**
