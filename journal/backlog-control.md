@@ -56,10 +56,45 @@ The last two rows also gave the protocol thread [priority](member-jvm.md), and t
 only the third column is due to the queue. A limit on age fails because the queue refills completely whenever its head
 is young.
 
+## A saturated network
+
+On 400 machines, a burst above the network's capacity delayed one view to 5.8 s. The applications were idle, so
+pacing did nothing. The coordinators had sent 8.6 to 9.9 GB, against a median of 4.1: every late member asked them
+for repairs.
+
+We reproduced it in the simulator with 48 members on links of 4 MB/s, offered 1.2 times that. Two members had broken
+links, and the leader crashed silently. Three seeds each:
+
+| Multicast | Goodput before, of the link | After | Removal before | After |
+| --- | --- | --- | --- | --- |
+| `striped-tree` | 40 to 42% | 47 to 49% | 3.85, 4.15 and 10.7 s | 2.5 to 2.8 s |
+| `grid` | 33 to 49% | 57 to 61% | Not within 16 s, with 4,000 to 8,400 repeated runs | 3.25 to 4.0 s |
+
+| Change | Its own effect |
+| --- | --- |
+| Requesters other than a member's neighbors share a repair budget, of a quarter of the stored bytes | On links of about 32 MB/s, the tree's goodput rose from 33 to 59% |
+| The window's floor follows the group's rate, from 1 to 24 MB | By itself it did not help `grid` |
+| The bytes of a late slot decay like older ones. A whole window ordered at once had enlarged the window | On the same links, the grid's removal fell from 8.1 to 3.2 s |
+
+On the slow links `grid` still missed the bound. We tried five changes, one at a time, on two seeds:
+
+| Option | Removal |
+| --- | --- |
+| Twice the resend timeout | 4.2, 6.5 s |
+| A repair burst of 1 MB instead of 4 | 5.0, 5.1 s |
+| No longer retry interval for late repairs | 4.3, 4.6 s |
+| A minimum floor of 512 KB | 3.2, 3.3 s |
+| Runs that took over 600 ms count for less in the window (chosen) | 3.1, 3.3 s |
+
+Throttling all senders while the group is saturated gained nothing. On 40 machines, saturated with FIX and alternated,
+the old code delivered 387,000, 393,000 and 411,000 messages/s, and the new 375,000, 392,000 and 386,000.
+
 ## What went wrong
 
 - The queue's limit outlasted any idle time, and a blocked application kept its measured rate for 10 s. The
   [third review](code-review.md) found both.
+- Once the window limited a run's size, the outbox took every short run for an empty queue, and paused. A sender of
+  alternating small and large messages was six times slower than one of only the large ones.
 - The window and the shares divide an overloaded group by recent rates, plus an equal floor. Light senders keep a latency
   of about 0.5 s, and the busiest ones absorb the whole excess. That is why p99 grows by a second each second in an
   overload, while the median stays flat.

@@ -52,6 +52,10 @@ The daemon's `warm-up` is off by default, because it also delays the restart aft
 restart members from spare processes that have warmed up before the run. At 300,000 messages/s in a group
 of 8, such a member was in the view after 0.3 s.
 
+The warm-up's private group can itself fail. On two busy cores, class loading silenced one of its members until it was
+evicted, and the process did not start: in about a tenth of the training runs on 400 machines, and in 10 of 14 starts
+that we starved on purpose. A warm-up now makes up to three attempts.
+
 ## The collector
 
 A young generation of 32 MB was a mistake. The busiest sender's unaccepted messages overflowed the survivor

@@ -1,4 +1,4 @@
-# 40 and 400 separate machines
+# 40, 400 and 1,000 separate machines
 
 Two-core virtual machines with a tunnelled network, which itself takes 0.6 cores at our wire rate.
 Their speed differs up to twofold, and a tenth of the 400 lost 10 to 33% of their time to the
@@ -55,13 +55,63 @@ writer whose lane has stopped, and waits ten times as long while the lane advanc
 | Compiler threads at low priority, without uncommon traps | Worse: compilation took longer |
 | Demoting whoever reported overload first | The budget went to members that were only warming up. The worst now go first |
 
+## The 5 s bound under overload
+
+No run on separate machines has reordered, doubled or corrupted a message. The promise that broke, three times and for three
+reasons, was the removal of a crashed member within 5 s.
+
+| Run | Late members | Cause | Change |
+| --- | --- | --- | --- |
+| The one above: 400, the leader killed in mid-swap under `grid` | At least 3, at 5.2 to 5.8 s | The view queued behind the applications' backlogs | [Pacing](backlog-control.md#pacing-senders) |
+| 400, after a burst of 600,000/s. Two machines had lost links in the test network | 2 of 398, at 5.04 and 5.80 s | Repairs filled the coordinators' links | [A repair budget and a smaller window](backlog-control.md#a-saturated-network) |
+| 1,000, first run | All, at about 50 s | An election storm | See below |
+
+Random simulation had found none of them. It charges nothing for computation or for a handshake, and its loads are
+light.
+
+## The second series at 400
+
+Other machines of the same kind; the relay carried 115 MB/s, and had a p99 of 63 to 99 ms at 40 MB/s, except for one tree
+with 347 ms. Commit cecd979, before the repair budget.
+
+| Run | Result |
+| --- | --- |
+| 300,000 FIX messages/s | Median 67 to 80 ms and p99 115 to 145 ms; 190 to 540 ms on the worst member. Seven swaps of 0.8 to 1.3 s. Removal in about 2.4 s. We lost this run's histories, so it is unchecked |
+| The burst | The group saturates at 360,000 to 390,000/s, so 10 s at 600,000/s leave a backlog that lasts to the end. The hot senders' p99 reached 40 s |
+| Incompressible, mean 782 B | About 108,000/s, or 73% of the relay's bytes. Invariants held |
+| A 5 ms round trip, 0.05% loss, 100 members paused in a detector swap, a partition of 40, and a power loss in mid-swap | All twelve invariants held at 290,521/s. The worst member's p99 was 524 ms. The 40 rejoined in 3.8 s. The rate sagged to about 260,000/s after 77 s |
+
+## 1,000 machines
+
+975 machines had one core, and 24 had two. They carried 50,000 FIX messages/s.
+
+**First run, e267954.** The group formed in 28 s. A coordinator needs a TLS connection to every member, and those
+handshakes overload one core. The overload rule therefore demoted each standby, whose successor then had the same
+handshakes. In the stall that followed, candidates started in tiers of doubling size, and none reached the others in time
+to postpone them. The median member ended with 1,213 connections, and links of the test network failed. A swap took 18.5 s
+and a removal about 50 s. The group did not drain, which also failed `no_gap_or_duplicate`, `accepted_delivered` and
+`no_deadlock`; the violations that we read were all of messages still undelivered at the end.
+
+We had reasoned that doubling tiers keep the competitors few. That holds only if a candidate is heard within one tier's
+100 ms. Now the tiers end at 4,096 links in all, further candidates start one at a time, and a new coordinator is exempt
+from the overload rule for 30 ms per voter.
+
+**Second run, with those changes.** The two-core machines also joined first, and so became the coordinators. We cannot
+tell which of the two differences helped.
+
+| | Result |
+| --- | --- |
+| Formation | 37 s, of which 12 s were our delay of the one-core machines |
+| Latency | Median 65 to 75 ms and p99 125 to 160 ms. Under `grid`, a median of 200 to 900 ms |
+| Four swaps | 1.3, 2.2, 1.7 and 2.7 s |
+| The leader's silent crash in mid-swap, under `grid` | Removed in 4.4 to 4.5 s, but **5.53 s on one member** |
+| 50 crashes at once | Removed in 4.2 to 4.9 s |
+| Other invariants | Held, with no unexpected eviction |
+
 ## What is still wrong
 
-That last run killed the leader in mid-swap, under `grid`, with no capacity to spare. The new leader
-was demoted in turn, latency rose to 10 s, and at least three members saw the view without the leader
-only after 5.2 to 5.8 s. That breaks the 5 s bound. Senders are now throttled while a member is
-silent and another lags, but that change has not run on these machines. At 150,000/s the bound held,
-and the same kill still disturbed the group for 5 s.
-
-The first second of every run has a median of 0.3 to 0.5 s, and the backlog takes 6 s to clear at
-full load. We suspect the load generator's cold code and the send window's slow start.
+- That late member breaks a promise. The leader's successor committed the eviction after 4.2 s of silence, against 2.3 s at
+  400. We suspect the wait between `PrepareView` and `CommitView`, which includes the execution of earlier slots, and so
+  the grid's latency. We have no result of the relay or of saturation at this size.
+- The first seconds of every run have a median of 0.3 to 0.5 s. We suspect the load generator's cold code and the send
+  window's slow start.
