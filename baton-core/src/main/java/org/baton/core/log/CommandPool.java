@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.baton.core.state.Command;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.service.Clock;
@@ -30,10 +31,17 @@ final class CommandPool {
 
   void add(Command command) {
     removeExpired();
-    removeAll(entries.keySet().stream().filter(command::repeats).toList());
+    Command merged = command;
+    for (Command earlier : List.copyOf(entries.keySet())) {
+      Optional<Command> replacement = merged.mergeWith(earlier);
+      if (replacement.isPresent()) {
+        merged = replacement.get();
+        remove(earlier);
+      }
+    }
     if (byteCount < MAX_BYTES) {
-      Entry entry = new Entry(clock.getNanos() + EXPIRY_NANOS, CODEC.encode(command).length);
-      entries.put(command, entry);
+      Entry entry = new Entry(clock.getNanos() + EXPIRY_NANOS, CODEC.encode(merged).length);
+      entries.put(merged, entry);
       byteCount += entry.byteCount();
     }
   }

@@ -92,7 +92,8 @@ final class ViewChanger {
     return Optional.of(
         new Command.PrepareView(
             durability.getRevision(),
-            List.copyOf(listVotersAfter(change, roster)),
+            change.promoted(),
+            change.listRemovedIds(),
             DurableView.listIds(durability.getArchiveMembers())));
   }
 
@@ -104,8 +105,7 @@ final class ViewChanger {
     if (prepared == null) {
       return isArchiveChangeDue(durability, roster, nowNanos)
           ? Optional.of(
-              new Command.PrepareView(
-                  durability.getRevision(), DurableView.listIds(roster.getVoters()), nomineeIds))
+              new Command.PrepareView(durability.getRevision(), List.of(), List.of(), nomineeIds))
           : Optional.empty();
     }
     if (!DurableView.listIds(prepared.archiveMembers()).equals(nomineeIds)
@@ -147,10 +147,8 @@ final class ViewChanger {
   }
 
   private static Set<Long> listVotersAfter(Command.ChangeView change, Roster roster) {
-    Set<Long> ids = collectIds(roster.getVoters());
-    ids.addAll(change.promoted());
-    change.removals().forEach(removal -> ids.remove(removal.memberId()));
-    return ids;
+    return DurableView.collectIdsAfter(
+        roster.getVoters(), change.promoted(), change.listRemovedIds());
   }
 
   private static Set<Long> collectIds(List<Peer> members) {

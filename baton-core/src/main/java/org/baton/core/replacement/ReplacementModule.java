@@ -53,6 +53,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private Map<Command, Long> submissionNanos = Map.of();
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
+  private long epoch;
   private long checkpointNanos;
   private boolean hadOutage;
 
@@ -108,6 +109,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     if (roster == null) {
       checkpointNanos = clock.getNanos();
     }
+    epoch = state.getEpoch();
     roster = newRoster;
     loaded.retainOnly(deployment.getRetainedModules());
     reconcile();
@@ -145,7 +147,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     if (swap == null) {
       voter.reset();
     } else {
-      Command vote = voter.reconcile(swap, roster);
+      Command vote = voter.reconcile(swap, epoch, roster);
       if (vote != null) {
         commands.add(vote);
       }

@@ -10,6 +10,7 @@ import org.baton.api.Peer;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Command;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.RankSet;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
@@ -55,7 +56,7 @@ final class SwapVoter {
   }
 
   /** Advances this member's work on {@code swap}, and returns the command to submit, or null. */
-  @Nullable Command reconcile(PendingSwap swap, Roster roster) {
+  @Nullable Command reconcile(PendingSwap swap, long epoch, Roster roster) {
     if (!swap.getId().equals(swapId)) {
       reset();
       swapId = swap.getId();
@@ -80,7 +81,8 @@ final class SwapVoter {
     }
     boolean approves = swap.isInTrial() ? trialPassed : prepared;
     return approves && !swap.approvals().contains(self.id())
-        ? new Command.ApproveSwap(swapId, swap.isInTrial(), self.id())
+        ? new Command.ApproveSwap(
+            swapId, swap.isInTrial(), epoch, RankSet.of(roster.getRank(self.id())))
         : null;
   }
 

@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -10,6 +11,9 @@ import org.baton.api.Peer;
  * An instruction to the group, ordered in a slot. Commands may be lost, repeated or late, so each
  * is idempotent and names the state to which it applies, and its sender repeats it until it sees
  * the effect.
+ *
+ * <p>A recovery sends the undecided slots from one member to all, so no command lists every member.
+ * See journal/separate-machines.md.
  */
 public sealed interface Command {
   /**
@@ -18,6 +22,11 @@ public sealed interface Command {
    */
   default boolean repeats(Command other) {
     return equals(other);
+  }
+
+  /** Returns a command that replaces both this one and {@code earlier}, if there is one. */
+  default Optional<Command> mergeWith(Command earlier) {
+    return repeats(earlier) ? Optional.of(this) : Optional.empty();
   }
 
   /**
@@ -40,6 +49,10 @@ public sealed interface Command {
   /** Ends {@code epoch}: admits learners, promotes learners to voters, and removes members. */
   record ChangeView(long epoch, List<Peer> admitted, List<Long> promoted, List<Removal> removals)
       implements Command {
+    public List<Long> listRemovedIds() {
+      return removals.stream().map(Removal::memberId).toList();
+    }
+
     public boolean isEmpty() {
       return admitted.isEmpty() && promoted.isEmpty() && removals.isEmpty();
     }
@@ -68,8 +81,25 @@ public sealed interface Command {
 
   record StartSwap(SwapProposal proposal) implements Command {}
 
-  /** One voter has loaded the modules, or has passed their trial. */
-  record ApproveSwap(String swapId, boolean trial, long voterId) implements Command {}
+  /**
+   * The voters with {@code ranks} in {@code epoch} have loaded the modules, or passed their trial.
+   */
+  record ApproveSwap(String swapId, boolean trial, long epoch, RankSet ranks) implements Command {
+    @Override
+    public boolean repeats(Command other) {
+      return mergeWith(other).filter(other::equals).isPresent();
+    }
+
+    @Override
+    public Optional<Command> mergeWith(Command earlier) {
+      return earlier instanceof ApproveSwap approval
+              && approval.swapId.equals(swapId)
+              && approval.trial == trial
+              && approval.epoch == epoch
+          ? Optional.of(new ApproveSwap(swapId, trial, epoch, ranks.union(approval.ranks)))
+          : Optional.empty();
+    }
+  }
 
   record AbortSwap(String swapId, String reason) implements Command {}
 
@@ -78,8 +108,10 @@ public sealed interface Command {
 
   /**
    * Adds the next view to the {@link ViewRecord} with {@code revision}, or replaces a prepared one.
+   * Its voters are the current ones, with {@code promotedIds} and without {@code removedIds}.
    */
-  record PrepareView(long revision, List<Long> voterIds, List<Long> archiveIds)
+  record PrepareView(
+      long revision, List<Long> promotedIds, List<Long> removedIds, List<Long> archiveIds)
       implements Command {}
 
   record CancelView(long revision) implements Command {}

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,14 +97,15 @@ final class DeploymentEditor {
     }
   }
 
-  void approveSwap(Command.ApproveSwap approval) {
+  void approveSwap(Command.ApproveSwap approval, Membership membership) {
     if (swap != null
         && isPending(approval.swapId())
         && swap.isInTrial() == approval.trial()
-        && !swap.approvals().contains(approval.voterId())) {
-      List<Long> approvals = new ArrayList<>(swap.approvals());
-      approvals.add(approval.voterId());
-      swap = new PendingSwap(swap.proposal(), swap.modules(), approvals, swap.trialId());
+        && approval.epoch() == membership.epoch()) {
+      Set<Long> approvals = new LinkedHashSet<>(swap.approvals());
+      approvals.addAll(approval.ranks().selectIds(membership.voters()));
+      swap =
+          new PendingSwap(swap.proposal(), swap.modules(), List.copyOf(approvals), swap.trialId());
     }
   }
 

@@ -46,12 +46,14 @@ final class DurabilityEditor {
     Stream.of(membership.voters(), membership.learners(), state.getArchiveMembers())
         .flatMap(List::stream)
         .forEach(member -> known.put(member.id(), member));
-    if (known.keySet().containsAll(command.voterIds())
-        && known.keySet().containsAll(command.archiveIds())) {
+    Set<Long> voterIds =
+        DurableView.collectIdsAfter(
+            membership.voters(), command.promotedIds(), command.removedIds());
+    if (known.keySet().containsAll(voterIds) && known.keySet().containsAll(command.archiveIds())) {
       List<DurableView> views = new ArrayList<>(state.getBaseViews());
       views.add(
           new DurableView(
-              command.voterIds().stream().map(known::get).toList(),
+              voterIds.stream().map(known::get).toList(),
               command.archiveIds().stream().map(known::get).toList()));
       revise(state, state.established(), membership, views, Optional.of(point));
     }

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.baton.api.Peer;
@@ -17,5 +18,14 @@ public record DurableView(List<Peer> voters, List<Peer> archiveMembers) {
   /** Tells whether more than half of {@code members} are among {@code memberIds}. */
   public static boolean hasMajority(List<Peer> members, Set<Long> memberIds) {
     return 2 * members.stream().filter(it -> memberIds.contains(it.id())).count() > members.size();
+  }
+
+  /** Returns the ids of {@code voters}, with {@code promotedIds} and without {@code removedIds}. */
+  public static Set<Long> collectIdsAfter(
+      List<Peer> voters, List<Long> promotedIds, List<Long> removedIds) {
+    Set<Long> ids = new LinkedHashSet<>(listIds(voters));
+    ids.addAll(promotedIds);
+    removedIds.forEach(ids::remove);
+    return ids;
   }
 }

@@ -56,7 +56,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
           }
         }
         case Command.StartSwap start -> editor.startSwap(start.proposal());
-        case Command.ApproveSwap approval -> editor.approveSwap(approval);
+        case Command.ApproveSwap approval -> editor.approveSwap(approval, current.membership());
         case Command.AbortSwap abort -> editor.abortSwap(abort);
         case Command.ReportFault fault -> editor.rollBack(fault);
       }

@@ -78,6 +78,17 @@ class TransitionTest {
   }
 
   @Test
+  void lateApprovalDoesNotCountForTheVoterThatTookItsRank() {
+    start("a", SwapRequest.Mode.SWAP, NEW_ORDER);
+    Command lateApproval = createApproval("a", false, 2);
+    evict(2);
+
+    apply(lateApproval);
+
+    assertThat(state.deployment().pendingSwap().orElseThrow().approvals()).isEmpty();
+  }
+
+  @Test
   void approvalsAfterAnAbortChangeNothing() {
     start("a", SwapRequest.Mode.SWAP, NEW_ORDER);
     approve("a", false, 1, 2, 3, 4, 5);
@@ -133,7 +144,12 @@ class TransitionTest {
   }
 
   private void approve(String id, boolean trial, long... voterIds) {
-    LongStream.of(voterIds).forEach(voterId -> apply(new Command.ApproveSwap(id, trial, voterId)));
+    LongStream.of(voterIds).forEach(voterId -> apply(createApproval(id, trial, voterId)));
+  }
+
+  private Command createApproval(String id, boolean trial, long voterId) {
+    int rank = DurableView.listIds(state.membership().voters()).indexOf(voterId);
+    return new Command.ApproveSwap(id, trial, state.getEpoch(), RankSet.of(rank));
   }
 
   private void evict(long memberId) {

@@ -1,0 +1,36 @@
+package org.baton.core.state;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.baton.api.Peer;
+
+/** An immutable set of ranks, which takes one bit per member on the wire. */
+public record RankSet(List<Long> words) {
+  public static RankSet of(int rank) {
+    BitSet bits = new BitSet();
+    bits.set(rank);
+    return copyOf(bits);
+  }
+
+  RankSet union(RankSet other) {
+    BitSet bits = toBitSet();
+    bits.or(other.toBitSet());
+    return copyOf(bits);
+  }
+
+  /** Returns the ids of those of {@code voters} whose index is in this set. */
+  List<Long> selectIds(List<Peer> voters) {
+    return toBitSet().get(0, voters.size()).stream()
+        .mapToObj(rank -> voters.get(rank).id())
+        .toList();
+  }
+
+  private static RankSet copyOf(BitSet bits) {
+    return new RankSet(Arrays.stream(bits.toLongArray()).boxed().toList());
+  }
+
+  private BitSet toBitSet() {
+    return BitSet.valueOf(words.stream().mapToLong(Long::longValue).toArray());
+  }
+}
