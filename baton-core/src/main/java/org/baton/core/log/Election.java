@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.core.system.AdaptiveTimeout;
@@ -402,7 +403,9 @@ final class Election {
     if (current.promises.size() + 1 < state.getRoster().getMajority()) {
       return;
     }
-    if (current.round.attempt() > 0 || state.getRoster().getCoordinators().contains(self)) {
+    if (current.round.attempt() > 0
+        || state.getRoster().getCoordinators().contains(self)
+        || hasAllExpectedPromises(current)) {
       grantRound(current);
     } else if (!current.awaitsLatePromises) {
       current.awaitsLatePromises = true;
@@ -412,13 +415,30 @@ final class Election {
     }
   }
 
+  /** No promise is expected of a voter that is demoted, or that the recovery demotes. */
+  private boolean hasAllExpectedPromises(Candidacy current) {
+    Roster roster = replica.get().getRoster();
+    List<Long> demotedIds =
+        current.commands.stream()
+            .flatMap(
+                it ->
+                    it instanceof Command.Recover recovery
+                        ? recovery.demoted().stream()
+                        : Stream.empty())
+            .toList();
+    return streamMissingVoters(current)
+        .filter(roster::isEligible)
+        .allMatch(voter -> demotedIds.contains(voter.id()));
+  }
+
+  private Stream<Peer> streamMissingVoters(Candidacy current) {
+    return replica.get().getRoster().getVoters().stream()
+        .filter(voter -> !voter.equals(self) && !current.promises.containsKey(voter));
+  }
+
   /** Returns the candidacy's commands, whose recovery also demotes each voter without a promise. */
   private List<Command> demoteMissingVoters(Candidacy current) {
-    List<Long> missingIds =
-        replica.get().getRoster().getVoters().stream()
-            .filter(voter -> !voter.equals(self) && !current.promises.containsKey(voter))
-            .map(Peer::id)
-            .toList();
+    List<Long> missingIds = streamMissingVoters(current).map(Peer::id).toList();
     return current.commands.stream()
         .map(it -> it instanceof Command.Recover recovery ? recovery.addDemoted(missingIds) : it)
         .toList();
