@@ -63,7 +63,7 @@ final class Leadership {
     this.health = health;
     this.lagPolicy = lagPolicy;
     this.backlogPolicy = backlogPolicy;
-    this.overloadPolicy = new OverloadPolicy(health, lagPolicy);
+    this.overloadPolicy = new OverloadPolicy(health.getEntries(), lagPolicy);
     this.evictionPolicy = new EvictionPolicy(health, self);
     this.operatorEviction = new OperatorEviction(health);
     this.admission = admission;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.baton.api.Peer;
@@ -28,18 +29,19 @@ final class OverloadPolicy {
   /** A new coordinator is overloaded by its handshakes, and its successor would be too. */
   private static final long MIN_COORDINATOR_NANOS_PER_VOTER = MILLISECONDS.toNanos(30);
 
-  private record Backlog(long memberId, long lagSteps, long unconsumedSlots) {}
+  private record Backlog(Peer member, long lagSteps, long unconsumedSlots) {}
 
-  private final HealthTable health;
+  private final Collection<HealthTable.Entry> entries;
   private final LagPolicy lags;
 
   private List<Peer> coordinators = List.of();
   private long coordinatorsChangedNanos;
   private long lastChangeNanos;
 
-  OverloadPolicy(HealthTable health, LagPolicy lags) {
+  /** {@code entries} is a live view. */
+  OverloadPolicy(Collection<HealthTable.Entry> entries, LagPolicy lags) {
     this.lags = lags;
-    this.health = health;
+    this.entries = entries;
   }
 
   /** Returns nobody if the whole group is overloaded, because no demotion would help then. */
@@ -51,16 +53,13 @@ final class OverloadPolicy {
 
     List<Peer> exempt = listNewCoordinators(roster, nowNanos);
     List<Backlog> backlogs = new ArrayList<>();
-    for (HealthTable.Entry entry : health.getEntries()) {
+    for (HealthTable.Entry entry : entries) {
       Status status = entry.getFreshStatus(nowNanos);
-      if (status != null
-          && status.overloaded()
-          && roster.isEligible(entry.peer)
-          && !exempt.contains(entry.peer)) {
+      if (status != null && status.overloaded() && roster.isEligible(entry.peer)) {
         long lagNanos = Math.max(lags.getLagNanos(status.consumedSlot(), entry.statusNanos), 0);
         backlogs.add(
             new Backlog(
-                entry.peer.id(),
+                entry.peer,
                 lagNanos / LAG_RESOLUTION_NANOS,
                 status.executedSlot() - status.consumedSlot()));
       }
@@ -68,12 +67,13 @@ final class OverloadPolicy {
     int voterCount = roster.getVoters().size();
     int budget = 2 * backlogs.size() > voterCount ? 0 : voterCount / VOTERS_PER_DEMOTION;
     return backlogs.stream()
+        .filter(backlog -> !exempt.contains(backlog.member()))
         .sorted(
             Comparator.comparingLong(Backlog::lagSteps)
                 .thenComparingLong(Backlog::unconsumedSlots)
                 .reversed())
         .limit(Math.clamp(budget - demotedCount, 0, Math.ceilDiv(budget, CHANGES_PER_BUDGET)))
-        .map(Backlog::memberId)
+        .map(backlog -> backlog.member().id())
         .toList();
   }
 

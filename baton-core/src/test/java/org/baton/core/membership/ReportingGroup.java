@@ -31,6 +31,17 @@ final class ReportingGroup {
       long consumedIndex,
       boolean sendsAreQueued,
       long nowNanos) {
+    recordStatus(entry, executedSlot, consumedSlot, consumedIndex, false, sendsAreQueued, nowNanos);
+  }
+
+  static void recordStatus(
+      HealthTable.Entry entry,
+      long executedSlot,
+      long consumedSlot,
+      long consumedIndex,
+      boolean overloaded,
+      boolean sendsAreQueued,
+      long nowNanos) {
     entry.statusNanos = nowNanos;
     entry.consumedNanos = nowNanos;
     entry.status =
@@ -46,7 +57,7 @@ final class ReportingGroup {
             true,
             false,
             false,
-            false,
+            overloaded,
             sendsAreQueued,
             false,
             List.of(),
