@@ -90,6 +90,23 @@ final class LargeGroupTest {
         });
   }
 
+  /** Ranks 0 to 26 start in tiers. Round-robin placement puts every fourth rank on one host. */
+  @Test
+  void removesFirstRanksAndEveryFourthRank() {
+    Scripts.assertPasses(
+        150,
+        cluster -> {
+          List<SimulatedMember> ordinary = Scripts.listOrdinaryByRank(cluster);
+          List<SimulatedMember> targets = new ArrayList<>(cluster.listCoordinators());
+          targets.addAll(ordinary.subList(0, 24));
+          for (int index = ordinary.size() - 1; index >= 24; index -= 4) {
+            targets.add(ordinary.get(index));
+          }
+          targets.forEach(target -> cluster.getFaults().crash(target, true));
+          awaitRemoval(cluster, "removal of " + targets.size() + " members");
+        });
+  }
+
   private static void joinThroughFounder(Cluster cluster) {
     List<SimulatedMember> seeds = cluster.listActive();
     while (cluster.getMembers().size() < MEMBER_COUNT) {
@@ -148,6 +165,7 @@ final class LargeGroupTest {
     long startNanos = cluster.getWorld().getNanos();
     assertThat(cluster.runUntil(condition, timeout)).as("%s within %s", step, timeout).isTrue();
     Duration elapsed = Duration.ofNanos(cluster.getWorld().getNanos() - startNanos);
-    System.out.printf("%d members, %s: %d ms%n", MEMBER_COUNT, step, elapsed.toMillis());
+    System.out.printf(
+        "%d members, %s: %d ms%n", cluster.getMembers().size(), step, elapsed.toMillis());
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.Peer;
@@ -28,6 +29,7 @@ final class RecoveryTrigger {
   private static final long ORPHAN_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long CANDIDATE_NANOS_PER_VOTER = MICROSECONDS.toNanos(250);
   private static final int MAX_TIERED_LINKS = 4096;
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long LAST_RESORT_NANOS = SECONDS.toNanos(3);
 
   /**
@@ -120,9 +122,9 @@ final class RecoveryTrigger {
 
   /**
    * A candidate connects to every member, so their number must grow slowly in a large group. The
-   * first ranks start in tiers of doubling size. The others follow one at a time in bit-reversed
-   * order, which soon leaves any range of failed ranks. Demoted ranks do not count, or each
-   * failover would take longer than the last. See journal/separate-machines.md.
+   * first ranks start in tiers of doubling size. The others follow one at a time. Demoted ranks do
+   * not count in the tiers, or each failover would take longer than the last. See
+   * journal/eviction.md.
    */
   private static long getCandidacyDelayNanos(Roster roster, int rank) {
     int voterCount = roster.getVoters().size();
@@ -132,12 +134,23 @@ final class RecoveryTrigger {
     if (eligibleRank < tieredCount && (rank < tieredCount || roster.isEligible(roster.getSelf()))) {
       return countBits(eligibleRank) * ORPHAN_DELAY_NANOS;
     }
-
-    // Counting down from the last rank makes the first of these candidates far from the tiers.
-    int reversedRank =
-        Integer.reverse(voterCount - 1 - rank) >>> (Integer.SIZE - countBits(voterCount));
     return countBits(tieredCount) * ORPHAN_DELAY_NANOS
-        + reversedRank * getCandidateIntervalNanos(roster);
+        + getCandidateIndex(rank, voterCount) * getCandidateIntervalNanos(roster);
+  }
+
+  /**
+   * Returns the index of {@code rank} in a permutation that descends from the last rank by a fixed
+   * stride, modulo {@code voterCount}. The golden ratio makes it leave any range of failed ranks
+   * within a few steps. A stride coprime to {@code voterCount} does the same for every n-th rank.
+   */
+  static int getCandidateIndex(int rank, int voterCount) {
+    BigInteger modulus = BigInteger.valueOf(voterCount);
+    BigInteger stride = BigInteger.valueOf(Math.round(voterCount / GOLDEN_RATIO));
+    while (!stride.gcd(modulus).equals(BigInteger.ONE)) {
+      stride = stride.subtract(BigInteger.ONE);
+    }
+    return Math.floorMod(
+        (voterCount - 1 - rank) * stride.modInverse(modulus).longValue(), voterCount);
   }
 
   private static long getCandidateIntervalNanos(Roster roster) {

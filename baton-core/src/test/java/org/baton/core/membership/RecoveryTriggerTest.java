@@ -1,0 +1,50 @@
+package org.baton.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** The order in which voters become candidates after the coordinators have failed. */
+class RecoveryTriggerTest {
+  static final int[] VOTER_COUNTS = {65, 100, 210, 400, 512, 997, 1000, 1024, 2310, 4096};
+
+  @ParameterizedTest
+  @FieldSource("VOTER_COUNTS")
+  void assignsEachCandidateIndexOnce(int voterCount) {
+    assertThat(
+            IntStream.range(0, voterCount)
+                .map(rank -> RecoveryTrigger.getCandidateIndex(rank, voterCount))
+                .sorted()
+                .toArray())
+        .isEqualTo(IntStream.range(0, voterCount).toArray());
+  }
+
+  @ParameterizedTest
+  @FieldSource("VOTER_COUNTS")
+  void noContiguousMinorityContainsTheFirstFourCandidates(int voterCount) {
+    int[] ranks = listFirstCandidateRanks(4, voterCount);
+    for (int startRank : ranks) {
+      assertThat(Arrays.stream(ranks).map(rank -> Math.floorMod(rank - startRank, voterCount)))
+          .as("cyclic distances from rank %d", startRank)
+          .anyMatch(distance -> distance >= voterCount / 2);
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("VOTER_COUNTS")
+  void noResidueClassContainsTheFirstFourCandidates(int voterCount) {
+    int[] ranks = listFirstCandidateRanks(4, voterCount);
+    assertThat(IntStream.range(2, voterCount))
+        .noneMatch(
+            modulus -> Arrays.stream(ranks).allMatch(rank -> (rank - ranks[0]) % modulus == 0));
+  }
+
+  private static int[] listFirstCandidateRanks(int candidateCount, int voterCount) {
+    return IntStream.range(0, voterCount)
+        .filter(rank -> RecoveryTrigger.getCandidateIndex(rank, voterCount) < candidateCount)
+        .toArray();
+  }
+}
