@@ -33,6 +33,12 @@ final class RecoveryTrigger {
   private static final long LAST_RESORT_NANOS = SECONDS.toNanos(3);
 
   /**
+   * Candidates allowed beyond the paced rate. Each one halves the probability that a random
+   * minority includes all that start early enough for a removal within 5 s.
+   */
+  private static final int CANDIDATE_BURST_SIZE = 8;
+
+  /**
    * A coordinator's frames count for this long after the last decision or beacon. Only those two
    * show that it can also receive.
    */
@@ -126,7 +132,7 @@ final class RecoveryTrigger {
    * not count in the tiers, or each failover would take longer than the last. See
    * journal/eviction.md.
    */
-  private static long getCandidacyDelayNanos(Roster roster, int rank) {
+  static long getCandidacyDelayNanos(Roster roster, int rank) {
     int voterCount = roster.getVoters().size();
     int tieredCount = Math.max(MAX_TIERED_LINKS / voterCount, 1);
     int eligibleRank =
@@ -134,8 +140,10 @@ final class RecoveryTrigger {
     if (eligibleRank < tieredCount && (rank < tieredCount || roster.isEligible(roster.getSelf()))) {
       return countBits(eligibleRank) * ORPHAN_DELAY_NANOS;
     }
+    int index = getCandidateIndex(rank, voterCount);
+    long pacedNanos = (index - CANDIDATE_BURST_SIZE) * getCandidateIntervalNanos(roster);
     return countBits(tieredCount) * ORPHAN_DELAY_NANOS
-        + getCandidateIndex(rank, voterCount) * getCandidateIntervalNanos(roster);
+        + Math.max(index * ORPHAN_DELAY_NANOS, pacedNanos);
   }
 
   /**

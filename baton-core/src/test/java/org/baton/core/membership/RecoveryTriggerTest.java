@@ -1,10 +1,13 @@
 package org.baton.core.membership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.baton.spi.Roster;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** The order in which voters become candidates after the coordinators have failed. */
@@ -40,6 +43,18 @@ class RecoveryTriggerTest {
     assertThat(IntStream.range(2, voterCount))
         .noneMatch(
             modulus -> Arrays.stream(ranks).allMatch(rank -> (rank - ranks[0]) % modulus == 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1600, 18", "10000, 51"})
+  void limitsCandidateRateAfterABurst(int delayMillis, int expectedCount) {
+    Roster roster = new ReportingGroup(1000).roster;
+
+    assertThat(
+            IntStream.range(0, 1000)
+                .mapToLong(rank -> RecoveryTrigger.getCandidacyDelayNanos(roster, rank)))
+        .filteredOn(delayNanos -> delayNanos <= MILLISECONDS.toNanos(delayMillis))
+        .hasSize(expectedCount);
   }
 
   private static int[] listFirstCandidateRanks(int candidateCount, int voterCount) {
