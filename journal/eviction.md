@@ -131,6 +131,43 @@ The crash of all coordinators without a partition:
 The last row's median rose by about 55 ms, probably from the 20 ms of step 3 in each takeover. Ending that wait once
 every voter that is not demoted has promised should recover it, and was not tried.
 
+## Paced candidates
+
+On 1,000 one-core machines, a stall made hundreds of voters candidates, and their TLS handshakes kept the group down for
+50 s. Now only 4,096 / n ranks start in tiers of doubling size. The others follow one at a time, every 100 ms, or 250 ms
+at 1,000 members. That bounds the connections, and gives up the time bound for some minorities.
+
+| Order of the paced candidates | Outcome |
+| --- | --- |
+| Bit-reversed ranks | It leaves a range of ranks quickly, but its whole first half has one parity |
+| A stride near n / 1.618, coprime to n | It leaves ranges and residue classes within four steps. At 1,000, two unlucky random minorities still took 5.22 and 6.12 s |
+| That stride, and a burst of 8 beyond the paced rate | Chosen. Those two took 4.05 and 4.42 s. The burst changes nothing up to 400 members |
+
+Removal time in seconds, one simulated run per cell. The crashes are silent, and include the coordinators.
+
+| Members | Crashed ranks | Tiers only | Bit-reversed | Stride and burst |
+| --- | --- | --- | --- | --- |
+| 400 | The first 199 | 3.76 | 3.36 | 3.36 |
+| 400 | The first 10, and every fourth | 3.33 | over 12 | 3.44 |
+| 400 | The tiers, and the stride's first 18 | 3.43 | - | 5.16 |
+| 1,000 | The first 3 | 2.72 | 2.72 | 2.72 |
+| 1,000 | The first 499 | 4.18 | 3.55 | 3.55 |
+| 1,000 | The first 4, and every second | 3.32 | 11.12 | 3.42 |
+| 1,000 | Every fourth | 3.27 | over 12 | 3.38 |
+| 1,000 | 499 random: of 1,000 draws, the worst for bit reversal | 3.32 | 5.32 | 3.38 |
+| 1,000 | 499 random: the worst for the stride | 3.29 | 3.62 | 4.42 |
+| 1,000 | The tiers, and the stride's first 16 | 3.25 | - | 5.26 |
+
+The same for one crash, while the coordinators and other voters are isolated, and a bare majority remains. We did not
+trace the runs over 5 s.
+
+| Members | Isolated ranks | Tiers only | Bit-reversed | Stride and burst |
+| --- | --- | --- | --- | --- |
+| 400 | The first 198 | 4.02 | 3.74 | 3.74 |
+| 400 | The first 12, and 186 random | 4.72, 5.05, 4.08 | 5.57, 4.73, 4.60 | 5.11, 5.21, 4.55 |
+| 1,000 | The first 498 | 4.69, 4.34, 4.69 | 5.05, 4.34, 4.35 | 5.74, 4.01, 3.68 |
+| 1,000 | The first 12, and 486 random | 6.02, 6.32, 6.67 | 7.78, 8.69, 9.76 | 5.87, 6.27, 6.15 |
+
 ## Overload
 
 The old rule spared laggards only while most members lagged. In the simulator, ten members of unequal speed under
