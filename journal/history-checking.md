@@ -98,5 +98,7 @@ the two that recorded view 7, which makes them wait for a majority of view 7 too
 | Believe a view that is in the last status of a majority of the announced view | Chosen. |
 
 The committed view replaces the announced one, so a restart by a majority of the old view alone is now a violation,
-which it was not before. `RestartCheckTest` has that case and the minority's commit. A false alarm remains possible
-if only a minority has learned of a correct commit. Archive seeds 1 to 2,500 have none.
+which it was not before. `RestartCheckTest` has that case and the minority's commit. A false alarm remained possible
+if only a minority had learned of a correct commit, and archive seed 11266 later raised it: two of three survivors executed
+an eviction before all crashed. A member now also supports a committed view if its disk listed those voters after its
+crash. That is the protocol's own condition for the commit. A view that nobody committed still justifies nothing.

@@ -4,7 +4,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.baton.api.View;
 import org.baton.checker.history.History;
 
 /** Checks every {@link Invariant}, from the histories and the fault log. */
@@ -20,12 +19,9 @@ public final class Checker {
     return check(timeline, Map.of());
   }
 
-  /**
-   * {@code committedViews} maps a member id to the view in that member's last status, which a crash
-   * may have kept from every application.
-   */
+  /** The keys of {@code finalViews} are member ids. */
   public static Map<Invariant, InvariantResult> check(
-      Timeline timeline, Map<Long, View> committedViews) {
+      Timeline timeline, Map<Long, FinalViews> finalViews) {
     Map<Invariant, Findings> collected = new EnumMap<>(Invariant.class);
     Function<Invariant, Findings> findings =
         key -> collected.computeIfAbsent(key, _ -> new Findings());
@@ -34,7 +30,7 @@ public final class Checker {
     ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     new SwapCheck(timeline, findings.apply(Invariant.SWAP_ATOMICITY)).run();
     new MajorityCheck(timeline, findings.apply(Invariant.MAJORITY_REQUIRED)).run();
-    new RestartCheck(timeline, committedViews, findings).run();
+    new RestartCheck(timeline, finalViews, findings).run();
     new RemovalCheck(timeline, findings.apply(Invariant.CRASH_REMOVAL_WITHIN_5_S)).run();
     new RejoinCheck(timeline, findings.apply(Invariant.REJOIN_AS_NEW_MEMBER)).run();
     new ProgressCheck(timeline, findings.apply(Invariant.NO_DEADLOCK)).run();

@@ -23,15 +23,15 @@ import org.baton.checker.history.HistoryEvent.SwapReported;
 final class RestartCheck {
   private final Timeline timeline;
   private final Generations generations;
-  private final Map<Long, View> committedViews;
+  private final Map<Long, FinalViews> finalViews;
   private final Findings order;
   private final Findings majority;
   private final Findings swaps;
 
   RestartCheck(
-      Timeline timeline, Map<Long, View> committedViews, Function<Invariant, Findings> findings) {
+      Timeline timeline, Map<Long, FinalViews> finalViews, Function<Invariant, Findings> findings) {
     this.timeline = timeline;
-    this.committedViews = committedViews;
+    this.finalViews = finalViews;
     generations = timeline.getGenerations();
     order = findings.apply(Invariant.TOTAL_ORDER);
     majority = findings.apply(Invariant.MAJORITY_REQUIRED);
@@ -90,10 +90,7 @@ final class RestartCheck {
             .min()
             .orElseThrow();
     Optional<View> successor = findCommittedSuccessor(view);
-    Set<Long> voterIds =
-        successor
-            .map(it -> it.members().stream().map(Peer::id).collect(Collectors.toSet()))
-            .orElse(view.memberIds());
+    Set<Long> voterIds = successor.map(RestartCheck::collectIds).orElse(view.memberIds());
     int voterCount = voterIds.size();
     int absentCount = 0;
     for (Incarnation member : timeline.getMembers()) {
@@ -124,15 +121,29 @@ final class RestartCheck {
     }
   }
 
-  /** Returns the later view that a majority of {@code announced} is known to have committed. */
+  /** Returns the last committed view that a majority of {@code announced} has agreed to. */
   private Optional<View> findCommittedSuccessor(GroupView announced) {
-    Map<View, Set<Long>> memberIdsByView =
-        committedViews.keySet().stream()
-            .collect(Collectors.groupingBy(committedViews::get, Collectors.toSet()));
-    return memberIdsByView.entrySet().stream()
-        .filter(e -> e.getKey().id() > announced.id() && announced.isMajority(e.getValue()))
+    return finalViews.values().stream()
+        .map(FinalViews::committed)
+        .filter(
+            view -> view.id() > announced.id() && announced.isMajority(collectSupporterIds(view)))
+        .max(Comparator.comparingLong(View::id));
+  }
+
+  /** Returns the members that have committed {@code view}, or have prepared it on disk. */
+  private Set<Long> collectSupporterIds(View view) {
+    Set<Long> voterIds = collectIds(view);
+    return finalViews.entrySet().stream()
+        .filter(
+            e ->
+                e.getValue().committed().equals(view)
+                    || e.getValue().recordedVoterIds().equals(voterIds))
         .map(Map.Entry::getKey)
-        .findAny();
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<Long> collectIds(View view) {
+    return view.members().stream().map(Peer::id).collect(Collectors.toSet());
   }
 
   /**

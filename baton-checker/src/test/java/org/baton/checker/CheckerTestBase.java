@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.baton.api.View;
 import org.baton.checker.fixture.ScriptedGroup;
 import org.baton.checker.history.MemoryHistorySink;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** Starts each test with five members that have exchanged messages for one second. */
 abstract class CheckerTestBase {
   ScriptedGroup group;
-  final Map<Long, View> committedViews = new HashMap<>();
+  final Map<Long, FinalViews> finalViews = new HashMap<>();
   private final List<MemoryHistorySink> sinks = new ArrayList<>();
   private Map<Invariant, InvariantResult> results;
 
@@ -41,7 +40,7 @@ abstract class CheckerTestBase {
       results =
           Checker.check(
               new Timeline(sinks.stream().map(MemoryHistorySink::readHistory).toList(), faultLog),
-              committedViews);
+              finalViews);
     }
     return results;
   }

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.baton.api.Member;
 import org.baton.api.MessageId;
@@ -56,7 +58,16 @@ class RestartCheckTest extends CheckerTestBase {
   private void commitView(List<ScriptedMember> voters, List<ScriptedMember> members) {
     View view =
         new View(++group.viewId, group.lastIndex, voters.stream().map(Member::getSelf).toList());
-    members.forEach(member -> committedViews.put(member.getSelf().id(), view));
+    members.forEach(
+        member -> finalViews.put(member.getSelf().id(), new FinalViews(view, Set.of())));
+  }
+
+  /** Records {@code voters} on the disks of {@code members}, which have not committed that view. */
+  private void prepareView(List<ScriptedMember> voters, List<ScriptedMember> members) {
+    View current = new View(group.viewId, group.lastIndex, List.of());
+    Set<Long> voterIds = voters.stream().map(it -> it.getSelf().id()).collect(Collectors.toSet());
+    members.forEach(
+        member -> finalViews.put(member.getSelf().id(), new FinalViews(current, voterIds)));
   }
 
   private void losePower() {
@@ -160,6 +171,32 @@ class RestartCheckTest extends CheckerTestBase {
   @Test
   void viewThatOnlyAMinorityCommittedDoesNotJustifyARestart() {
     commitView(group.select(0, 1), group.select(0, 1));
+    losePower();
+    restartFromDisk(2, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
+  void committedViewOnTheDisksOfAMajorityJustifiesARestart() {
+    prepareView(group.select(0, 1, 2), group.select(2));
+    commitView(group.select(0, 1, 2), group.select(0, 1));
+    losePower();
+    restartFromDisk(2, false);
+    assertNoViolation();
+  }
+
+  @Test
+  void viewThatNobodyCommittedDoesNotJustifyARestart() {
+    prepareView(group.select(0, 1, 2), group.select(0, 1, 2));
+    losePower();
+    restartFromDisk(2, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
+  void diskWithOtherVotersDoesNotSupportACommittedView() {
+    prepareView(group.select(0, 1, 2, 3), group.select(2, 3));
+    commitView(group.select(0, 1, 2), group.select(0, 1));
     losePower();
     restartFromDisk(2, false);
     assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");

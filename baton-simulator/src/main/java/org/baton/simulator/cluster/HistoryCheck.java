@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.baton.api.View;
 import org.baton.checker.Checker;
 import org.baton.checker.Fault;
 import org.baton.checker.FaultLog;
+import org.baton.checker.FinalViews;
 import org.baton.checker.Incarnation;
 import org.baton.checker.Invariant;
 import org.baton.checker.InvariantResult;
@@ -54,10 +54,10 @@ final class HistoryCheck {
   }
 
   private Map<Invariant, InvariantResult> runChecker(List<Fault> faults) {
-    Map<Long, View> committedViews =
+    Map<Long, FinalViews> finalViews =
         cluster.getIncarnations().stream()
-            .collect(Collectors.toMap(it -> it.getSelf().id(), it -> it.getStatus().view()));
-    return new EnumMap<>(Checker.check(createTimeline(faults), committedViews));
+            .collect(Collectors.toMap(it -> it.getSelf().id(), SimulatedMember::getFinalViews));
+    return new EnumMap<>(Checker.check(createTimeline(faults), finalViews));
   }
 
   private Timeline createTimeline(List<Fault> faults) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
 import org.baton.api.MemberConfig;
@@ -23,10 +24,14 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.checker.FinalViews;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
+import org.baton.core.archive.MemberRecord;
 import org.baton.core.member.StackMember;
+import org.baton.core.platform.Disk;
+import org.baton.core.state.DurableView;
 import org.baton.simulator.platform.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +47,7 @@ public final class SimulatedMember {
   private final StackMember member;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
   private @Nullable MemberStatus statusAtCrash;
+  private Set<Long> recordedVoterIdsAtCrash = Set.of();
   private long sentSequence;
   private boolean leaving;
 
@@ -156,6 +162,23 @@ public final class SimulatedMember {
     statusAtCrash = member.getStatus();
     process.crash(silent);
     member.close();
+    process.getDisk().ifPresent(disk -> recordedVoterIdsAtCrash = readVoterIds(disk));
+  }
+
+  FinalViews getFinalViews() {
+    return new FinalViews(getStatus().view(), recordedVoterIdsAtCrash);
+  }
+
+  /** Returns the voters of the last view on {@code disk}, or none if its record is unreadable. */
+  private static Set<Long> readVoterIds(Disk disk) {
+    try {
+      return MemberRecord.read(disk)
+          .filter(it -> !it.view().views().isEmpty())
+          .map(it -> Set.copyOf(DurableView.listIds(it.view().views().getLast().voters())))
+          .orElse(Set.of());
+    } catch (IOException e) {
+      return Set.of();
+    }
   }
 
   /** Describes what the member is still waiting for. */
