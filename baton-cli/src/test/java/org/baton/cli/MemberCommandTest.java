@@ -2,11 +2,19 @@ package org.baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(120)
@@ -15,23 +23,11 @@ class MemberCommandTest {
   private static final String MEMORY_ONLY = "--memory-only";
   private static final String NO_SECURITY = "--disable-security";
 
+  @TempDir private Path temporaryDirectory;
+
   @Test
   void runsWithoutSecurityAndExitsWithZeroOnSigterm() throws Exception {
-    var builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "@" + System.getProperty("baton.home") + "/bin/jvm.options",
-            BatonCommand.class.getName(),
-            "member",
-            "--found",
-            "--module=swim",
-            "--json",
-            BIND,
-            MEMORY_ONLY,
-            NO_SECURITY);
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    builder.environment().put("BATON_GROUP", "orders");
-    Process founder = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    Process founder = startFounder("--module=swim", "--json");
     try {
       String address =
           JsonMapper.shared().readTree(founder.inputReader().readLine()).get("address").asString();
@@ -45,6 +41,31 @@ class MemberCommandTest {
 
       founder.destroy();
       assertThat(founder.waitFor()).isZero();
+    } finally {
+      founder.destroyForcibly();
+    }
+  }
+
+  @Test
+  void isLiveDuringTheWarmUpWhichSigtermEndsCleanly() throws Exception {
+    int port;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    Process founder = startFounder("--warm-up", "--http-bind=" + port);
+    try {
+      while (!hasWarmUpDirectory()) {
+        assertThat(founder.waitFor(Duration.ofMillis(10))).as("has exited").isFalse();
+      }
+      var probe =
+          (HttpURLConnection)
+              URI.create("http://127.0.0.1:" + port + "/livez").toURL().openConnection();
+      assertThat(probe.getResponseCode()).isEqualTo(200);
+
+      founder.destroy();
+
+      assertThat(founder.waitFor()).isZero();
+      assertThat(hasWarmUpDirectory()).isFalse();
     } finally {
       founder.destroyForcibly();
     }
@@ -70,6 +91,30 @@ class MemberCommandTest {
             CommandResult.execute(List.of("member", BIND, MEMORY_ONLY, "--found", "--group=orders"))
                 .errors())
         .contains("--credentials", NO_SECURITY);
+  }
+
+  private Process startFounder(String... options) throws IOException {
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + System.getProperty("baton.home") + "/bin/jvm.options",
+            "-Djava.io.tmpdir=" + temporaryDirectory,
+            BatonCommand.class.getName(),
+            "member",
+            "--found",
+            BIND,
+            MEMORY_ONLY,
+            NO_SECURITY);
+    builder.command().addAll(List.of(options));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("BATON_GROUP", "orders");
+    return builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+  }
+
+  private boolean hasWarmUpDirectory() throws IOException {
+    try (var paths = Files.newDirectoryStream(temporaryDirectory, "baton-warm-up*")) {
+      return paths.iterator().hasNext();
+    }
   }
 
   private static CommandResult run(int expectedExitCode, String... arguments) {

@@ -2,14 +2,17 @@ package org.baton.cli.daemon;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.baton.api.Application;
@@ -42,11 +45,26 @@ public final class MemberDaemon implements AutoCloseable {
     this.joinListener = joinListener;
   }
 
-  /** Calls {@link Baton#warmUp} with the daemon's own application. */
-  public static void warmUp(MemberConfig config) throws IOException, InterruptedException {
+  /** Runs {@link Baton#warmUp} with the daemon's own application, unless a stop interrupts it. */
+  public void warmUp() throws InterruptedException {
     LOGGER.info("Warming up in a private group, whose members are named warm-up-N");
-    Baton.warmUp(
-        config, EmptyApplication::new, () -> ByteBuffer.allocate(SyntheticLoad.PAYLOAD_BYTES));
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> result =
+          executor.submit(
+              () -> {
+                Baton.warmUp(
+                    initialConfig,
+                    EmptyApplication::new,
+                    () -> ByteBuffer.allocate(SyntheticLoad.PAYLOAD_BYTES));
+                return null;
+              });
+      var _ = stopRequested.thenRun(() -> result.cancel(true));
+      result.get();
+    } catch (CancellationException e) {
+      LOGGER.info("Stopping during the warm-up");
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the warm-up failed: " + e.getCause(), e);
+    }
   }
 
   /** Adds a service before {@link #run}. The daemon closes it. */

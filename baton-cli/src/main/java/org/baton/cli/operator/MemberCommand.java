@@ -97,13 +97,10 @@ public final class MemberCommand implements Callable<Integer> {
       printSettings();
       return ExitCode.OK;
     }
-    if (warmsUp) {
-      MemberDaemon.warmUp(config);
-    }
     return runDaemon(config);
   }
 
-  private int runDaemon(MemberConfig config) throws IOException {
+  private int runDaemon(MemberConfig config) throws IOException, InterruptedException {
     var daemon = new MemberDaemon(config, rate, leaveTimeout, this::printJoined);
     var exitCode = new CompletableFuture<Integer>();
     // Without halt, the JVM would report a graceful stop as exit code 143.
@@ -120,6 +117,9 @@ public final class MemberCommand implements Callable<Integer> {
     try (daemon) {
       for (DaemonService.Factory factory : listServiceFactories()) {
         factory.start(config).ifPresent(daemon::addService);
+      }
+      if (warmsUp) {
+        daemon.warmUp();
       }
       Optional<String> failure = daemon.run(options.isFounder());
       failure.ifPresent(console::printError);
