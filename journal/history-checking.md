@@ -101,4 +101,5 @@ The committed view replaces the announced one, so a restart by a majority of the
 which it was not before. `RestartCheckTest` has that case and the minority's commit. A false alarm remained possible
 if only a minority had learned of a correct commit, and archive seed 11266 later raised it: two of three survivors executed
 an eviction before all crashed. A member now also supports a committed view if its disk listed those voters after its
-crash. That is the protocol's own condition for the commit. A view that nobody committed still justifies nothing.
+crash. A model-labelled review wrote three faulty histories that this rule alone excused. So the supporters must also be a
+majority of the new view, and a participant of the restart must have committed it.

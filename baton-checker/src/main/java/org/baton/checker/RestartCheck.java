@@ -89,17 +89,22 @@ final class RestartCheck {
             .mapToLong(member -> member.getHistory().getStartNanos())
             .min()
             .orElseThrow();
-    Optional<View> successor = findCommittedSuccessor(view);
+    // A voter can have taken part if it had been started again, or had never been killed.
+    List<Incarnation> absentMembers =
+        timeline.getMembers().stream()
+            .filter(member -> member.getKillNanos() <= firstStartNanos)
+            .filter(
+                member ->
+                    timeline
+                        .findMemberAt(member.getMemberIndex(), restart.timeNanos())
+                        .equals(Optional.of(member)))
+            .toList();
+    Optional<View> successor = findCommittedSuccessor(view, absentMembers);
     Set<Long> voterIds = successor.map(RestartCheck::collectIds).orElse(view.memberIds());
     int voterCount = voterIds.size();
     int absentCount = 0;
     for (Incarnation member : timeline.getMembers()) {
-      // A voter can have taken part if it had been started again, or had never been killed.
-      boolean isAbsent =
-          member.getKillNanos() <= firstStartNanos
-              && timeline
-                  .findMemberAt(member.getMemberIndex(), restart.timeNanos())
-                  .equals(Optional.of(member));
+      boolean isAbsent = absentMembers.contains(member);
       if (isAbsent && voterIds.contains(member.getId())) {
         absentCount++;
       } else if (!isAbsent && successor.isEmpty() && isJoinerAfter(member, view)) {
@@ -121,13 +126,22 @@ final class RestartCheck {
     }
   }
 
-  /** Returns the last committed view that a majority of {@code announced} has agreed to. */
-  private Optional<View> findCommittedSuccessor(GroupView announced) {
-    return finalViews.values().stream()
-        .map(FinalViews::committed)
-        .filter(
-            view -> view.id() > announced.id() && announced.isMajority(collectSupporterIds(view)))
+  /** Returns the last view that a participant of the restart knows to be rightly committed. */
+  private Optional<View> findCommittedSuccessor(
+      GroupView announced, List<Incarnation> absentMembers) {
+    return finalViews.entrySet().stream()
+        .filter(e -> absentMembers.stream().noneMatch(member -> member.getId() == e.getKey()))
+        .map(e -> e.getValue().committed())
+        .filter(view -> view.id() > announced.id() && hasBothMajorities(announced, view))
         .max(Comparator.comparingLong(View::id));
+  }
+
+  private boolean hasBothMajorities(GroupView announced, View successor) {
+    Set<Long> supporterIds = collectSupporterIds(successor);
+    long supportingVoterCount =
+        collectIds(successor).stream().filter(supporterIds::contains).count();
+    return announced.isMajority(supporterIds)
+        && 2 * supportingVoterCount > successor.members().size();
   }
 
   /** Returns the members that have committed {@code view}, or have prepared it on disk. */

@@ -203,6 +203,24 @@ class RestartCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void viewThatOnlyAnAbsentMemberCommittedDoesNotJustifyARestart() {
+    prepareView(group.select(0, 1, 2), group.select(0, 1));
+    commitView(group.select(0, 1, 2), group.select(2));
+    losePower();
+    restartFromDisk(2, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
+  void viewThatAMinorityOfItsOwnVotersRecordedDoesNotJustifyARestart() {
+    prepareView(group.select(0, 1, 2), group.select(3, 4));
+    commitView(group.select(0, 1, 2), group.select(0));
+    losePower();
+    restartFromDisk(2, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
   void joinerThatWasNeverPromotedDoesNotCountTowardsTheRestartMajority() {
     for (int memberIndex = 5; memberIndex <= 6; memberIndex++) {
       group.restore(group.startMember(memberIndex), group.lastIndex);
