@@ -85,6 +85,20 @@ hop of a block pays that wait. 32 members at 300,000 messages/s, on a machine wi
 | None | 32, 39, 27, 31 |
 | Priority for the protocol thread | 31, 29 |
 | [Slots at least 3.2 ms apart](order-overlay.md) | 43, 31 |
-| Both (chosen) | 18, 22, 28 |
+| Both | 18, 22, 28 |
 
-Neither change gains anything by itself.
+We concluded that neither change gains anything by itself, from one payload. The next comparison with the baseline used
+FIX, and its p99 had risen from 25 ms to between 621 and 747 ms. The spikes ended after about 20 s, and the time to acceptance stayed
+low, so callbacks were waiting for a core. These runs lasted 24 s and were alternated, except for the first row's FIX runs,
+which were full runs of `baseline_32.json`:
+
+| Nice value of callbacks, and of compilers | p99 with FIX, ms | p99 with incompressible payloads, ms |
+| --- | --- | --- |
+| 7, 7 | 394, 267 | 34, 36, 60 |
+| 7, 19 | 359, 275 | |
+| 3, 12 | 24, 30 | |
+| 0, 0 | 15, 23 | |
+| 0, 7 (chosen) | 14, 32 | 36, 39, 52 |
+
+Our guess was that callbacks competed with the compilers, but the second row refutes it. Callbacks now have the lower
+priority only above two members per core. The compilers' lower priority shows no gain in these runs.

@@ -62,7 +62,7 @@ final class RuntimePlatform implements Platform {
     this.moduleLoader = moduleLoader;
     this.protocolLoop = loop;
     random = new SplittableRandom(self.id());
-    // Other members wait for the protocol thread. See bin/shared-cores.options.
+    // Other members wait for the protocol thread. See bin/crowded.options.
     ThreadFactory deliveryThreads =
         createThreadBuilder("delivery", self)
             .priority(Thread.NORM_PRIORITY - 1)
