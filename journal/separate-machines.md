@@ -57,14 +57,15 @@ writer whose lane has stopped, and waits ten times as long while the lane advanc
 
 ## The 5 s bound under overload
 
-No run on separate machines has reordered, doubled or corrupted a message. The promise that broke, three times and for three
+No run on separate machines has reordered, doubled or corrupted a message. The promise that broke, four times and for four
 reasons, was the removal of a crashed member within 5 s.
 
 | Run | Late members | Cause | Change |
 | --- | --- | --- | --- |
 | The one above: 400, the leader killed in mid-swap under `grid` | At least 3, at 5.2 to 5.8 s | The view queued behind the applications' backlogs | [Pacing](backlog-control.md#pacing-senders) |
 | 400, after a burst of 600,000/s. Two machines had lost links in the test network | 2 of 398, at 5.04 and 5.80 s | Repairs filled the coordinators' links | [A repair budget and a smaller window](backlog-control.md#a-saturated-network) |
-| 1,000, first run | All, at about 50 s | An election storm | See below |
+| 1,000, first run | All, at about 50 s | An election storm | [Paced candidates](#1000-machines) |
+| 1,000, second run | 1, at 5.53 s | Probably large slots | [Small commands](#slots-that-list-every-member) |
 
 Random simulation had found none of them. It charges nothing for computation or for a handshake, and its loads are
 light.
@@ -108,10 +109,36 @@ tell which of the two differences helped.
 | 50 crashes at once | Removed in 4.2 to 4.9 s |
 | Other invariants | Held, with no unexpected eviction |
 
+## Slots that list every member
+
+In that run the new leader committed the eviction after 4.2 s of silence, against 2.3 s at 400. We first blamed the grid's
+latency, and planned to prepare the view before the eviction was due. The simulator refuted that: with 1 Gbit/s links and
+`grid`, 1,000 members removed a leader in 2.4 s. With slower links it showed the same delay as the real run, and a count of
+bytes by message type showed why.
+
+Each voter's approval of a swap was a command of its own, and `PrepareView` listed every voter. A recovery sends the
+undecided slots from one member to all, and so does a proposer that bypasses late relays. That is quadratic: 8 MB for one
+prepared view at 1,000 members, and several times that for the approvals. The sender's pings queued behind it, so it was
+demoted, and its successor sent the same slots again.
+
+The proposer now merges approvals into one bit per rank, and `PrepareView` lists only the difference. Seconds until the last
+member has the view, simulated with an archive and `grid`; the steps are cumulative:
+
+| Members, links, runs | Crash | Before | Merged approvals | And the smaller view |
+| --- | --- | --- | --- | --- |
+| 400, 5 MB/s, 8 runs | The leader, in mid-swap | 2.4 to 2.5, 4.35 and 5.5 | 2.4 to 2.45 | 2.4 to 2.45 |
+| | Then 20 members | 2.35 to 2.45, and 3.6 | 2.3 to 2.4 | 2.3 to 2.4 |
+| 1,000, 25 MB/s, 2 runs | The leader, in mid-swap | 4.05, 5.5 | Not run | 2.45, 2.4 |
+| | Then 50 members | 5.45, 4.0 | Not run | 2.15, 2.2 |
+
+The smaller view shows no gain by itself at 400. On 400 real machines with both changes (366e7e1), every invariant held, and
+the leader was removed in 2.7 s while the group was overloaded. [Performance](../docs/performance.md) has that run.
+
 ## What is still wrong
 
-- That late member breaks a promise. The leader's successor committed the eviction after 4.2 s of silence, against 2.3 s at
-  400. We suspect the wait between `PrepareView` and `CommitView`, which includes the execution of earlier slots, and so
-  the grid's latency. We have no result of the relay or of saturation at this size.
+- No run on 1,000 real machines has held every invariant, because none has followed those changes. We also have no result
+  of the relay or of saturation at that size.
+- `grid` has almost no capacity to spare at 300,000/s on 400 machines. In the last run, the backlog of the burst was still
+  growing older at the end.
 - The first seconds of every run have a median of 0.3 to 0.5 s. We suspect the load generator's cold code and the send
   window's slow start.
