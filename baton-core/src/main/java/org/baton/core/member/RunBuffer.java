@@ -1,7 +1,11 @@
 package org.baton.core.member;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.TreeSet;
 import org.baton.core.block.SealedRun;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +16,18 @@ import org.jspecify.annotations.Nullable;
 final class RunBuffer {
   private static final int CHUNK_BYTES = SealedRun.MAX_BYTES;
   private static final int MAX_FREE_CHUNK_COUNT = 64;
+  private static final long TRIM_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   /** The messages from {@code head} to the position of {@code bytes} are in no run yet. */
   private static final class Chunk {
+    final long id;
     final ByteBuffer bytes;
     int head;
     int untakenCount;
     int runCount;
 
-    Chunk(int capacity) {
+    Chunk(long id, int capacity) {
+      this.id = id;
       bytes = ByteBuffer.allocate(capacity);
     }
 
@@ -57,9 +64,18 @@ final class RunBuffer {
   /** The chunks that have untaken messages, in order. The last one may have none. */
   private final ArrayDeque<Chunk> openChunks = new ArrayDeque<>();
 
-  private final ArrayDeque<Chunk> freeChunks = new ArrayDeque<>();
+  /** The oldest is reused first and dropped last, so that dropped chunks are rarely tenured. */
+  private final TreeSet<Chunk> freeChunks = new TreeSet<>(Comparator.comparingLong(it -> it.id));
+
   private final ArrayDeque<TakenRun> takenRuns = new ArrayDeque<>();
   private long takenSequence;
+  private long allocatedChunkCount;
+  private long lastTrimNanos;
+  private int minFreeCountSinceTrim;
+
+  RunBuffer(long nowNanos) {
+    lastTrimNanos = nowNanos;
+  }
 
   void appendMessage(ByteBuffer payload) {
     int length = payload.remaining();
@@ -79,8 +95,9 @@ final class RunBuffer {
     }
     Chunk next =
         byteCount > CHUNK_BYTES || freeChunks.isEmpty()
-            ? new Chunk(Math.max(byteCount, CHUNK_BYTES))
-            : freeChunks.removeLast();
+            ? new Chunk(allocatedChunkCount++, Math.max(byteCount, CHUNK_BYTES))
+            : freeChunks.removeFirst();
+    minFreeCountSinceTrim = Math.min(minFreeCountSinceTrim, freeChunks.size());
     if (last != null && last.getUntakenBytes() + byteCount <= next.bytes.capacity()) {
       // The untaken messages move along, or they would become a short run of their own.
       next.bytes.put(last.bytes.array(), last.head, last.getUntakenBytes());
@@ -125,6 +142,21 @@ final class RunBuffer {
     return byteCount;
   }
 
+  /** Drops the chunks that a whole interval did not need. See journal/memory-over-many-swaps.md. */
+  void trimFreeChunks(long nowNanos) {
+    if (nowNanos - lastTrimNanos >= TRIM_INTERVAL_NANOS) {
+      lastTrimNanos = nowNanos;
+      for (int count = 0; count < minFreeCountSinceTrim; count++) {
+        freeChunks.pollLast();
+      }
+      minFreeCountSinceTrim = freeChunks.size();
+    }
+  }
+
+  long getAllocatedChunkCount() {
+    return allocatedChunkCount;
+  }
+
   void discardAll() {
     openChunks.clear();
     freeChunks.clear();
@@ -139,7 +171,7 @@ final class RunBuffer {
         && freeChunks.size() < MAX_FREE_CHUNK_COUNT) {
       chunk.bytes.clear();
       chunk.head = 0;
-      freeChunks.addLast(chunk);
+      freeChunks.add(chunk);
     }
   }
 }

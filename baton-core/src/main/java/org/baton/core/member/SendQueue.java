@@ -28,7 +28,7 @@ final class SendQueue {
   private final Executor resultExecutor;
   private final Runnable wakeConsumer;
   private final QueueDelayLimit delay;
-  private final RunBuffer runs = new RunBuffer();
+  private final RunBuffer runs;
   private final ArrayDeque<PendingResult> pendingResults = new ArrayDeque<>();
   private final long[] refusalCounts = new long[Refusal.values().length];
 
@@ -50,6 +50,7 @@ final class SendQueue {
     this.senderId = senderId;
     this.capacityBytes = capacityBytes;
     this.clock = clock;
+    this.runs = new RunBuffer(clock.getAsLong());
     this.delay = new QueueDelayLimit(clock);
     this.resultExecutor = resultExecutor;
     this.wakeConsumer = wakeConsumer;
@@ -136,6 +137,7 @@ final class SendQueue {
   synchronized void acceptUpTo(long sequence) {
     acceptedSequence = Math.max(acceptedSequence, sequence);
     unacceptedBytes -= runs.releaseRuns(sequence);
+    runs.trimFreeChunks(clock.getAsLong());
     delay.recordAccepted(acceptedSequence);
     completeResults(sequence, SendResult.Accepted::new);
     notifyAll();
