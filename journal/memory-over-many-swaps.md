@@ -20,6 +20,8 @@ Growth of the worst member. Other work shared the machine in every run.
 | Compressed blocks, [archived without a copy](archive-acceptance.md); no signature inside jars | -3.2% | -1.3% | 4.7% | +2 | 3 |
 | `Baton.warmUp`, the options below, and shorter idle timeouts of threads | -0.5% | 6.1% | 3.7% | +1 | 0 |
 | Gradual deletion of segments, and other changes | 5.2% | 4.7% | 3.7% | +1 | 0 |
+| Later work on speed, including reused chunks for senders | 16.4% | 4.5% | 3.6% | +1 | 3 |
+| [Trimming those chunks](#a-senders-chunks) | 5.1% | 3.2% | 3.6% | +2 | 0 |
 
 The sixth run proves little. At a load average of 120 it refused some sends, and its first sample
 included a backlog. Three more runs gave each member other options; they are summarized below.
@@ -54,6 +56,15 @@ Members of one run had different options, so each comparison had the same load.
 **An AOT cache makes the metaspace limit harder.** It moves 24 MB of class metadata out of the
 baseline, so the same 1.4 MB of profiles were 17%. This scenario runs without one, as `baton member`
 does. Conversely, `Baton.warmUp` raised the baselines, by about 5 MB of heap and 3 MB of metaspace.
+
+## A sender's chunks
+
+In the ninth run, live heaps rose in steps of 1 to 3 MB, at a different time on each member, and ended between 19 and 24 MB.
+A sender's pool kept up to 8 MB of chunks, so it recorded the largest backlog that the member had ever had. Every 250 ms, the
+pool now drops the chunks that stayed free throughout. All twelve heaps then ended at 19 MB.
+
+It reuses its oldest chunks and drops the newest. We expect the opposite order to fill the old generation with dropped
+chunks, but did not measure that.
 
 ## A thread-local variable
 
