@@ -61,6 +61,11 @@ second series above.
 **Every run misses the p99 and the three limits on what a swap adds.** No member was evicted. The members
 use about 27 of the 32 cores, which leaves little for steal time.
 
+The last run of bc485a9 had almost no steal time, so we suspected a regression. An alternated series
+without swaps showed none: `baton benchmark --members 32 --archive-members 0 --senders zipf --rate 300000
+--duration 12` had a p99 of 4,077, 142 and 87 ms on 366e7e1, and of 102, 87 and 57 ms on bc485a9. Steal
+time was 50, 6 and 0 against 15, 4 and 0 CPU-s.
+
 ## Against the peers and the relay
 
 Commit cfe345a, incompressible payloads of 782 B on average, uniform senders, three rounds in one series.
