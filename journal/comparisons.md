@@ -114,6 +114,15 @@ The first round included the other peers:
 | 8 members | 611 (26 ms) | 398 (46 ms) | 331 (29 ms) |
 | 32 members | 115 (445 ms) | 116 (998 ms) | 112 (99 ms) |
 
+One more round, on bc485a9, in thousands of messages/s. The peer's rate was still rising in its last phase at
+every size, and it had 83 CPU-s of steal time at 8 members, so the ratios favor Baton.
+
+| Members | Relay | Peer | Baton, plain | Times the peer | Baton, default |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 1,990 | 549 | 872 | 1.59 | 407 |
+| 32 | 932 | 150 | 457 | 3.05 | 291 |
+| 100 | 302 | 43 | 110 | 2.54 | 52 |
+
 ## Shared memory by itself
 
 d70509e against its parent, alternated: `baton benchmark --members 32 --members-per-host 8
