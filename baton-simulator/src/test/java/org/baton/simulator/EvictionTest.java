@@ -22,7 +22,6 @@ import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,47 +95,6 @@ final class EvictionTest {
                   cluster, ordinary.getFirst(), modules, Duration.ofSeconds(7));
             });
     assertThat(outcome.totals().get("swaps", "completed")).isGreaterThan(modules.size());
-  }
-
-  /** The checker demands the removal of each crashed member within 5 s. */
-  @ParameterizedTest
-  @CsvSource({"1, 450", "2, 700", "3, 1300", "3, 1900"})
-  void removesSilentCrashesWithin5SecondsDuringRepeatedFailovers(
-      int coordinatorCount, int intervalMillis) {
-    Scripts.assertPasses(
-        30,
-        cluster -> {
-          cluster.forbidEvictions();
-          cluster.getFaults().crash(Scripts.listOrdinary(cluster).getLast(), true);
-          for (int millis = intervalMillis; millis < 4200; millis += intervalMillis) {
-            cluster.runFor(Duration.ofMillis(intervalMillis));
-            cluster.listCoordinators().stream()
-                .limit(coordinatorCount)
-                .forEach(coordinator -> cluster.getFaults().crash(coordinator, true));
-          }
-        });
-  }
-
-  /** The first survivor has rank 16. It waits 0.8 s, and would wait 1.1 s if all ranks counted. */
-  @Test
-  void demotedRanksDoNotDelayATakeover() {
-    Scripts.assertPasses(
-        36,
-        cluster -> {
-          cluster.forbidEvictions();
-          List<SimulatedMember> demoted = Scripts.listOrdinaryByRank(cluster).subList(0, 13);
-          demoted.forEach(it -> cluster.getFaults().crash(it, true));
-          Scripts.awaitCondition(
-              cluster,
-              () ->
-                  Scripts.getLeader(cluster).getStatus().roles().demoted().size() == demoted.size(),
-              Duration.ofSeconds(2));
-
-          cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
-
-          Scripts.awaitCondition(
-              cluster, () -> !cluster.listCoordinators().isEmpty(), Duration.ofSeconds(1));
-        });
   }
 
   /**

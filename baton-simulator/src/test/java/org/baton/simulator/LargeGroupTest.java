@@ -4,14 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
@@ -20,8 +15,6 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.platform.SimulatedNetwork;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,53 +50,6 @@ final class LargeGroupTest {
           }
           crashLeaderDuringSwap(cluster, leaderCrashMilestone);
           crashFivePercent(cluster);
-        });
-  }
-
-  /** No candidate's message arrives in time to postpone another, as when handshakes are slow. */
-  @Test
-  void fewVotersConnectToEveryoneDuringAStall() {
-    int memberCount = 150;
-    Scripts.assertPasses(
-        memberCount,
-        cluster -> {
-          SimulatedNetwork network = cluster.getWorld().getNetwork();
-          Map<Integer, Set<String>> addressesBySource = new HashMap<>();
-          network.setInterceptor(
-              frame -> {
-                addressesBySource
-                    .computeIfAbsent(frame.source().getNodeIndex(), _ -> new HashSet<>())
-                    .add(frame.destination().address());
-                return frame;
-              });
-
-          cluster.getFaults().breakLinks(1, 0, Duration.ofSeconds(3));
-          cluster.runFor(Duration.ofMillis(2900));
-          network.setInterceptor(UnaryOperator.identity());
-
-          assertThat(
-                  addressesBySource.values().stream()
-                      .filter(it -> it.size() > memberCount / 2)
-                      .count())
-              .as("members that addressed a majority")
-              .isBetween(4L, memberCount / 3L);
-        });
-  }
-
-  /** Ranks 0 to 26 start in tiers. Round-robin placement puts every fourth rank on one host. */
-  @Test
-  void removesFirstRanksAndEveryFourthRank() {
-    Scripts.assertPasses(
-        150,
-        cluster -> {
-          List<SimulatedMember> ordinary = Scripts.listOrdinaryByRank(cluster);
-          List<SimulatedMember> targets = new ArrayList<>(cluster.listCoordinators());
-          targets.addAll(ordinary.subList(0, 24));
-          for (int index = ordinary.size() - 1; index >= 24; index -= 4) {
-            targets.add(ordinary.get(index));
-          }
-          targets.forEach(target -> cluster.getFaults().crash(target, true));
-          awaitRemoval(cluster, "removal of " + targets.size() + " members");
         });
   }
 

@@ -2,11 +2,9 @@ package org.baton.core.membership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.platform.Platform;
 import org.baton.spi.ModuleContext;
@@ -23,88 +21,94 @@ import org.baton.spi.service.Transport;
  * Otherwise two pauses could be mistaken for one silence. See journal/eviction.md.
  */
 final class InheritedSilences {
-  /** The lowest ranks take over when all coordinators have failed, so only they ping. */
+  /** The lowest eligible ranks take over when all coordinators fail, so only they ping. */
   private static final int MAX_WATCHER_COUNT = 16;
 
   /** Each ping may open a connection. */
   private static final int MAX_WATCHED_COUNT = 16;
-
-  /** Covers a takeover. A longer stall is a partition, after which members need time to connect. */
-  private static final long MAX_WATCH_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final long TOLERATED_PAUSE_NANOS = MILLISECONDS.toNanos(1000);
 
   private final Clock clock;
   private final Platform platform;
   private final Transport transport;
-  private final Channel<HealthMessage> channel;
-  private final Set<Peer> watched = new LinkedHashSet<>();
+  private final SilenceWatcher watcher;
   private Map<Long, Long> silenceMillis = Map.of();
   private long checkpointNanos;
   private long checkpointPlatformNanos;
-  private long watchStartNanos;
 
   InheritedSilences(ModuleContext context, Platform platform, Channel<HealthMessage> channel) {
     this.clock = context.require(Clock.SERVICE);
     this.platform = platform;
     this.transport = context.require(Transport.SERVICE);
-    this.channel = channel;
+    this.watcher = new SilenceWatcher(context, platform, channel);
   }
 
   void recordCheckpoint(Map<Long, Long> newSilenceMillis) {
     silenceMillis = newSilenceMillis;
     checkpointNanos = clock.getNanos();
     checkpointPlatformNanos = platform.nanoTime();
+    watcher.recordDecision();
+  }
+
+  void onRosterChanged(Roster roster) {
+    watcher.recordDecision();
+    watcher.updateMembers(roster);
   }
 
   boolean contains(long memberId) {
     return silenceMillis.containsKey(memberId);
   }
 
-  /** Pings the coordinators and the silent members while no coordinator is heard. */
+  /** Watches the coordinators and the silent members once no coordinator is heard. */
   void watchIfOrphaned(Roster roster) {
-    long stalledBeforeNanos = clock.getNanos() - StatusReporter.STALL_NANOS;
-    if (checkpointNanos > stalledBeforeNanos
-        || isExpired()
-        || roster.getRank(roster.getSelf().id()) >= MAX_WATCHER_COUNT
-        || roster.getCoordinators().stream()
-            .anyMatch(peer -> transport.getLastHeardNanos(peer) > stalledBeforeNanos)) {
-      stopWatching();
-      return;
+    if (isOrphaned(roster) && isWatcher(roster)) {
+      Stream<Peer> silentMembers =
+          silenceMillis.entrySet().stream()
+              .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+              .map(silence -> roster.findMember(silence.getKey()))
+              .filter(Objects::nonNull)
+              .limit(MAX_WATCHED_COUNT);
+      Stream.concat(roster.getCoordinators().stream(), silentMembers)
+          .forEach(member -> watcher.addWatch(member, getListedNanos(member)));
     }
-    if (watched.isEmpty()) {
-      watchStartNanos = clock.getNanos();
-      watched.addAll(roster.getCoordinators());
-      silenceMillis.entrySet().stream()
-          .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
-          .map(silence -> roster.findMember(silence.getKey()))
-          .filter(Objects::nonNull)
-          .limit(MAX_WATCHED_COUNT)
-          .forEach(watched::add);
-    }
-    channel.send(List.copyOf(watched), new HealthMessage.Ping());
-  }
-
-  void stopWatching() {
-    watched.clear();
+    watcher.sendPings();
   }
 
   /** Returns how long {@code member} has been silent by now, or 0 if this member has heard it. */
   long getNanos(Peer member) {
-    if (!(contains(member.id()) || watched.contains(member)) || isExpired()) {
+    long listedNanos = getListedNanos(member);
+    if (listedNanos >= HealthTable.CONTACT_NANOS) {
+      listedNanos += platform.nanoTime() - checkpointPlatformNanos;
+    }
+    return Math.max(listedNanos, watcher.getSilenceNanos(member));
+  }
+
+  private boolean isOrphaned(Roster roster) {
+    long stalledBeforeNanos = clock.getNanos() - StatusReporter.STALL_NANOS;
+    return checkpointNanos <= stalledBeforeNanos
+        && roster.getCoordinators().stream()
+            .allMatch(peer -> transport.getLastHeardNanos(peer) <= stalledBeforeNanos);
+  }
+
+  private static boolean isWatcher(Roster roster) {
+    return roster.getVoters().stream()
+            .limit(roster.getRank(roster.getSelf().id()))
+            .filter(roster::isEligible)
+            .count()
+        < MAX_WATCHER_COUNT;
+  }
+
+  /** Returns the silence in the last checkpoint, as far as this member cannot refute it. */
+  private long getListedNanos(Peer member) {
+    if (!contains(member.id()) || isExpired()) {
       return 0;
     }
-    long heardNanos = transport.getLastHeardNanos(member);
     long listedNanos = MILLISECONDS.toNanos(silenceMillis.getOrDefault(member.id(), 0L));
-    if (heardNanos > checkpointNanos - TOLERATED_PAUSE_NANOS) {
-      listedNanos = Math.min(listedNanos, Math.max(checkpointNanos - heardNanos, 0));
-    }
-    if (listedNanos >= HealthTable.CONTACT_NANOS) {
-      return listedNanos + platform.nanoTime() - checkpointPlatformNanos;
-    }
-    boolean isUnanswered = watched.contains(member) && heardNanos < watchStartNanos;
-    return listedNanos
-        + (isUnanswered ? Math.min(clock.getNanos() - watchStartNanos, MAX_WATCH_NANOS) : 0);
+    long heardNanos = transport.getLastHeardNanos(member);
+    return heardNanos > checkpointNanos - TOLERATED_PAUSE_NANOS
+        ? Math.min(listedNanos, Math.max(checkpointNanos - heardNanos, 0))
+        : listedNanos;
   }
 
   /** After the loss of a majority, every member gets the full timeout to connect again. */

@@ -88,7 +88,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.lagPolicy = new LagPolicy(health.getEntries(), local.config().retentionBytes());
     this.backlogPolicy = new BacklogPolicy(health.getEntries(), lagPolicy);
     this.leadership = new Leadership(context, self, health, lagPolicy, backlogPolicy, admission);
-    this.recovery = new RecoveryTrigger(context, self, health);
+    this.recovery = new RecoveryTrigger(context, self, channel, health);
     this.audit = new ModuleAudit(context, health);
     this.inspector = new HealthInspector(local, clock, health, lagPolicy);
     this.rosterChanges = local.counters().register("roster_changes");
@@ -153,7 +153,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     if (isCoordinator(newRoster) && (previous == null || !isCoordinator(previous))) {
       health.startObserving();
     }
-    inheritedSilences.stopWatching();
+    inheritedSilences.onRosterChanged(newRoster);
     admission.updateMembership(newState.membership());
     leadership.onRosterChanged(
         previousState == null || previousState.getEpoch() != newState.getEpoch(), nowNanos);

@@ -1,19 +1,19 @@
 package org.baton.core.membership;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.log.GroupLog;
 import org.baton.core.state.Command;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
 import org.baton.spi.service.Round;
 import org.baton.spi.service.Transport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this member forces a recovery. Coordinators go first, in order, because their links
@@ -26,17 +26,7 @@ final class RecoveryTrigger {
   private static final long STALL_NANOS = MILLISECONDS.toNanos(600);
   private static final long STALL_NANOS_PER_MEMBER = MILLISECONDS.toNanos(1);
   private static final long STANDBY_DELAY_NANOS = MILLISECONDS.toNanos(200);
-  private static final long ORPHAN_DELAY_NANOS = MILLISECONDS.toNanos(100);
-  private static final long CANDIDATE_NANOS_PER_VOTER = MICROSECONDS.toNanos(250);
-  private static final int MAX_TIERED_LINKS = 4096;
-  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long LAST_RESORT_NANOS = SECONDS.toNanos(3);
-
-  /**
-   * Candidates allowed beyond the paced rate. Each one halves the probability that a random
-   * minority includes all that start early enough for a removal within 5 s.
-   */
-  private static final int CANDIDATE_BURST_SIZE = 8;
 
   /**
    * A coordinator's frames count for this long after the last decision or beacon. Only those two
@@ -48,19 +38,24 @@ final class RecoveryTrigger {
   private final GroupLog log;
   private final Transport transport;
   private final HealthTable health;
+  private final PredecessorProbe probe;
+  private @Nullable CandidateOrder candidateOrder;
   private long coordinatorsChangedNanos;
   private long noMemberSealedNanos;
   private long lastBeaconNanos;
 
-  RecoveryTrigger(ModuleContext context, Peer self, HealthTable health) {
+  RecoveryTrigger(
+      ModuleContext context, Peer self, Channel<HealthMessage> channel, HealthTable health) {
     this.self = self;
     this.log = context.require(GroupLog.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.health = health;
+    this.probe = new PredecessorProbe(self, channel, health);
   }
 
   void onRosterChanged(long nowNanos) {
     coordinatorsChangedNanos = nowNanos;
+    candidateOrder = null;
   }
 
   void recordBeacon(long nowNanos) {
@@ -106,67 +101,46 @@ final class RecoveryTrigger {
     if (stallNanos <= STALL_NANOS) {
       return;
     }
-    int rank = roster.getRank(self.id());
-    long timeoutNanos = STALL_NANOS + getCandidacyDelayNanos(roster, rank);
-    if (stallNanos <= timeoutNanos) {
-      return;
+    if (candidateOrder == null) {
+      candidateOrder = new CandidateOrder(roster);
     }
+    long baseTimeoutNanos = Math.min(getBeaconDueNanos(roster), STALL_NANOS);
+    long timeoutNanos =
+        Math.max(baseTimeoutNanos + candidateOrder.getDelayNanos(self), STALL_NANOS);
+    long orphanedSinceNanos = nowNanos - stallNanos;
+    for (Peer coordinator : roster.getCoordinators()) {
+      orphanedSinceNanos = Math.max(orphanedSinceNanos, getContactNanos(coordinator, progress));
+    }
+    long probeStartNanos =
+        orphanedSinceNanos + baseTimeoutNanos + candidateOrder.getPacingStartNanos();
+    long lastResortNanos =
+        LAST_RESORT_NANOS + roster.getRank(self.id()) * candidateOrder.getIntervalNanos();
+    if (nowNanos - orphanedSinceNanos > timeoutNanos
+        || (nowNanos > probeStartNanos
+            && probe.run(candidateOrder.getPacedVoters(), probeStartNanos, nowNanos))) {
+      recoverWithout(roster.getCoordinators().stream());
+    } else if (stallNanos > Math.max(timeoutNanos, lastResortNanos)) {
+      recoverWithout(
+          roster.getCoordinators().stream()
+              .filter(it -> nowNanos - getContactNanos(it, progress) > timeoutNanos));
+    }
+  }
+
+  private void recoverWithout(Stream<Peer> coordinators) {
+    log.recover(new Command.Recover(self.id(), coordinators.map(Peer::id).toList(), false), 0);
+  }
+
+  /** Returns the time from which {@code coordinator} counts as silent. */
+  private long getContactNanos(Peer coordinator, GroupLog.Progress progress) {
     long graceEndNanos =
         Math.max(progress.lastProgressNanos(), lastBeaconNanos) + BEACON_GRACE_NANOS;
-    List<Long> silentIds = new ArrayList<>();
-    for (Peer coordinator : roster.getCoordinators()) {
-      long heardNanos = Math.min(transport.getLastHeardNanos(coordinator), graceEndNanos);
-      if (nowNanos - Math.max(heardNanos, coordinatorsChangedNanos) > timeoutNanos) {
-        silentIds.add(coordinator.id());
-      }
-    }
-    if (silentIds.size() == roster.getCoordinators().size()
-        || stallNanos > LAST_RESORT_NANOS + rank * getCandidateIntervalNanos(roster)) {
-      log.recover(new Command.Recover(self.id(), silentIds, false), 0);
-    }
+    long heardNanos = Math.min(transport.getLastHeardNanos(coordinator), graceEndNanos);
+    return Math.max(heardNanos, coordinatorsChangedNanos);
   }
 
-  /**
-   * A candidate connects to every member, so their number must grow slowly in a large group. The
-   * first ranks start in tiers of doubling size. The others follow one at a time. Demoted ranks do
-   * not count in the tiers, or each failover would take longer than the last. See
-   * journal/eviction.md.
-   */
-  static long getCandidacyDelayNanos(Roster roster, int rank) {
-    int voterCount = roster.getVoters().size();
-    int tieredCount = Math.max(MAX_TIERED_LINKS / voterCount, 1);
-    int eligibleRank =
-        (int) roster.getVoters().stream().limit(rank).filter(roster::isEligible).count();
-    if (eligibleRank < tieredCount && (rank < tieredCount || roster.isEligible(roster.getSelf()))) {
-      return countBits(eligibleRank) * ORPHAN_DELAY_NANOS;
-    }
-    int index = getCandidateIndex(rank, voterCount);
-    long pacedNanos = (index - CANDIDATE_BURST_SIZE) * getCandidateIntervalNanos(roster);
-    return countBits(tieredCount) * ORPHAN_DELAY_NANOS
-        + Math.max(index * ORPHAN_DELAY_NANOS, pacedNanos);
-  }
-
-  /**
-   * Returns the index of {@code rank} in a permutation that descends from the last rank by a fixed
-   * stride, modulo {@code voterCount}. The golden ratio makes it leave any range of failed ranks
-   * within a few steps. A stride coprime to {@code voterCount} does the same for every n-th rank.
-   */
-  static int getCandidateIndex(int rank, int voterCount) {
-    BigInteger modulus = BigInteger.valueOf(voterCount);
-    BigInteger stride = BigInteger.valueOf(Math.round(voterCount / GOLDEN_RATIO));
-    while (!stride.gcd(modulus).equals(BigInteger.ONE)) {
-      stride = stride.subtract(BigInteger.ONE);
-    }
-    return Math.floorMod(
-        (voterCount - 1 - rank) * stride.modInverse(modulus).longValue(), voterCount);
-  }
-
-  private static long getCandidateIntervalNanos(Roster roster) {
-    return Math.max(ORPHAN_DELAY_NANOS, roster.getVoters().size() * CANDIDATE_NANOS_PER_VOTER);
-  }
-
-  private static int countBits(int value) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(value);
+  /** Returns the stall by which this member has asked the coordinators for a beacon. */
+  private static long getBeaconDueNanos(Roster roster) {
+    return StatusReporter.STALL_NANOS + StatusReporter.getIntervalNanos(roster);
   }
 
   /**
@@ -174,9 +148,8 @@ final class RecoveryTrigger {
    * large group spans several tiers, which would otherwise start together.
    */
   long getMaxVoterTickNanos(Roster roster, long nowNanos) {
-    long beaconDueNanos = StatusReporter.STALL_NANOS + StatusReporter.getIntervalNanos(roster);
-    return getStallNanos(log.getProgress(), nowNanos) > beaconDueNanos
-        ? ORPHAN_DELAY_NANOS
+    return getStallNanos(log.getProgress(), nowNanos) > getBeaconDueNanos(roster)
+        ? CandidateOrder.TIER_INTERVAL_NANOS
         : Long.MAX_VALUE;
   }
 

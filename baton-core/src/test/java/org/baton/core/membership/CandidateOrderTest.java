@@ -11,17 +11,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** The order in which voters become candidates after the coordinators have failed. */
-class RecoveryTriggerTest {
+class CandidateOrderTest {
   static final int[] VOTER_COUNTS = {65, 100, 210, 400, 512, 997, 1000, 1024, 2310, 4096};
 
   @ParameterizedTest
   @FieldSource("VOTER_COUNTS")
-  void assignsEachCandidateIndexOnce(int voterCount) {
-    assertThat(
-            IntStream.range(0, voterCount)
-                .map(rank -> RecoveryTrigger.getCandidateIndex(rank, voterCount))
-                .sorted()
-                .toArray())
+  void listsEachVoterOnce(int voterCount) {
+    assertThat(Arrays.stream(listFirstCandidateRanks(voterCount, voterCount)).sorted().toArray())
         .isEqualTo(IntStream.range(0, voterCount).toArray());
   }
 
@@ -50,16 +46,17 @@ class RecoveryTriggerTest {
   void limitsCandidateRateAfterABurst(int delayMillis, int expectedCount) {
     Roster roster = new ReportingGroup(1000).roster;
 
-    assertThat(
-            IntStream.range(0, 1000)
-                .mapToLong(rank -> RecoveryTrigger.getCandidacyDelayNanos(roster, rank)))
+    assertThat(roster.getVoters().stream().map(new CandidateOrder(roster)::getDelayNanos))
         .filteredOn(delayNanos -> delayNanos <= MILLISECONDS.toNanos(delayMillis))
         .hasSize(expectedCount);
   }
 
   private static int[] listFirstCandidateRanks(int candidateCount, int voterCount) {
-    return IntStream.range(0, voterCount)
-        .filter(rank -> RecoveryTrigger.getCandidateIndex(rank, voterCount) < candidateCount)
-        .toArray();
+    Roster roster = new ReportingGroup(voterCount).roster;
+    return new CandidateOrder(roster)
+        .getPacedVoters().stream()
+            .limit(candidateCount)
+            .mapToInt(voter -> roster.getRank(voter.id()))
+            .toArray();
   }
 }

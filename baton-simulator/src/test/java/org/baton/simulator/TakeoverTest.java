@@ -1,0 +1,177 @@
+package org.baton.simulator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.baton.api.Peer;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An ordinary voter replaces the coordinators soon, and few others compete with it. */
+final class TakeoverTest {
+  /** Ranks 0 to 26 start in tiers, and the others in steps of 93 ranks from the last. */
+  private static final int MEMBER_COUNT = 151;
+
+  private static final int TIERED_COUNT = 27;
+  private static final int STRIDE = 93;
+
+  /** The checker demands the removal of each crashed member within 5 s. */
+  @ParameterizedTest
+  @CsvSource({"1, 450", "2, 700", "3, 1300", "3, 1900"})
+  void removesSilentCrashesWithin5SecondsDuringRepeatedFailovers(
+      int coordinatorCount, int intervalMillis) {
+    Scripts.assertPasses(
+        30,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getFaults().crash(Scripts.listOrdinary(cluster).getLast(), true);
+          for (int millis = intervalMillis; millis < 4200; millis += intervalMillis) {
+            cluster.runFor(Duration.ofMillis(intervalMillis));
+            cluster.listCoordinators().stream()
+                .limit(coordinatorCount)
+                .forEach(coordinator -> cluster.getFaults().crash(coordinator, true));
+          }
+        });
+  }
+
+  /** The first survivor has rank 16. It waits 0.6 s, and would wait 0.9 s if all ranks counted. */
+  @Test
+  void demotedRanksDoNotDelayATakeover() {
+    Scripts.assertPasses(
+        36,
+        cluster -> {
+          cluster.forbidEvictions();
+          List<SimulatedMember> demoted = Scripts.listOrdinaryByRank(cluster).subList(0, 13);
+          demoted.forEach(it -> cluster.getFaults().crash(it, true));
+          Scripts.awaitCondition(
+              cluster,
+              () ->
+                  Scripts.getLeader(cluster).getStatus().roles().demoted().size() == demoted.size(),
+              Duration.ofSeconds(2));
+
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+
+          Scripts.awaitCondition(
+              cluster, () -> !cluster.listCoordinators().isEmpty(), Duration.ofMillis(800));
+        });
+  }
+
+  /** No successor lives long enough to record a silence in a checkpoint. */
+  @Test
+  void removesSixSuccessiveSetsOfCoordinatorsWithin5Seconds() {
+    Scripts.assertPasses(
+        40,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedMember firstLeader = Scripts.getLeader(cluster);
+          long startNanos = cluster.getWorld().getNanos();
+          for (int setIndex = 0; setIndex < 6; setIndex++) {
+            cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+            Scripts.awaitCondition(
+                cluster, () -> !cluster.listCoordinators().isEmpty(), Duration.ofSeconds(1));
+          }
+          Scripts.awaitCondition(
+              cluster,
+              () -> Scripts.isRemoved(cluster, firstLeader),
+              Duration.ofSeconds(5).minusNanos(cluster.getWorld().getNanos() - startNanos));
+        });
+  }
+
+  /** Round-robin placement puts every fourth rank on one host. */
+  @Test
+  void removesTheTiersAndEveryFourthRank() {
+    assertRemovedWithTiers(IntStream.iterate(MEMBER_COUNT - 1, rank -> rank > 0, rank -> rank - 4));
+  }
+
+  @Test
+  void removesTheTiersAndTheFirstPacedCandidates() {
+    assertRemovedWithTiers(
+        IntStream.range(0, 48).map(index -> Math.floorMod(-1 - index * STRIDE, MEMBER_COUNT)));
+  }
+
+  /** No candidate's message arrives in time to postpone another, as when handshakes are slow. */
+  @Test
+  void fewVotersConnectToEveryoneDuringAStall() {
+    Scripts.assertPasses(
+        MEMBER_COUNT,
+        cluster -> {
+          cluster.getFaults().breakLinks(1, 0, Duration.ofSeconds(3));
+
+          assertThat(countCandidates(cluster, Duration.ofMillis(2900)))
+              .isBetween(4L, MEMBER_COUNT / 3L);
+        });
+  }
+
+  /** Predecessors answer after their timeout, but not later than successors. */
+  @Test
+  void slowAnswersMakeNoPacedVoterSkipItsDelay() {
+    Scripts.assertPasses(
+        MEMBER_COUNT,
+        cluster -> {
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          Duration duration = Duration.ofMillis(2200);
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().pause(it, duration));
+          network.setConditions(
+              new NetworkConditions(
+                  MILLISECONDS.toNanos(400),
+                  MILLISECONDS.toNanos(200),
+                  125_000_000,
+                  0,
+                  0,
+                  0,
+                  true));
+
+          assertThat(countCandidates(cluster, duration)).isBetween(4L, MEMBER_COUNT / 3L);
+          network.setConditions(NetworkConditions.CLEAN);
+        });
+  }
+
+  private static void assertRemovedWithTiers(IntStream ranks) {
+    Scripts.assertPasses(
+        MEMBER_COUNT,
+        cluster -> {
+          List<Peer> view = Scripts.getLeader(cluster).getApplication().getView().members();
+          List<Peer> peers =
+              IntStream.concat(IntStream.range(0, TIERED_COUNT), ranks)
+                  .mapToObj(view::get)
+                  .toList();
+          List<SimulatedMember> targets =
+              cluster.listActive().stream().filter(it -> peers.contains(it.getSelf())).toList();
+          assertThat(targets).containsAll(cluster.listCoordinators());
+
+          targets.forEach(target -> cluster.getFaults().crash(target, true));
+          cluster.runFor(Duration.ofSeconds(5));
+
+          assertThat(targets).allMatch(target -> Scripts.isRemoved(cluster, target));
+        });
+  }
+
+  /** Runs for {@code duration}, and counts the members that send to a majority in that time. */
+  private static long countCandidates(Cluster cluster, Duration duration) {
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    Map<Integer, Set<String>> addressesBySource = new HashMap<>();
+    network.setInterceptor(
+        frame -> {
+          addressesBySource
+              .computeIfAbsent(frame.source().getNodeIndex(), _ -> new HashSet<>())
+              .add(frame.destination().address());
+          return frame;
+        });
+    cluster.runFor(duration);
+    network.setInterceptor(UnaryOperator.identity());
+    return addressesBySource.values().stream().filter(it -> it.size() > MEMBER_COUNT / 2).count();
+  }
+}
