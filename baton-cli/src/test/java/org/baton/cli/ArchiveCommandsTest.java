@@ -96,6 +96,22 @@ class ArchiveCommandsTest {
   }
 
   @Test
+  void pendingRestartErrorNamesTheMissingMembersAndForceRestart() {
+    closeMembers();
+    joinMember("a");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> runAdmin("status").output().contains("up to index 3"));
+
+    for (String command : List.of("status", "stack", "history")) {
+      assertThat(runAdmin(command).assertExitCode(1).errors())
+          .contains("is waiting to restart the group", "run 'baton archive force-restart'")
+          .containsPattern("data directories: [bc]#\\w+, [bc]#\\w+\\.")
+          .doesNotContain("has not joined");
+    }
+  }
+
+  @Test
   void forcesARestartOnlyAfterTheLossIsAccepted() throws Exception {
     assertThat(runAdmin("archive", "force-restart").assertExitCode(1).errors())
         .contains("the group is running");

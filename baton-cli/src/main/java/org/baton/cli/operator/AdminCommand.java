@@ -3,7 +3,11 @@ package org.baton.cli.operator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.api.PendingRestart;
 import org.baton.api.SwapRequest;
+import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.admin.MemberReport;
@@ -70,14 +74,36 @@ public abstract class AdminCommand implements Callable<Integer> {
 
   /** Returns whether the member has a majority, and prints an error if not. */
   final boolean checkMajority(MemberReport report, String consequence) {
-    if (!report.status().hasMajority()) {
-      String cause =
-          report.status().view().members().isEmpty()
-              ? " has not joined a group; "
-              : " cannot reach a majority; ";
-      console.printError(report.member() + cause + consequence);
+    if (report.status().hasMajority()) {
+      return true;
     }
-    return report.status().hasMajority();
+    PendingRestart pending = report.status().archive().pendingRestart().orElse(null);
+    if (pending != null) {
+      console.printError(
+          "%s is waiting to restart the group from disk; %s. %s"
+              .formatted(report.member(), consequence, describeRestartSteps(pending)));
+    } else if (report.status().view().members().isEmpty()) {
+      console.printError(report.member() + " has not joined a group; " + consequence);
+    } else {
+      console.printError(report.member() + " cannot reach a majority; " + consequence);
+    }
+    return false;
+  }
+
+  private static String describeRestartSteps(PendingRestart pending) {
+    List<Peer> missing =
+        Stream.concat(pending.missingArchives().stream(), pending.missingVoters().stream())
+            .distinct()
+            .toList();
+    if (missing.isEmpty()) {
+      return "No member or archive is missing, so repeat the command in a few seconds";
+    }
+    return "The restart needs a majority of the last members and of their archives. Start the"
+        + " missing members with intact data directories: "
+        + PlainText.abbreviateList(missing)
+        + (pending.longestArchive().isPresent()
+            ? ". If those are permanently lost, run 'baton archive force-restart'"
+            : ". No archive has answered, and 'baton archive force-restart' needs one");
   }
 
   private List<String> resolveAddresses() throws IOException {
