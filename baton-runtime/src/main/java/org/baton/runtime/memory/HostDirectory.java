@@ -7,8 +7,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.security.auth.module.UnixSystem;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryNotEmptyException;
@@ -79,7 +80,7 @@ public final class HostDirectory {
         if (!OPEN_DIRECTORIES.containsKey(path) && isPrivate(path)) {
           deleteIfUnlocked(path);
         }
-      } catch (NoSuchFileException | DirectoryNotEmptyException _) {
+      } catch (NoSuchFileException | FileNotFoundException | DirectoryNotEmptyException _) {
         // Another process is deleting or recreating the directory.
       }
     }
@@ -107,9 +108,16 @@ public final class HostDirectory {
           throw new IOException(path + " is not a directory of this user with mode 700");
         }
         FileChannel lockFile = FileChannel.open(path.resolve(LOCK_FILE), CREATE, READ, WRITE);
-        lockFile.lock(0, Long.MAX_VALUE, true);
-        if (lockFile.size() == 0) {
-          return lockFile;
+        try {
+          lockFile.lock(0, Long.MAX_VALUE, true);
+          if (lockFile.size() == 0) {
+            return lockFile;
+          }
+        } catch (IOException e) {
+          // For example an interrupt. The caller gets no HostDirectory to close.
+          lockFile.close();
+          deleteAbandoned(requireNonNull(path.getParent()));
+          throw e;
         }
         lockFile.close();
       } catch (NoSuchFileException _) {
@@ -118,15 +126,18 @@ public final class HostDirectory {
     }
   }
 
-  /** A deleted lock file gets a byte, which tells a process that had opened it to start again. */
+  /**
+   * A deleted lock file gets a byte, which tells a process that had opened it to start again.
+   * Unlike a {@link FileChannel}, a {@link RandomAccessFile} does I/O on an interrupted thread.
+   */
   private static void deleteIfUnlocked(Path path) throws IOException {
-    try (FileChannel lockFile = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE)) {
-      if (lockFile.tryLock() != null && lockFile.size() == 0) {
+    try (var lockFile = new RandomAccessFile(path.resolve(LOCK_FILE).toFile(), "rw")) {
+      if (lockFile.getChannel().tryLock() != null && lockFile.length() == 0) {
         for (Path file : listFiles(path, "{index,segment}*")) {
           Files.deleteIfExists(file);
         }
         Files.delete(path.resolve(LOCK_FILE));
-        lockFile.write(ByteBuffer.allocate(1));
+        lockFile.write(0);
         Files.delete(path);
       }
     }

@@ -119,6 +119,29 @@ class MappedSharedMemoryTest {
   }
 
   @Test
+  void interruptedOpenDeletesTheDirectory() {
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> open("a")).isInstanceOf(IOException.class);
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+
+    assertThat(parent).isEmptyDirectory();
+  }
+
+  @Test
+  void interruptedCloseDeletesTheDirectory() throws IOException {
+    try (var _ = open("a")) {
+      Thread.currentThread().interrupt();
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+
+    assertThat(parent).isEmptyDirectory();
+  }
+
+  @Test
   void entriesStayIntactWhileAnotherProcessWritesEvictsAndIsKilled() throws Exception {
     try (var reader = open("a")) {
       String java = ProcessHandle.current().info().command().orElseThrow();
