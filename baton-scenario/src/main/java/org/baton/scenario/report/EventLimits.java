@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,7 +76,8 @@ final class EventLimits {
                     "max_stall_ms",
                     LimitResult.compare(
                         limit,
-                        Measurement.findWorst(repetitions.stream().map(this::measureStall)),
+                        Measurement.findWorst(
+                            repetitions.stream().map(it -> measureStall(it, limit))),
                         "")));
     expect.eviction().ifPresent(eviction -> results.put("eviction", checkEviction(eviction)));
     expect
@@ -171,14 +173,15 @@ final class EventLimits {
             || states.contains(Optional.of(State.COMPLETED)));
   }
 
-  private Measurement measureStall(List<Episode> repetition) {
+  /** Returns an infinite value if the stall is within {@code limitMs} only for lack of evidence. */
+  private Measurement measureStall(List<Episode> repetition, double limitMs) {
     long startNanos = repetition.getFirst().span().startNanos();
     long endNanos = repetition.stream().mapToLong(e -> e.span().endNanos()).max().orElseThrow();
     TimeSpan window = new TimeSpan(startNanos, endNanos + AFTERMATH_NANOS);
     Optional<Measurement> baseline = measureBaseline(startNanos);
+    Optional<Measurement> highestUnaffected = findHighestLatency(window, true);
     // If the event affects everyone, exempting the affected would leave nothing to measure.
-    Optional<Measurement> highest =
-        findHighestLatency(window, true).or(() -> findHighestLatency(window, false));
+    Optional<Measurement> highest = highestUnaffected.or(() -> findHighestLatency(window, false));
     if (baseline.isEmpty() || highest.isEmpty()) {
       return new Measurement(
           Double.POSITIVE_INFINITY,
@@ -186,14 +189,41 @@ final class EventLimits {
               + (baseline.isEmpty() ? "without a fault before " : "after ")
               + timeline.formatTime(startNanos));
     }
-    return new Measurement(
-        highest.get().value() - baseline.get().value(),
+    double highestMs = highest.get().value();
+    double baselineMs = baseline.get().value();
+    String detail =
         String.format(
             Locale.ROOT,
             "%.1f ms on %s, against a p99 of %.1f ms",
-            highest.get().value(),
+            highestMs,
             highest.get().detail(),
-            baseline.get().value()));
+            baselineMs);
+    Measurement stall = new Measurement(highestMs - baselineMs, detail);
+    if (stall.value() > limitMs) {
+      return stall;
+    }
+    BiPredicate<Incarnation, TimeSpan> isExempt =
+        highestUnaffected.isPresent()
+            ? run::isAffected
+            : (member, interval) ->
+                !run.isInView(member, interval.startNanos())
+                    || Math.min(member.getStopNanos(), member.getLeaveNanos()) < window.endNanos();
+    return MissingLatencies.describeFirst(run, window, isExempt)
+        .or(() -> checkBaseline(baselineMs, highestMs, limitMs))
+        .map(
+            reason ->
+                new Measurement(
+                    Double.POSITIVE_INFINITY, "not measured: " + reason + " (" + detail + ")"))
+        .orElse(stall);
+  }
+
+  /** Returns why subtracting {@code baselineMs} could hide a stall above {@code limitMs}. */
+  private Optional<String> checkBaseline(double baselineMs, double highestMs, double limitMs) {
+    boolean isBacklog =
+        baselineMs > highestMs || baselineMs > Math.max(limitMs, run.getCurrentP99Ms());
+    return isBacklog && highestMs > limitMs
+        ? Optional.of("the baseline p99 includes a backlog")
+        : Optional.empty();
   }
 
   /** Returns the worst member's p99 over the last 5 fault-free seconds before {@code timeNanos}. */

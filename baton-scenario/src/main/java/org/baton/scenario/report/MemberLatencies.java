@@ -65,6 +65,13 @@ final class MemberLatencies {
     return selectOverlapping(parts, span).keySet().stream().map(MemberLatencies::getInterval);
   }
 
+  /** Returns the number of delivered messages that were scheduled in {@code interval}. */
+  long countMessages(TimeSpan interval) {
+    return parts.getOrDefault(interval.startNanos(), List.of()).stream()
+        .mapToLong(part -> part.histogram().get().getTotalCount())
+        .sum();
+  }
+
   long getMaxNanos(TimeSpan interval) {
     return parts.getOrDefault(interval.startNanos(), List.of()).stream()
         .mapToLong(Part::maxNanos)

@@ -25,6 +25,8 @@ import org.baton.scenario.report.RunRecord.ResourceSample;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Checks scripted runs, whose latencies are known, through the files of an output directory. */
@@ -177,6 +179,100 @@ class ScenarioCheckerTest {
                 "'p99_latency_ms': 3"))
         .isEqualTo(ScenarioChecker.PASSED);
     assertLimit("events[0].max_stall_ms", true, 70);
+  }
+
+  private void pauseMember() {
+    group.logFault(Fault.Kind.PAUSE, 3);
+    group.advance(100);
+    group.logFault(Fault.Kind.RESUME, 3);
+  }
+
+  private JsonNode checkStall(String expect) throws IOException {
+    check("{'at_s': 12, 'action': 'pause', 'expect': {'max_stall_ms': 100}}", expect);
+    return report.get("limits").get("events[0].max_stall_ms");
+  }
+
+  private void assertStallNotMeasured(String reason) throws IOException {
+    JsonNode limit = checkStall("");
+    assertThat(limit.get("passed").asBoolean()).as("%s", limit).isFalse();
+    assertThat(limit.hasNonNull("measured")).as("%s", limit).isFalse();
+    assertThat(limit.get("detail").asString()).startsWith("not measured: ").contains(reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 950})
+  void stallIsNotMeasuredAgainstABacklog(int latencyMs) throws IOException {
+    group.runTraffic(2000, 900);
+    pauseMember();
+    group.runTraffic(7000, latencyMs);
+    assertStallNotMeasured("the baseline p99 includes a backlog");
+  }
+
+  @Test
+  void latencyWithinTheStallLimitPassesWithAnyBaseline() throws IOException {
+    group.runTraffic(2000, 900);
+    pauseMember();
+    group.runTraffic(7000, 2);
+    assertThat(checkStall("").get("passed").asBoolean()).isTrue();
+  }
+
+  @Test
+  void baselineWithinTheLatencyLimitIsNoBacklog() throws IOException {
+    group.runTraffic(2000, 200);
+    pauseMember();
+    group.runTraffic(7000, 200);
+    assertThat(checkStall("'p99_latency_ms': 250").get("passed").asBoolean()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stallIsNotMeasuredIfASenderNeverReachesTheWindow(boolean hasBackpressure)
+      throws IOException {
+    pauseMember();
+    group.multicast(group.get(1), 2);
+    group.advance(7000);
+    group.get(0).refusal = hasBackpressure ? Refusal.BACKPRESSURE : null;
+    ScriptedGroup.Sent message = group.send(group.get(0), 15_000);
+    group.deliverAndAccept(hasBackpressure ? List.of() : List.of(message));
+    assertStallNotMeasured("never sent its backlog");
+  }
+
+  @Test
+  void stallIncludesARetriedMessage() throws IOException {
+    pauseMember();
+    ScriptedMember sender = group.get(0);
+    sender.refusal = Refusal.BACKPRESSURE;
+    group.send(sender, 0);
+    sender.refusal = null;
+    group.advance(52);
+    group.multicast(sender, 52);
+    group.runTraffic(7000, 2);
+    checkStall("");
+    assertLimit("events[0].max_stall_ms", true, 50);
+  }
+
+  @Test
+  void stallIsNotMeasuredIfAnUnaffectedMemberRefusesAMessage() throws IOException {
+    pauseMember();
+    group.runStalled(2000, group.select(0, 1, 2), Refusal.NO_MAJORITY);
+    group.runTraffic(7000, 2);
+    assertStallNotMeasured("refused with NO_MAJORITY");
+  }
+
+  @Test
+  void stallExcludesTheRefusalsOfThePausedMember() throws IOException {
+    pauseMember();
+    group.runStalled(200, group.select(3), Refusal.NO_MAJORITY);
+    group.runTraffic(7000, 2);
+    assertThat(checkStall("").get("passed").asBoolean()).isTrue();
+  }
+
+  @Test
+  void stallIsNotMeasuredIfAMessageIsNeverDelivered() throws IOException {
+    pauseMember();
+    group.runTraffic(1000, 2);
+    group.runStalled(6000, group.select(0), null);
+    assertStallNotMeasured("did not deliver a message");
   }
 
   @Test
