@@ -1,10 +1,10 @@
 package org.baton.core.membership;
 
-import java.util.LinkedHashSet;
+import static org.baton.core.state.DurableView.collectIds;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.baton.api.Peer;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
@@ -149,9 +149,5 @@ final class ViewChanger {
   private static Set<Long> listVotersAfter(Command.ChangeView change, Roster roster) {
     return DurableView.collectIdsAfter(
         roster.getVoters(), change.promoted(), change.listRemovedIds());
-  }
-
-  private static Set<Long> collectIds(List<Peer> members) {
-    return new LinkedHashSet<>(DurableView.listIds(members));
   }
 }

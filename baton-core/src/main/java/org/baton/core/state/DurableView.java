@@ -15,6 +15,11 @@ public record DurableView(List<Peer> voters, List<Peer> archiveMembers) {
     return members.stream().map(Peer::id).toList();
   }
 
+  /** Returns the ids of {@code members} as a new mutable set, in the same order. */
+  public static Set<Long> collectIds(List<Peer> members) {
+    return new LinkedHashSet<>(listIds(members));
+  }
+
   /** Tells whether more than half of {@code members} are among {@code memberIds}. */
   public static boolean hasMajority(List<Peer> members, Set<Long> memberIds) {
     return 2 * members.stream().filter(it -> memberIds.contains(it.id())).count() > members.size();
@@ -23,7 +28,7 @@ public record DurableView(List<Peer> voters, List<Peer> archiveMembers) {
   /** Returns the ids of {@code voters}, with {@code promotedIds} and without {@code removedIds}. */
   public static Set<Long> collectIdsAfter(
       List<Peer> voters, List<Long> promotedIds, List<Long> removedIds) {
-    Set<Long> ids = new LinkedHashSet<>(listIds(voters));
+    Set<Long> ids = collectIds(voters);
     ids.addAll(promotedIds);
     removedIds.forEach(ids::remove);
     return ids;
