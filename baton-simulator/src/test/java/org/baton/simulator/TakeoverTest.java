@@ -90,6 +90,29 @@ final class TakeoverTest {
         });
   }
 
+  /** The first pause starts a watch on the standby, whose answers are lost for 4 s. */
+  @Test
+  void successorIgnoresASilenceThatTheLeaderDidNotObserve() {
+    Scripts.assertPasses(
+        10,
+        cluster -> {
+          cluster.forbidEvictions();
+          Scripts.disableRetransmission(cluster);
+          List<SimulatedMember> coordinators = cluster.listCoordinators();
+          SimulatedMember successor = Scripts.listOrdinaryByRank(cluster).getFirst();
+          cluster
+              .getFaults()
+              .breakLink(successor, coordinators.getLast(), false, Duration.ofMillis(4001));
+          coordinators.forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(450)));
+          cluster.runFor(Duration.ofSeconds(4));
+
+          coordinators.forEach(it -> cluster.getFaults().pause(it, Duration.ofSeconds(1)));
+          cluster.runFor(Duration.ofSeconds(3));
+
+          assertThat(coordinators).allMatch(SimulatedMember::isActive);
+        });
+  }
+
   /** Round-robin placement puts every fourth rank on one host. */
   @Test
   void removesTheTiersAndEveryFourthRank() {
@@ -143,6 +166,7 @@ final class TakeoverTest {
     Scripts.assertPasses(
         MEMBER_COUNT,
         cluster -> {
+          cluster.forbidEvictions();
           List<Peer> view = Scripts.getLeader(cluster).getApplication().getView().members();
           List<Peer> peers =
               IntStream.concat(IntStream.range(0, TIERED_COUNT), ranks)
@@ -155,7 +179,10 @@ final class TakeoverTest {
           targets.forEach(target -> cluster.getFaults().crash(target, true));
           cluster.runFor(Duration.ofSeconds(5));
 
-          assertThat(targets).allMatch(target -> Scripts.isRemoved(cluster, target));
+          int survivorCount = MEMBER_COUNT - targets.size();
+          assertThat(cluster.listActive())
+              .hasSize(survivorCount)
+              .allMatch(it -> it.getApplication().getView().members().size() == survivorCount);
         });
   }
 

@@ -37,6 +37,9 @@ final class InheritedSilences {
   private long checkpointNanos;
   private long checkpointPlatformNanos;
 
+  /** False after a takeover, which also decides the failed leader's last checkpoints. */
+  private boolean isCheckpointCurrent;
+
   InheritedSilences(ModuleContext context, Platform platform, Channel<HealthMessage> channel) {
     this.clock = context.require(Clock.SERVICE);
     this.platform = platform;
@@ -49,11 +52,13 @@ final class InheritedSilences {
     checkpointNanos = clock.getNanos();
     checkpointPlatformNanos = platform.nanoTime();
     watcher.recordDecision();
+    isCheckpointCurrent = true;
   }
 
   void onRosterChanged(Roster roster) {
     watcher.recordDecision();
     watcher.updateMembers(roster);
+    isCheckpointCurrent = false;
   }
 
   boolean contains(long memberId) {
@@ -71,6 +76,12 @@ final class InheritedSilences {
               .limit(MAX_WATCHED_COUNT);
       Stream.concat(roster.getCoordinators().stream(), silentMembers)
           .forEach(member -> watcher.addWatch(member, getListedNanos(member)));
+    }
+    if (isCheckpointCurrent) {
+      // The leader may hear a member that this one cannot reach. It omits only short silences.
+      long ageNanos = clock.getNanos() - checkpointNanos;
+      watcher.limitSilences(
+          member -> Math.max(getListedNanos(member), StatusReporter.STALL_NANOS) + ageNanos);
     }
     watcher.sendPings();
   }

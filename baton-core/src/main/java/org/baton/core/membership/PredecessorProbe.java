@@ -1,11 +1,11 @@
 package org.baton.core.membership;
 
-import static java.util.Objects.requireNonNull;
 import static org.baton.core.membership.CandidateOrder.TIER_INTERVAL_NANOS;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.baton.api.Peer;
-import org.baton.spi.service.Channel;
 
 /**
  * Lets a paced voter skip its delay when the voters before it in the {@link CandidateOrder} have
@@ -23,13 +23,14 @@ final class PredecessorProbe {
   private static final long PREDECESSOR_TIMEOUT_NANOS = STEP_COUNT * TIER_INTERVAL_NANOS;
 
   private final Peer self;
-  private final Channel<HealthMessage> channel;
-  private final HealthTable health;
+  private final Consumer<List<Peer>> pingSender;
+  private final ToLongFunction<Peer> lastAnswerNanos;
 
-  PredecessorProbe(Peer self, Channel<HealthMessage> channel, HealthTable health) {
+  PredecessorProbe(
+      Peer self, Consumer<List<Peer>> pingSender, ToLongFunction<Peer> lastAnswerNanos) {
     this.self = self;
-    this.channel = channel;
-    this.health = health;
+    this.pingSender = pingSender;
+    this.lastAnswerNanos = lastAnswerNanos;
   }
 
   /** Sends the pings that are due since {@code startNanos}. Returns true if this voter may skip. */
@@ -38,7 +39,7 @@ final class PredecessorProbe {
     List<Peer> predecessors = takeFirst(NEIGHBOR_COUNT, pacedVoters.subList(0, index).reversed());
     long silentSinceNanos = Math.max(startNanos, getLastAnswerNanos(predecessors));
     long step = (nowNanos - silentSinceNanos) / TIER_INTERVAL_NANOS;
-    ping(takeFirst(1 << Math.min(step, STEP_COUNT), predecessors));
+    pingSender.accept(takeFirst(1 << Math.min(step, STEP_COUNT), predecessors));
     if (step < STEP_COUNT) {
       return false;
     }
@@ -46,23 +47,15 @@ final class PredecessorProbe {
         takeFirst(NEIGHBOR_COUNT, pacedVoters.subList(index + 1, pacedVoters.size()));
     long answerNanos = getLastAnswerNanos(successors);
     if (answerNanos < silentSinceNanos + PREDECESSOR_TIMEOUT_NANOS) {
-      ping(successors);
+      pingSender.accept(successors);
       return false;
     }
     // The predecessors get as long again, so the timeout grows with the network's delay.
     return nowNanos - answerNanos >= answerNanos - silentSinceNanos;
   }
 
-  private void ping(List<Peer> voters) {
-    channel.send(voters, new HealthMessage.Ping());
-  }
-
-  /** Counts only reports, because a voter that cannot receive still sends pings. */
   private long getLastAnswerNanos(List<Peer> voters) {
-    return voters.stream()
-        .mapToLong(voter -> requireNonNull(health.find(voter.id())).statusNanos)
-        .max()
-        .orElse(0);
+    return voters.stream().mapToLong(lastAnswerNanos).max().orElse(0);
   }
 
   private static List<Peer> takeFirst(int count, List<Peer> voters) {

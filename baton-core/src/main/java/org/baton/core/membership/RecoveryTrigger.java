@@ -1,5 +1,6 @@
 package org.baton.core.membership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -50,7 +51,12 @@ final class RecoveryTrigger {
     this.log = context.require(GroupLog.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.health = health;
-    this.probe = new PredecessorProbe(self, channel, health);
+    // Not every frame is an answer, because a voter that cannot receive still sends pings.
+    this.probe =
+        new PredecessorProbe(
+            self,
+            voters -> channel.send(voters, new HealthMessage.Ping()),
+            voter -> requireNonNull(health.find(voter.id())).statusNanos);
   }
 
   void onRosterChanged(long nowNanos) {
@@ -104,6 +110,7 @@ final class RecoveryTrigger {
     if (candidateOrder == null) {
       candidateOrder = new CandidateOrder(roster);
     }
+    // A small group misses its beacon sooner, so its first three tiers start at STALL_NANOS.
     long baseTimeoutNanos = Math.min(getBeaconDueNanos(roster), STALL_NANOS);
     long timeoutNanos =
         Math.max(baseTimeoutNanos + candidateOrder.getDelayNanos(self), STALL_NANOS);

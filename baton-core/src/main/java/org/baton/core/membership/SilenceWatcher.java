@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.baton.api.Peer;
 import org.baton.core.platform.Platform;
 import org.baton.spi.ModuleContext;
@@ -43,6 +44,16 @@ final class SilenceWatcher {
     countedAtDecisionNanos = getCountedNanos();
     decisionNanos = clock.getNanos();
     decisionPlatformNanos = platform.nanoTime();
+  }
+
+  /** Shortens each silence to at most {@code limitNanos} of its member. */
+  void limitSilences(ToLongFunction<Peer> limitNanos) {
+    long countedNanos = getCountedNanos();
+    watches.replaceAll(
+        (member, watch) ->
+            new Watch(
+                watch.startNanos(),
+                Math.min(watch.offsetNanos(), limitNanos.applyAsLong(member) - countedNanos)));
   }
 
   /** A coordinator needs no watches, because it observes every member. */
