@@ -2,13 +2,11 @@ package org.baton.core.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.core.system.AdaptiveTimeout;
@@ -89,9 +87,8 @@ final class Election {
 
   private static final class Candidacy {
     final Round round;
-    final Map<Peer, Position> promises = new LinkedHashMap<>();
+    final PromiseTally tally = new PromiseTally();
     Phase phase = Phase.PREPARING;
-    List<Command> commands = List.of();
     long startNanos;
     long deadlineNanos;
     boolean awaitsLatePromises;
@@ -176,7 +173,7 @@ final class Election {
     Candidacy current = candidacy;
     if (current != null && current.round.attempt() == 0) {
       if (current.lacksPromises()) {
-        current.commands = commands;
+        current.tally.setCommands(commands, replica.get().getRoster());
         current.deadlineNanos = nowNanos + REQUEST_EXPIRY_NANOS;
       }
       if (nowNanos < current.deadlineNanos) {
@@ -244,7 +241,7 @@ final class Election {
     }
     LOG.debug("{} is a candidate for {} with {}", self, round, commands);
     Candidacy started = new Candidacy(round);
-    started.commands = commands;
+    started.tally.setCommands(commands, replica.get().getRoster());
     started.startNanos = clock.getNanos();
     started.deadlineNanos = started.startNanos + REQUEST_EXPIRY_NANOS;
     candidacy = started;
@@ -265,7 +262,7 @@ final class Election {
       return;
     }
     if (current.lacksPromises() && current.awaitsLatePromises) {
-      current.commands = demoteMissingVoters(current);
+      current.tally.demoteMissingVoters(replica.get().getRoster());
       grantRound(current);
     } else if (current.lacksPromises() && clock.getNanos() >= current.deadlineNanos) {
       candidacy = null;
@@ -281,10 +278,10 @@ final class Election {
     switch (current.phase) {
       case PREPARING -> requestPromises(current.round, listOthers());
       case GRANTED -> {
-        Map.Entry<Peer, Position> best = findHighestPromise(current);
+        Map.Entry<Peer, Position> best = current.tally.findHighestPromise();
         channel.send(
             best.getKey(),
-            new Grant(current.round, best.getValue(), decidedIndex, current.commands));
+            new Grant(current.round, best.getValue(), decidedIndex, current.tally.getCommands()));
       }
       case DECIDING -> sendOpeningSlot(current);
     }
@@ -389,7 +386,7 @@ final class Election {
   private void onPromise(Peer voter, Promise promise) {
     Candidacy current = candidacy;
     if (current != null && current.isAt(promise.round(), Phase.PREPARING)) {
-      current.promises.put(voter, promise.held());
+      current.tally.recordPromise(voter, promise.held());
       grantIfMajority(current);
     }
   }
@@ -400,12 +397,12 @@ final class Election {
    */
   private void grantIfMajority(Candidacy current) {
     Replica state = replica.get();
-    if (current.promises.size() + 1 < state.getRoster().getMajority()) {
+    if (!current.tally.hasMajority(state.getRoster())) {
       return;
     }
     if (current.round.attempt() > 0
         || state.getRoster().getCoordinators().contains(self)
-        || hasAllExpectedPromises(current)) {
+        || current.tally.hasAllExpectedPromises()) {
       grantRound(current);
     } else if (!current.awaitsLatePromises) {
       current.awaitsLatePromises = true;
@@ -413,35 +410,6 @@ final class Election {
       retryTimer.schedule(
           Math.clamp(elapsedNanos, MIN_LATE_PROMISE_NANOS, retryInterval.getNanos()));
     }
-  }
-
-  /** No promise is expected of a voter that is demoted, or that the recovery demotes. */
-  private boolean hasAllExpectedPromises(Candidacy current) {
-    Roster roster = replica.get().getRoster();
-    List<Long> demotedIds =
-        current.commands.stream()
-            .flatMap(
-                it ->
-                    it instanceof Command.Recover recovery
-                        ? recovery.demoted().stream()
-                        : Stream.empty())
-            .toList();
-    return streamMissingVoters(current)
-        .filter(roster::isEligible)
-        .allMatch(voter -> demotedIds.contains(voter.id()));
-  }
-
-  private Stream<Peer> streamMissingVoters(Candidacy current) {
-    return replica.get().getRoster().getVoters().stream()
-        .filter(voter -> !voter.equals(self) && !current.promises.containsKey(voter));
-  }
-
-  /** Returns the candidacy's commands, whose recovery also demotes each voter without a promise. */
-  private List<Command> demoteMissingVoters(Candidacy current) {
-    List<Long> missingIds = streamMissingVoters(current).map(Peer::id).toList();
-    return current.commands.stream()
-        .map(it -> it instanceof Command.Recover recovery ? recovery.addDemoted(missingIds) : it)
-        .toList();
   }
 
   /** The candidate promises last, so an isolated member does not exclude itself from voting. */
@@ -452,7 +420,7 @@ final class Election {
       return;
     }
     state.promise(current.round);
-    current.promises.put(self, state.getLog().getHeld());
+    current.tally.recordPromise(self, state.getLog().getHeld());
     enterPhase(current, Phase.GRANTED);
   }
 
@@ -491,7 +459,6 @@ final class Election {
 
   /** Each phase of a recovery delays other candidates once, so a stuck one cannot block them. */
   private void recordActivity(Round round, Phase phase) {
-
     boolean isNew =
         lastActivity == null
             || round.isAfter(lastActivity.round())
@@ -500,13 +467,6 @@ final class Election {
       lastActivity = new Activity(round, phase);
       lastRecoveryNanos = clock.getNanos();
     }
-  }
-
-  /** Prefers the candidate among equals, which is the last entry. */
-  private static Map.Entry<Peer, Position> findHighestPromise(Candidacy current) {
-    return current.promises.entrySet().stream()
-        .reduce((best, next) -> best.getValue().isAfter(next.getValue()) ? best : next)
-        .orElseThrow();
   }
 
   /** Each candidacy exceeds these, so this member never grants one round twice. */
