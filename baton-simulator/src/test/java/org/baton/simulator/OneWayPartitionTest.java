@@ -10,6 +10,7 @@ import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,6 +91,80 @@ final class OneWayPartitionTest {
           cluster.getFaults().partition(isolated, true, FOREVER);
 
           awaitAcceptance(cluster, ordinary.getLast(), Duration.ofSeconds(3));
+        });
+  }
+
+  /** The slots of an isolated leader reach the majority, whose recovery decides them. */
+  @Test
+  void isolatedCoordinatorsDemoteNoConnectedMember() {
+    Scripts.assertPasses(
+        31,
+        cluster -> {
+          List<SimulatedMember> ordinary = Scripts.listOrdinaryByRank(cluster);
+          List<SimulatedMember> isolated = new ArrayList<>(cluster.listCoordinators());
+          isolated.addAll(ordinary.subList(0, 12));
+          List<Peer> isolatedPeers = isolated.stream().map(SimulatedMember::getSelf).toList();
+          cluster.getFaults().partition(isolated, true, FOREVER);
+
+          Set<Peer> demoted = new HashSet<>();
+          for (int step = 0; step < 150; step++) {
+            cluster.runFor(Duration.ofMillis(20));
+            demoted.addAll(ordinary.getLast().getStatus().roles().demoted());
+          }
+
+          assertThat(demoted).containsExactlyInAnyOrderElementsOf(isolatedPeers);
+        });
+  }
+
+  /** The new standbys hear two members that are silent to the leader, but get no report. */
+  @Test
+  void leaderDoesNotResignBecauseNewStandbysHearIsolatedMembers() {
+    Scripts.assertPasses(
+        9,
+        cluster -> {
+          List<SimulatedMember> coordinators = cluster.listCoordinators();
+          SimulatedMember leader = coordinators.getFirst();
+          List<SimulatedMember> isolated = Scripts.listOrdinaryByRank(cluster).subList(4, 6);
+          List<Integer> isolatedIndexes = isolated.stream().map(SimulatedMember::getIndex).toList();
+          cluster.getFaults().partition(isolated, true, FOREVER);
+          SimulatedNetwork.LinkSet linksToLeader =
+              (source, destination) ->
+                  isolatedIndexes.contains(source) && destination == leader.getIndex();
+          cluster.getWorld().getNetwork().block(linksToLeader);
+          cluster.runFor(Duration.ofMillis(1200));
+          coordinators.subList(1, 3).forEach(it -> cluster.getFaults().crash(it, true));
+
+          cluster.runFor(Duration.ofMillis(1500));
+
+          assertThat(Scripts.getLeader(cluster)).isEqualTo(leader);
+          cluster.getWorld().getNetwork().unblock(linksToLeader);
+        });
+  }
+
+  /** The opening slot needs the vote of a member whose blocks are late. */
+  @Test
+  void slowOpeningSlotDoesNotPostponeARemoval() {
+    Scripts.assertPasses(
+        9,
+        cluster -> {
+          List<SimulatedMember> ordinary = Scripts.listOrdinaryByRank(cluster);
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          int slowIndex = ordinary.get(4).getIndex();
+          cluster.getWorkload().stop();
+          network.setBulkDelay(slowIndex, Duration.ofMillis(1500).toNanos());
+          ordinary.getFirst().send(new byte[8]);
+          cluster.runFor(Duration.ofMillis(20));
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+          cluster.getFaults().crash(ordinary.getLast(), true);
+          Scripts.awaitCondition(
+              cluster, () -> !cluster.listCoordinators().isEmpty(), Duration.ofSeconds(2));
+          network.setBulkDelay(slowIndex, 0);
+
+          // A silence that started with the new roles would need 2,300 ms.
+          Scripts.awaitCondition(
+              cluster,
+              () -> Scripts.isRemoved(cluster, ordinary.getLast()),
+              Duration.ofMillis(2250));
         });
   }
 

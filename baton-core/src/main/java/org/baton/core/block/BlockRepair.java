@@ -33,6 +33,9 @@ final class BlockRepair {
   private static final int LATE_RETRY_FACTOR = 4;
   private static final long MAX_TIMEOUT_MILLIS = 400;
 
+  /** More gaps than this indicate congestion, which requests to a common source would worsen. */
+  private static final int MAX_DIRECT_REQUESTS = 8;
+
   sealed interface Message {}
 
   record Request(long writerId, List<Long> sequences) implements Message {}
@@ -48,6 +51,7 @@ final class BlockRepair {
     long holderId;
     int attempt;
     @Nullable Peer source;
+    @Nullable Peer lastDirectSource;
 
     Gap(Lane lane) {
       this.lane = lane;
@@ -76,6 +80,8 @@ final class BlockRepair {
             (source, message) -> {
               if (message instanceof Request request) {
                 requestHandler.accept(source, request);
+              } else {
+                sources.recordAnswer(source);
               }
             });
     this.timer = new Timer(context, this::retryOverdueGaps);
@@ -124,7 +130,8 @@ final class BlockRepair {
   }
 
   /** A pulled block arrived. Once half of the requests are answered, more follow. */
-  void recordRepair(Lane lane, long sequence) {
+  void recordRepair(Peer source, Lane lane, long sequence) {
+    sources.recordAnswer(source);
     Gap gap = gaps.get(lane.getWriterId());
     if (gap != null && gap.requestedSequences.remove(sequence)) {
       postpone(gap);
@@ -132,6 +139,26 @@ final class BlockRepair {
         requestMissingBlocks(gap);
       }
     }
+  }
+
+  /** Asks {@code source} once for each lane whose first cycle of attempts has failed. */
+  void requestOverdueBlocks(Peer source) {
+    if (gaps.size() > MAX_DIRECT_REQUESTS) {
+      return;
+    }
+    for (Gap gap : gaps.values()) {
+      if (gap.attempt > RepairSources.CYCLE_LENGTH && !source.equals(gap.lastDirectSource)) {
+        gap.lastDirectSource = source;
+        startAttempt(gap, source);
+      }
+    }
+  }
+
+  private void startAttempt(Gap gap, Peer source) {
+    gap.source = source;
+    gap.requestedSequences.clear();
+    requestMissingBlocks(gap);
+    postpone(gap);
   }
 
   private void postpone(Gap gap) {
@@ -154,10 +181,7 @@ final class BlockRepair {
           gap.attempt = 0;
         }
         Peer holder = requireNonNull(roster).findMember(gap.holderId);
-        gap.source = sources.select(gap.attempt++, holder, gap.lane.getWriterId());
-        gap.requestedSequences.clear();
-        requestMissingBlocks(gap);
-        postpone(gap);
+        startAttempt(gap, sources.select(gap.attempt++, holder, gap.lane.getWriterId()));
       }
       nextDelayNanos = Math.min(nextDelayNanos, gap.deadlineNanos - nowNanos);
     }

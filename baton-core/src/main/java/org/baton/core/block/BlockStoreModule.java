@@ -181,6 +181,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
+  public void requestOverdueBlocks(Peer source) {
+    repair.requestOverdueBlocks(source);
+  }
+
+  @Override
   public void markOrdered(Cut cut) {
     for (BlockId last : cut.lastBlocks()) {
       Lane lane = requireNonNull(lanes.get(last.writerId()));
@@ -322,7 +327,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       shared.shareRepaired(storeFrame(lane, body, source).block);
       repairedBlocks.increment();
     }
-    repair.recordRepair(lane, id.sequence());
+    repair.recordRepair(source, lane, id.sequence());
   }
 
   private void onRepairRequest(Peer source, BlockRepair.Request request) {

@@ -26,6 +26,9 @@ public interface Lanes {
   /** Starts to repair the blocks of {@code cut}, unless their routes deliver them soon. */
   void demand(Cut cut, long holderId);
 
+  /** Asks {@code source} for a few blocks that the usual repair sources have failed to send. */
+  void requestOverdueBlocks(Peer source);
+
   /** A member other than a coordinator has the turn, so it must learn of new shared blocks. */
   void recordProposer(Peer proposer);
 

@@ -90,6 +90,8 @@ final class Election {
     final PromiseTally tally = new PromiseTally();
     Phase phase = Phase.PREPARING;
     long startNanos;
+    long grantNanos;
+    long lastTransmitNanos;
     long deadlineNanos;
     boolean awaitsLatePromises;
     boolean openingSlotSent;
@@ -120,6 +122,7 @@ final class Election {
   private final Counters.Counter recoveries;
   private final Counters.Counter elections;
   private @Nullable Candidacy candidacy;
+  private @Nullable Candidacy lastGranted;
   private @Nullable Activity lastActivity;
   private long highestTerm;
   private long highestAttempt;
@@ -165,6 +168,18 @@ final class Election {
 
   long getLastRecoveryNanos() {
     return lastRecoveryNanos;
+  }
+
+  /** Implements {@link GroupLog#getElectionSilenceNanos}. The retries serve as pings. */
+  long getSilenceNanos(Peer member) {
+    long nowNanos = clock.getNanos();
+    if (lastGranted == null
+        || nowNanos - lastGranted.lastTransmitNanos > RECENT_CONTACT_NANOS
+        || !replica.get().getRoster().isVoter(member.id())
+        || transport.getLastHeardNanos(member) >= lastGranted.startNanos) {
+      return 0;
+    }
+    return nowNanos - lastGranted.grantNanos;
   }
 
   /** Starts a forced recovery, or keeps the current one alive with newer commands. */
@@ -285,6 +300,7 @@ final class Election {
       }
       case DECIDING -> sendOpeningSlot(current);
     }
+    current.lastTransmitNanos = clock.getNanos();
     retryTimer.schedule(retryInterval.getNanos());
   }
 
@@ -421,6 +437,8 @@ final class Election {
     }
     state.promise(current.round);
     current.tally.recordPromise(self, state.getLog().getHeld());
+    current.grantNanos = clock.getNanos();
+    lastGranted = current;
     enterPhase(current, Phase.GRANTED);
   }
 

@@ -1,6 +1,7 @@
 package org.baton.core.log;
 
 import java.util.Optional;
+import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
@@ -37,6 +38,12 @@ public interface GroupLog {
   boolean covers(Cut cut);
 
   Progress getProgress();
+
+  /**
+   * Returns how long {@code member} has been silent in the round that this member has just opened,
+   * counted from the majority of promises. It is 0 for a member that answered or was not asked.
+   */
+  long getElectionSilenceNanos(Peer member);
 
   long getDecidedIndex();
 

@@ -1,5 +1,7 @@
 package org.baton.core.log;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers this member's turns to the order module, and checks the proposals that it makes. */
 final class ProposalGate {
+  /** Checkpoints are decided every 100 ms, whatever the round-trip time. */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(250);
+
   private final TotalOrder order;
   private final Lanes lanes;
   private final CommandPool commands;
@@ -68,7 +73,15 @@ final class ProposalGate {
     }
   }
 
+  /**
+   * A stalled log takes no further blocks. A recovery adopts its undecided slots, and is decided
+   * only when a majority holds all their blocks. See journal/eviction.md.
+   */
   Cut getAvailableCut(Replica replica) {
+    if (replica.getLog().getLastIndex() > replica.getLog().getDecidedIndex()
+        && clock.getNanos() - replica.getLastProgressNanos() > STALL_NANOS) {
+      return Cut.EMPTY;
+    }
     List<BlockId> lastBlocks = new ArrayList<>();
     for (BlockId last : lanes.getHeldCut().lastBlocks()) {
       if (last.sequence() > replica.getLog().getCutPosition(last.writerId())) {

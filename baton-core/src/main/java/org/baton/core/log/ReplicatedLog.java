@@ -229,6 +229,11 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
         election.getLastRecoveryNanos());
   }
 
+  @Override
+  public long getElectionSilenceNanos(Peer member) {
+    return election.getSilenceNanos(member);
+  }
+
   private void onMessage(Peer source, LogMessage message) {
     Replica state = replica;
     if (state == null || message.getEpoch() > state.getEpoch()) {
@@ -240,7 +245,10 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     }
     switch (message) {
       case LogMessage.Push push -> receiver.onPush(source, push);
-      case LogMessage.Chain chain -> receiver.onChain(source, chain);
+      case LogMessage.Chain chain -> {
+        receiver.onChain(source, chain);
+        requestAdoptedBlocks(source);
+      }
       case LogMessage.Votes votes -> state.addVotes(votes.round(), votes.votes());
       case LogMessage.Decision decision -> state.learnDecision(decision.position());
       case LogMessage.Submit submit -> onSubmit(submit);
@@ -250,6 +258,18 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     }
     election.onLogChanged();
     gate.offerTurn(state);
+  }
+
+  /** The owner of a pending round has just connected to every voter, including its grantee. */
+  private void requestAdoptedBlocks(Peer source) {
+    Replica state = getReplica();
+    long ownerId = state.getPromisedRound().ownerId();
+    boolean isOwnerLink = !source.equals(self) && (source.id() == ownerId || self.id() == ownerId);
+    if (state.isElectionPending()
+        && isOwnerLink
+        && state.getLog().getHeldIndex() < getLastIndex()) {
+      lanes.requestOverdueBlocks(source);
+    }
   }
 
   private void deferToLaterEpoch(Peer source, LogMessage message) {

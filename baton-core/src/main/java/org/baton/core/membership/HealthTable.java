@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
+import org.baton.core.log.GroupLog;
 import org.baton.core.platform.Platform;
 import org.baton.core.system.AdaptiveTimeout;
 import org.baton.spi.ModuleContext;
@@ -45,6 +46,9 @@ final class HealthTable {
 
   /** How much of each own stall counts toward a silence that may still be a tolerated pause. */
   private static final long MAX_COUNTED_STALL_NANOS = MILLISECONDS.toNanos(60);
+
+  /** Stays short of an eviction even if a tolerated pause follows a lost request. */
+  private static final long MAX_ELECTION_SILENCE_NANOS = MILLISECONDS.toNanos(900);
 
   private static final long CONGESTED_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
   private static final int CONGESTED_PINGS_PER_REFRESH = 4;
@@ -97,6 +101,10 @@ final class HealthTable {
           || nowNanos - Math.max(receivingNanos, observedSinceNanos) >= CONTACT_NANOS;
     }
 
+    private boolean isUnreachableBefore(long timeNanos) {
+      return down || firstUnansweredPingNanos < timeNanos;
+    }
+
     /** Returns the last status of a responsive member, if it is recent. */
     @Nullable Status getFreshStatus(long nowNanos) {
       return unresponsive || nowNanos - statusNanos > CONTACT_NANOS ? null : status;
@@ -106,6 +114,7 @@ final class HealthTable {
   private final Clock clock;
   private final Platform platform;
   private final Transport transport;
+  private final GroupLog log;
   private final Channel<HealthMessage> channel;
   private final InheritedSilences inheritedSilences;
   private final AdaptiveTimeout pingTimeout;
@@ -128,6 +137,7 @@ final class HealthTable {
     this.inheritedSilences = inheritedSilences;
     this.clock = context.require(Clock.SERVICE);
     this.transport = context.require(Transport.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
     this.channel = channel;
     this.pingTimeout = new AdaptiveTimeout(clock, 40, 100, 1000);
   }
@@ -141,18 +151,24 @@ final class HealthTable {
     overdueNanos = StatusReporter.getIntervalNanos(roster) + REPORT_SLACK_NANOS;
   }
 
-  /** Members start to report to this one only now, so their earlier silence means nothing here. */
+  /**
+   * Members start to report to this one only now, so their earlier silence counts only if it is
+   * inherited, or if they did not answer this member's election.
+   */
   void startObserving() {
     restartSilences();
     startNanos = clock.getNanos();
     clockOffsetNanos = platform.nanoTime() - startNanos;
     for (Entry entry : entries.values()) {
+      entry.observedSinceNanos -=
+          Math.min(log.getElectionSilenceNanos(entry.peer), MAX_ELECTION_SILENCE_NANOS);
       entry.firstUnansweredPingNanos = NONE;
       entry.down &= transport.getLastHeardNanos(entry.peer) <= entry.lastHeardNanos;
       entry.lastHeardNanos = transport.getLastHeardNanos(entry.peer);
       entry.unresponsive = entry.down;
       entry.responsiveSinceNanos = clock.getNanos();
     }
+    adoptInheritedSilences();
   }
 
   Collection<Entry> getEntries() {
@@ -205,7 +221,13 @@ final class HealthTable {
     if (!hasObservedLongEnough()) {
       return Optional.empty();
     }
-    return Optional.of(listIds(entry -> entry.isDisconnected(nowNanos)));
+    return Optional.of(
+        listIds(entry -> entry.isDisconnected(nowNanos) || isSilenceUnrefuted(entry)));
+  }
+
+  /** Any frame shows that a member sends, but only a report shows that it also receives. */
+  private boolean isSilenceUnrefuted(Entry entry) {
+    return inheritedSilences.contains(entry.peer.id()) && entry.receivingNanos < startNanos;
   }
 
   /**
@@ -219,6 +241,26 @@ final class HealthTable {
     return lacksMajorityWithout(isUnreachable, roster)
         ? List.of()
         : listIds(isUnreachable.and(e -> roster.isEligible(e.peer)));
+  }
+
+  /**
+   * Returns the demotion candidates whose unanswered ping precedes this member's last contact with
+   * a majority. A later ping may be unanswered because this member cannot receive.
+   */
+  List<Long> listVerifiedDemotions(Roster roster) {
+    List<Long> candidateIds = listDemotionCandidates(roster);
+    if (candidateIds.isEmpty()) {
+      return candidateIds;
+    }
+    long[] heardNanos =
+        roster.getVoters().stream().mapToLong(transport::getLastHeardNanos).sorted().toArray();
+    long contactNanos =
+        Math.max(
+            heardNanos[heardNanos.length - roster.getMajority()],
+            log.getProgress().lastProgressNanos());
+    return candidateIds.stream()
+        .filter(id -> requireNonNull(entries.get(id)).isUnreachableBefore(contactNanos))
+        .toList();
   }
 
   /**

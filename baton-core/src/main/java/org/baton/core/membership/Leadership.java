@@ -127,7 +127,7 @@ final class Leadership {
     List<Long> demoted =
         evictionPolicy.isOwnLinkFaulty(nowNanos)
             ? List.of(self.id())
-            : health.listDemotionCandidates(roster);
+            : health.listVerifiedDemotions(roster);
     if (demoted.isEmpty()) {
       demoted =
           overloadPolicy.selectDemotions(roster, membership.roles().demoted().size(), nowNanos);

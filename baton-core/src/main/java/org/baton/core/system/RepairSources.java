@@ -125,6 +125,11 @@ public final class RepairSources {
     }
   }
 
+  /** Other frames from {@code source} do not count, because it may be unable to receive. */
+  public void recordAnswer(Peer source) {
+    firstUnansweredNanos.remove(source);
+  }
+
   /**
    * Tells whether few members are likely to have the data: a whole cycle of attempts has failed, or
    * its origin is demoted and may use outdated routes.
@@ -157,8 +162,7 @@ public final class RepairSources {
   }
 
   private @Nullable Long findUnansweredNanos(Peer source) {
-    long oldestNanos =
-        Math.max(transport.getLastHeardNanos(source), clock.getNanos() - SILENCE_EXPIRY_NANOS);
+    long oldestNanos = clock.getNanos() - SILENCE_EXPIRY_NANOS;
     return firstUnansweredNanos.computeIfPresent(
         source, (_, requestNanos) -> requestNanos > oldestNanos ? requestNanos : null);
   }
