@@ -12,13 +12,13 @@ enum PlantedBug {
       "this.majority = roster.getMajority();",
       "this.majority = Math.max(roster.getMajority() - 1, 1);"),
   MINORITY_ELECTS(
-      "log/Election",
-      "current.promises.size() + 1 < state.getRoster().getMajority()",
-      "current.promises.size() + 2 < state.getRoster().getMajority()"),
+      "log/PromiseTally",
+      "promises.size() + 1 >= roster.getMajority()",
+      "promises.size() + 2 >= roster.getMajority()"),
   VOTE_AFTER_PROMISE("log/Election", "state.promise(prepare.round());", ""),
   VOTE_WITHOUT_BLOCKS("log/Replica", "held = log.getHeld();", "held = log.getLast();"),
   RECOVERY_IGNORES_HIGHEST_LOG(
-      "log/Election",
+      "log/PromiseTally",
       "isAfter(next.getValue()) ? best : next",
       "isAfter(next.getValue()) ? next : best"),
 
