@@ -115,9 +115,8 @@ They bound the connections, but not the time for every partition.
 
 With all steps, and with various modules and partitions, the slowest of 480 runs at 31 members took 4.46 s, and the
 slowest of 36 at 400 took 4.77 s. At 1,000 members, 2 of 14 runs missed the bound, both with 6.13 s and with exactly 501
-connected members. In one, a coordinator survived, so step 3 did not apply. The other had an archive; we did not trace
-it. A partition that blocks only 80% of the links into 195 of 400 members took 8.05 s before step 6, and was not
-repeated: each of those members hears a majority, so they take the lead and resign in turn.
+connected members. In one, a coordinator survived, so step 3 did not apply. The other had an archive.
+A partition that blocks only 80% of the links into 195 of 400 members took 8.05 s before step 6.
 
 The crash of all coordinators without a partition:
 
@@ -131,6 +130,67 @@ The crash of all coordinators without a partition:
 The last row's median rose by about 55 ms, probably from the 20 ms of step 3 in each takeover. That wait now ends once
 every voter that is not demoted has promised. In a rewritten script of 800 runs, the median fell from 3.84 to 3.77 s, and the
 runs over 5 s from 21 to 10. The maximum stayed at 5.8 s.
+
+### An isolated leader's last slots
+
+We suspected the [paced candidates](#paced-candidates) of the remaining misses. But in the traces, a connected candidate had its majority after
+1.6 to 1.8 s. Its opening slot then stayed undecided for up to 1.8 s, and a second candidate superseded it. The isolated
+leader had gone on proposing, the recovery adopted those slots, and every connected voter had to repair every block of
+them. Only then did the new leader start to time the crash.
+
+| Step | Cause | Change |
+| --- | --- | --- |
+| 7 | Block repair took any frame from a source as an answer, so it kept asking isolated members | Only a block or `NoBlocks` is an answer |
+| 8 | The crashed member's silence started after the opening slot's execution | For a voter that ignored the whole election, it starts at the majority of promises, at most 0.9 s earlier |
+| 9 | The isolated leader cut new blocks every 100 ms, until the election | A log with undecided slots and no decision for 250 ms cuts no blocks |
+| 10 | Its slots demoted up to 497 connected members. An isolated standby even demoted a connected leader | A role change needs a decision, or frames from a majority, after the unanswered ping |
+| 11 | New standbys needed 1.5 s to call an isolated member disconnected. Up to three leaders resigned meanwhile, as in step 5 | A standby disputes a checkpoint's silence only after a report which shows that the member receives |
+| 12 | The last voters without a block retried every 340 ms, mostly at members that lacked it too | A voter with at most 8 gaps asks the round's owner once for each that has failed a cycle of attempts |
+
+Removal time in seconds at 1,000 members, with one crash and 501 connected members. The lowest 12 ranks and 486 random
+ones are isolated; the last two columns spare one standby. The steps are cumulative.
+
+| Step | Seed 1 | Seed 2 | A standby is connected, seed 1 | Seed 2 |
+| --- | --- | --- | --- | --- |
+| 6, with paced candidates | 6.82 | 6.34 | 7.06 | 5.64 |
+| 7 | 5.72 | 4.98 | 5.66 | 5.30 |
+| 8 | 5.24 | 5.52 | 5.36 | 5.30 |
+| 9 | 4.72 | 4.10 | 4.82 | 3.78 |
+| 10 | 4.62 | 4.32 | 5.38 | 3.80 |
+| 11 | 4.16 | 4.32 | 3.94 | 3.80 |
+| 12 | 3.96 | 3.96 | 4.00 | 3.66 |
+
+Until the removal, those four runs sent 814 to 1,313 MB over 35,000 to 43,000 links before, and 458 to 596 MB over 31,000
+to 35,000 after. Crashes among 400 members on 10 MB/s links, without a partition, take 2.3 to 2.4 s before and after.
+
+| Members | Isolated | Before | After |
+| --- | --- | --- | --- |
+| 400 | The first 12, and 186 random | 5.06 and 5.24 | 3.50 to 4.06, 4 runs |
+| 400 | The same, but the leader is connected | 5.20 and 5.30 | 3.24 to 3.72, 4 runs |
+| 1,000 | The first 498 | 4.24 and 4.56 | 3.60 to 4.30, 6 runs |
+| 1,000 | The first 12, and 486 random | 6.34 and 6.82 | 3.64 to 4.94, 6 runs |
+| 1,000 | The same, with an archive | 5.60 and 6.18 | 3.66 to 4.04, 6 runs |
+| 1,000 | The same, but a standby is connected | 5.64 and 7.06 | 3.66 to 4.16, 6 runs |
+| 1,000 | The same, but the leader is connected | 4.98 to 6.46, 3 runs | 3.84 to 5.30; 1 of 6 runs over 5 s |
+
+In the run of 4.94 s, the owner was not the grantee, and the requests of step 12 did not close the gaps. Probably it lacked the blocks too. In the run
+of 5.30 s, the leader had no connected standby to confirm the silence, so it proposed the view after 3.25 s. The view
+then waited for a block that spread by repair alone, at 340 ms per hop. Three attempts on these two failed:
+
+| Attempt | Outcome |
+| --- | --- |
+| The round's owner replaces the grantee as the holder of adopted blocks | After step 7 it saved up to 0.7 s, and after step 10 nothing, in 4 runs |
+| Step 12 also applies to a leader that answers a log repair | With a connected leader, 4 runs were unchanged and 2 slower |
+| The holder replaces an unusable neighbor in every late attempt, not every second one | 4.12 to 5.04 s, with a higher mean |
+
+Asking the leader sooner was rejected on paper, because a saturated group would do so too.
+
+If only 80% of the links into 198 of 400 members are blocked, including the coordinators, the leader hears a majority and the
+log never stalls. It demotes the members that it cannot hear, so its successors have the same fault. They resign in turn,
+until one evicts the members that are silent to it. The crashed member leaves with them: the remaining connected members
+have that view after 2.74 to 4.90 s in 4 runs (5.18 to 7.72 s before), but they are only 39 to 100 of the 201 (96 to 133 before).
+Later leaders evict more.
+Avoiding that needs a leader chosen by its connectivity, which we did not build.
 
 ## Paced candidates
 
@@ -159,8 +219,8 @@ Removal time in seconds, one simulated run per cell. The crashes are silent, and
 | 1,000 | 499 random: the worst for the stride | 3.29 | 3.62 | 4.42 |
 | 1,000 | The tiers, and the stride's first 16 | 3.25 | - | 5.26 |
 
-The same for one crash, while the coordinators and other voters are isolated, and a bare majority remains. We did not
-trace the runs over 5 s.
+The same for one crash, while the coordinators and other voters are isolated, and a bare majority remains. These runs
+predate [steps 7 to 12](#an-isolated-leaders-last-slots).
 
 | Members | Isolated ranks | Tiers only | Bit-reversed | Stride and burst |
 | --- | --- | --- | --- | --- |
@@ -188,4 +248,6 @@ other. A learner had to come within 500 ms of the leader, which it cannot in a g
 
 A view queues behind an application's backlog, so senders wait while one member is probably crashed and another lags.
 In the simulator, at three times the applications' capacity, that rule cuts a removal from 5.3 to 4.0 s. At six times,
-starting 0.8 s after the crash, it cuts 8.8 s to 5.65 s, which still misses the bound.
+starting 0.8 s after the crash, it cuts 8.8 s to 5.65 s, which still misses the bound. With
+[sender pacing](backlog-control.md#pacing-senders), a rewritten script of 10 members, whose load also starts 0.8 s after the crash, takes
+3.09 to 3.33 s at three times. At six times it takes 4.77 to 5.40 s, and 4 of 5 runs miss the bound. We did not trace them.
