@@ -11,17 +11,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts the protocol thread, and replaces it when a supervised handler does not return. It also
- * replaces it after the release of a jar, whose thread-local values would pin its classes.
+ * Starts the protocol thread, and replaces it when a supervised module has exhausted its {@link
+ * StallBudget}, by blocking or by handlers that span several ticks. It also replaces it after the
+ * release of a jar, whose thread-local values would pin its classes.
  *
  * <p>The watchdog counts its own ticks and never reads a clock. A stopped process or a long garbage
  * collection suspends both threads, and counts as one tick.
  */
 final class Watchdog implements Runnable {
   static final Duration TICK = Duration.ofMillis(100);
-  static final int TIMEOUT_TICKS = 10;
 
-  private static final int MAX_STARVED_TIMEOUTS = 5;
+  private static final double MIN_TICK_WEIGHT = 0.2;
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
   /** A handler cannot be abandoned during a call into the stack, but those calls are short. */
@@ -91,39 +91,51 @@ final class Watchdog implements Runnable {
 
   /** Returns true if it has abandoned {@code thread}, and false if the thread has ended. */
   private boolean watchThread(Thread thread) {
-    HandlerGuard.Execution observed = null;
-    int tickCount = 0;
-    int starvedCount = 0;
-    long cpuNanos = 0;
-    while (!joinThread(thread, tickCount < TIMEOUT_TICKS ? TICK : RETRY_INTERVAL)) {
+    var budget = new StallBudget();
+    HandlerGuard.Execution previous = null;
+    long previousCpuNanos = 0;
+    while (!joinThread(thread, TICK)) {
       tickListener.run();
+      budget.recordTick();
       HandlerGuard.Execution current = guard.getCurrentExecution();
-      tickCount = current != null && current == observed ? tickCount + 1 : 0;
-      observed = current;
-      if (tickCount == TIMEOUT_TICKS / 2) {
-        cpuNanos = getCpuNanos(thread);
-      } else if (tickCount == TIMEOUT_TICKS && isStarved(thread, cpuNanos)) {
-        starvedCount++;
-        tickCount = starvedCount < MAX_STARVED_TIMEOUTS ? 0 : tickCount;
-      } else if (current == null) {
-        starvedCount = 0;
+      if (current != null) {
+        boolean isBlocked =
+            thread.getState() != Thread.State.RUNNABLE && guard.getCurrentExecution() == current;
+        long cpuNanos = getCpuNanos(thread);
+        double runningTicks = current == previous ? weighTick(cpuNanos - previousCpuNanos) : 0;
+        if (budget.chargeStall(current.getModuleName(), isBlocked ? 1 : runningTicks)
+            && abandonExecution(current, thread)) {
+          return true;
+        }
+        previousCpuNanos = cpuNanos;
       }
-      if (current != null && tickCount >= TIMEOUT_TICKS && current.tryAbandon()) {
-        Throwable location = new Throwable("the stack of " + thread.getName());
-        location.setStackTrace(thread.getStackTrace());
-        LOG.error("a handler of {} did not return; abandoning its thread", current, location);
-        return true;
-      }
+      previous = current;
     }
     return false;
   }
 
+  /** Returns false if the handler has returned first. */
+  private boolean abandonExecution(HandlerGuard.Execution execution, Thread thread) {
+    while (!execution.tryAbandon()) {
+      if (joinThread(thread, RETRY_INTERVAL) || guard.getCurrentExecution() != execution) {
+        return false;
+      }
+    }
+    Throwable location = new Throwable("the stack of " + thread.getName());
+    location.setStackTrace(thread.getStackTrace());
+    LOG.error(
+        "a handler of {} did not return in time; abandoning its thread",
+        execution.getModuleName(),
+        location);
+    return true;
+  }
+
   /**
-   * A thread that is runnable but barely runs is waiting for a core, or is blocked in native code.
+   * Weighs a tick in which one handler was runnable throughout. Half of a core counts in full. With
+   * less, the thread was waiting for a core, or was blocked in native code.
    */
-  private static boolean isStarved(Thread thread, long previousCpuNanos) {
-    return thread.getState() == Thread.State.RUNNABLE
-        && getCpuNanos(thread) - previousCpuNanos < TICK.toNanos() / 2;
+  private static double weighTick(long cpuNanos) {
+    return Math.clamp(2.0 * cpuNanos / TICK.toNanos(), MIN_TICK_WEIGHT, 1);
   }
 
   private static long getCpuNanos(Thread thread) {

@@ -14,13 +14,17 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Service;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class WatchdogTest {
   private static final Service<Runnable, Service.None, Service.None> SERVICE =
       Service.of(Runnable.class, Service.None.class, Service.None.class);
 
-  private final ServiceStack stack = new ServiceStack(System::nanoTime);
+  /** The constant clock disables the stack's own limit on handler time. */
+  private final ServiceStack stack = new ServiceStack(() -> 0);
+
   private final List<Throwable> faults = new CopyOnWriteArrayList<>();
   private final Watchdog watchdog =
       new Watchdog(stack.getGuard(), Thread.ofPlatform(), stack::runPending);
@@ -64,17 +68,35 @@ class WatchdogTest {
 
   @Test
   void consecutiveShortHandlersDoNotAddUp() {
-    int callCount = 8 * Watchdog.TIMEOUT_TICKS;
+    int callCount = 8 * StallBudget.MAX_STALLED_TICKS;
     AtomicInteger completedCount = new AtomicInteger();
     launchModule(
         callCount,
         () -> {
-          LockSupport.parkNanos(Watchdog.TICK.toNanos() / 5);
+          spinFor(Watchdog.TICK.toNanos() / 5);
           completedCount.incrementAndGet();
         });
     watchdog.run();
 
     assertThat(completedCount).hasValue(callCount);
     assertThat(faults).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockingOrLongHandlersAddUp(boolean blocks) {
+    long tickNanos = Watchdog.TICK.toNanos();
+    launchModule(
+        100, blocks ? () -> LockSupport.parkNanos(tickNanos / 2) : () -> spinFor(5 * tickNanos));
+    watchdog.run();
+
+    assertThat(faults).singleElement().asString().contains("did not return");
+  }
+
+  private static void spinFor(long durationNanos) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < durationNanos) {
+      Thread.onSpinWait();
+    }
   }
 }

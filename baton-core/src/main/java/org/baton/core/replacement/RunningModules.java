@@ -57,6 +57,7 @@ final class RunningModules {
   private final Runnable onFault;
   private final Counters.Counter faultCount;
   private final Map<ModuleKind, Long> runningIds = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Long> firstModuleIds = new EnumMap<>(ModuleKind.class);
   private final Map<ModuleKind, Fault> faults = new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<Retiring> retiring = new ArrayDeque<>();
   private @Nullable String loadFailure;
@@ -122,6 +123,7 @@ final class RunningModules {
   private void reconcile(Installation installation, Roster roster) {
     ModuleSpec spec = installation.spec();
     ModuleKind kind = spec.kind();
+    firstModuleIds.put(kind, installation.firstModuleId());
     Fault fault = faults.get(kind);
     if (fault != null && fault.report().moduleId() < installation.firstModuleId()) {
       faults.remove(kind);
@@ -163,10 +165,13 @@ final class RunningModules {
   private void onModuleFault(Installation installation, Throwable cause) {
     LOG.error("{}: the module {} failed", self, installation.spec(), cause);
     faultCount.increment();
+    ModuleKind kind = installation.spec().kind();
     if (isRunning(installation)) {
-      ModuleKind kind = installation.spec().kind();
       stack.bindNullProvider(SwappableServices.getService(kind));
       switchover.onProviderReplaced(kind);
+    }
+    // A restarted instance counts too: its fault may have caused the role change that replaced it.
+    if (installation.moduleId() >= firstModuleIds.getOrDefault(kind, 0L)) {
       recordFault(installation, SwappableServices.describeFault(self, cause));
       onFault.run();
     }

@@ -42,8 +42,7 @@ public final class HandlerGuard {
       state.setRelease(IN_MODULE);
     }
 
-    @Override
-    public String toString() {
+    public String getModuleName() {
       return module.toString();
     }
   }

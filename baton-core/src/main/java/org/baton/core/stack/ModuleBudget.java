@@ -1,7 +1,6 @@
 package org.baton.core.stack;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import org.baton.spi.ContractViolation;
@@ -13,8 +12,10 @@ final class ModuleBudget {
   private static final int BYTES_PER_COST = 256;
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
-  /** How far the module's handler time may exceed all other time. */
-  private static final long MAX_EXCESS_NANOS = SECONDS.toNanos(2);
+  /**
+   * How far the module's handler time may exceed all other time. It delays a removal by as much.
+   */
+  private static final long MAX_EXCESS_NANOS = MILLISECONDS.toNanos(1200);
 
   /** One handler counts for at most this, because the whole process may have been paused. */
   private static final long MAX_HANDLER_NANOS = MILLISECONDS.toNanos(500);
@@ -38,7 +39,7 @@ final class ModuleBudget {
     excessNanos += Math.min(nowNanos - transitionNanos, MAX_HANDLER_NANOS);
     transitionNanos = nowNanos;
     if (excessNanos > MAX_EXCESS_NANOS) {
-      violation = new ContractViolation("its handlers occupied the protocol thread for seconds");
+      violation = new ContractViolation("its handlers occupied the protocol thread for over 1 s");
     }
   }
 

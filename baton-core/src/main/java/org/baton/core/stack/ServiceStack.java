@@ -131,7 +131,7 @@ public final class ServiceStack {
   public void runPending() {
     InstalledModule stuckModule = guard.takeAbandonedModule();
     if (stuckModule != null) {
-      contain(stuckModule, new ContractViolation("a handler did not return"));
+      contain(stuckModule, new ContractViolation("a handler did not return in time"));
     }
     for (Call call = pollCall(); call != null; call = pollCall()) {
       if (call.getCaller().isRevoked()) {

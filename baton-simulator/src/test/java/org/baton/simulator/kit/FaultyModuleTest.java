@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.baton.api.Artifact;
+import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.simulator.Scripts;
@@ -15,6 +16,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,27 @@ final class FaultyModuleTest {
           cluster.getFaults().crash(leader, true);
           Scripts.awaitCondition(
               cluster, () -> Scripts.isRemoved(cluster, leader), Duration.ofSeconds(5));
+        });
+  }
+
+  /** The leader is demoted during the stall, so the instance that throws is already replaced. */
+  @Test
+  void faultOfARestartedInstanceIsRolledBack() {
+    assertNoPromiseBreaks(
+        cluster -> {
+          List<ModuleSpec> original = getModules(cluster);
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          var factory = new FailsAfterRestart();
+          Artifact jar = cluster.getCatalog().createJar(List.of(factory));
+          Scripts.swap(
+              cluster, jar.selectModule(ModuleKind.TOTAL_ORDER, factory.describe().name()), jar);
+
+          cluster.getFaults().pause(leader, Duration.ofMillis(700));
+
+          Scripts.awaitCondition(
+              cluster, () -> getModules(cluster).equals(original), ROLLBACK_TIMEOUT);
+          assertThat(Scripts.getLeader(cluster).getStatus().swaps().getLast().reason())
+              .contains("planted exception");
         });
   }
 
