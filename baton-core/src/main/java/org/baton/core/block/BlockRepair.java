@@ -31,6 +31,7 @@ final class BlockRepair {
   private static final int MAX_REQUESTS_PER_LANE = 16;
   private static final int MAX_SCAN_LENGTH = 1024;
   private static final int LATE_RETRY_FACTOR = 4;
+  private static final int DEMOTED_WRITER_CYCLES = 3;
   private static final long MAX_TIMEOUT_MILLIS = 400;
 
   /** More gaps than this indicate congestion, which requests to a common source would worsen. */
@@ -163,12 +164,19 @@ final class BlockRepair {
 
   private void postpone(Gap gap) {
     long delayNanos = timeout.getNanos();
-    if (gap.attempt > RepairSources.CYCLE_LENGTH) {
+    if (gap.attempt > getCyclesBeforeBackoff(gap.lane) * RepairSources.CYCLE_LENGTH) {
       delayNanos =
           Math.min(LATE_RETRY_FACTOR * delayNanos, MILLISECONDS.toNanos(MAX_TIMEOUT_MILLIS));
     }
     gap.deadlineNanos = clock.getNanos() + delayNanos * delayFactor.getAsInt();
     timer.scheduleIfIdle(timeout.getNanos());
+  }
+
+  /** A demoted writer may use outdated routes, and repair alone then takes several hops. */
+  private int getCyclesBeforeBackoff(Lane lane) {
+    Roster current = requireNonNull(roster);
+    Peer writer = current.findMember(lane.getWriterId());
+    return writer == null || current.isEligible(writer) ? 1 : DEMOTED_WRITER_CYCLES;
   }
 
   private void retryOverdueGaps() {
