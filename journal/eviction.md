@@ -47,6 +47,33 @@ of up to 120 ms, inheritance alone missed it in all 6, and the real-time rule st
 now count from the first unanswered ping on. Longer stalls do not, because a starved observer usually has starved
 subjects.
 
+### Successive takeovers
+
+We had accepted too much. Two delays in that limit were our own:
+
+- The crashed coordinators counted in the tiers of candidates, so the first successor waited 0.8 s. Up to 133 members it now waits 0.6 s.
+- A roster change ended every watch. A successor that crashed before its first checkpoint therefore lost the silences of all earlier
+  coordinators. A watch now lasts until the member answers.
+
+A script crashes all three coordinators of 60 members, and each new set as soon as it appears. Median and maximum of 20
+runs, in seconds, until the first leader is removed:
+
+| Sets | Before | The shorter wait | And lasting watches |
+| --- | --- | --- | --- |
+| 3 | 3.32, 5.01 | 3.92, 4.28 | 2.72, 3.39 |
+| 4 | 3.74, 5.82 | 4.62, 5.04 | 2.84, 2.94 |
+| 6 | 5.43, 7.51 | 6.21, 6.63 | 4.13, 4.32 |
+| 7 | 6.21, 8.41 | 6.87, 7.34 | 4.77, 5.77 |
+| 8 | 7.08, 9.33 | 7.54, 7.95 | 5.45, 5.69 |
+
+The shorter wait alone raised the median, probably because a silence of 300 ms is too short for a checkpoint to list. The script with
+four sets at intervals of 0.98 to 1.63 s now takes at most 3.95 s in 800 runs. What remains is 0.65 s for each takeover. Some such
+limit is inherent: no view is decided without a leader, and a silent leader is found only by a timeout.
+
+A review found that our first version evicted a member that had paused for 1 s, in 20 of 20 runs. The watcher had a broken link to it,
+and kept counting for 4 s while the leader heard it. Checkpoints now limit each watch. Applying every checkpoint broke the bound at five
+sets, because a takeover also decides its predecessor's last checkpoints; only those after the latest roster change apply.
+
 ## A bare majority of 400
 
 With 199 of 400 members crashed, each slot needs every survivor's vote, so it waits for the slowest repair of any block.
@@ -133,7 +160,7 @@ runs over 5 s from 21 to 10. The maximum stayed at 5.8 s.
 
 ### An isolated leader's last slots
 
-We suspected the [paced candidates](#paced-candidates) of the remaining misses. But in the traces, a connected candidate had its majority after
+We suspected the [paced candidates](candidate-order.md) of the remaining misses. But in the traces, a connected candidate had its majority after
 1.6 to 1.8 s. Its opening slot then stayed undecided for up to 1.8 s, and a second candidate superseded it. The isolated
 leader had gone on proposing, the recovery adopted those slots, and every connected voter had to repair every block of
 them. Only then did the new leader start to time the crash.
@@ -185,49 +212,16 @@ then waited for a block that spread by repair alone, at 340 ms per hop. Three at
 
 Asking the leader sooner was rejected on paper, because a saturated group would do so too.
 
+A fourth attempt worked: repair now backs off only after three cycles if the block's writer is demoted. With a connected leader, 12
+seeds went from 3.84 to 5.30 s (mean 4.32) to 3.78 to 4.76 s (mean 4.10). On eight new seeds for each of four partitions of 1,000, all 32
+removals took 3.52 to 4.92 s. The margin is thin, and we have no proof of the bound.
+
 If only 80% of the links into 198 of 400 members are blocked, including the coordinators, the leader hears a majority and the
 log never stalls. It demotes the members that it cannot hear, so its successors have the same fault. They resign in turn,
 until one evicts the members that are silent to it. The crashed member leaves with them: the remaining connected members
 have that view after 2.74 to 4.90 s in 4 runs (5.18 to 7.72 s before), but they are only 39 to 100 of the 201 (96 to 133 before).
 Later leaders evict more.
 Avoiding that needs a leader chosen by its connectivity, which we did not build.
-
-## Paced candidates
-
-On 1,000 one-core machines, a stall made hundreds of voters candidates, and their TLS handshakes kept the group down for
-50 s. Now only 4,096 / n ranks start in tiers of doubling size. The others follow one at a time, every 100 ms, or 250 ms
-at 1,000 members. That bounds the connections, and gives up the time bound for some minorities.
-
-| Order of the paced candidates | Outcome |
-| --- | --- |
-| Bit-reversed ranks | It leaves a range of ranks quickly, but its whole first half has one parity |
-| A stride near n / 1.618, coprime to n | It leaves ranges and residue classes within four steps. At 1,000, two unlucky random minorities still took 5.22 and 6.12 s |
-| That stride, and a burst of 8 beyond the paced rate | Chosen. Those two took 4.05 and 4.42 s. The burst changes nothing up to 400 members |
-
-Removal time in seconds, one simulated run per cell. The crashes are silent, and include the coordinators.
-
-| Members | Crashed ranks | Tiers only | Bit-reversed | Stride and burst |
-| --- | --- | --- | --- | --- |
-| 400 | The first 199 | 3.76 | 3.36 | 3.36 |
-| 400 | The first 10, and every fourth | 3.33 | over 12 | 3.44 |
-| 400 | The tiers, and the stride's first 18 | 3.43 | - | 5.16 |
-| 1,000 | The first 3 | 2.72 | 2.72 | 2.72 |
-| 1,000 | The first 499 | 4.18 | 3.55 | 3.55 |
-| 1,000 | The first 4, and every second | 3.32 | 11.12 | 3.42 |
-| 1,000 | Every fourth | 3.27 | over 12 | 3.38 |
-| 1,000 | 499 random: of 1,000 draws, the worst for bit reversal | 3.32 | 5.32 | 3.38 |
-| 1,000 | 499 random: the worst for the stride | 3.29 | 3.62 | 4.42 |
-| 1,000 | The tiers, and the stride's first 16 | 3.25 | - | 5.26 |
-
-The same for one crash, while the coordinators and other voters are isolated, and a bare majority remains. These runs
-predate [steps 7 to 12](#an-isolated-leaders-last-slots).
-
-| Members | Isolated ranks | Tiers only | Bit-reversed | Stride and burst |
-| --- | --- | --- | --- | --- |
-| 400 | The first 198 | 4.02 | 3.74 | 3.74 |
-| 400 | The first 12, and 186 random | 4.72, 5.05, 4.08 | 5.57, 4.73, 4.60 | 5.11, 5.21, 4.55 |
-| 1,000 | The first 498 | 4.69, 4.34, 4.69 | 5.05, 4.34, 4.35 | 5.74, 4.01, 3.68 |
-| 1,000 | The first 12, and 486 random | 6.02, 6.32, 6.67 | 7.78, 8.69, 9.76 | 5.87, 6.27, 6.15 |
 
 ## Overload
 
@@ -250,4 +244,5 @@ A view queues behind an application's backlog, so senders wait while one member 
 In the simulator, at three times the applications' capacity, that rule cuts a removal from 5.3 to 4.0 s. At six times,
 starting 0.8 s after the crash, it cuts 8.8 s to 5.65 s, which still misses the bound. With
 [sender pacing](backlog-control.md#pacing-senders), a rewritten script of 10 members, whose load also starts 0.8 s after the crash, takes
-3.09 to 3.33 s at three times. At six times it takes 4.77 to 5.40 s, and 4 of 5 runs miss the bound. We did not trace them.
+3.09 to 3.33 s at three times. At six times it takes 4.77 to 5.40 s, and 4 of 5 runs miss the bound. We did not trace them. On paper, pacing needs about 0.7 s to
+measure the applications, in which six times their capacity orders 4 s of work. The view must follow those messages.

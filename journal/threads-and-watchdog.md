@@ -35,6 +35,20 @@ back a correct module for the whole group. The watchdog therefore counts its own
 process that ran 200 ms handlers and was stopped three times for 3 s, the longest handler took
 3,240 ms by the clock, and none was abandoned.
 
+## Handlers that are slow, but return
+
+An independent audit swapped in modules that slept for 700 ms in each handler, which the watchdog ignored. The stack's own budget stopped
+them after five handlers. That broke two promises, on 15 real processes:
+
+| Module | Before | Cause | After |
+| --- | --- | --- | --- |
+| An order module, slow on the leader | No rollback in 104 s, with 121 leader changes; an operator's swap timed out | The stall demoted the leader, which restarted the instance. We ignored faults of replaced instances | Rolled back in 6 of 6 runs |
+| A detector, slow everywhere, while the coordinators crash | Removal in 6.4 to 6.7 s | Running time omits a member's own stalls, so no timeout advanced for 3.5 s | 3.4 to 3.6 s |
+
+A fault now counts for every instance of the installed module. The watchdog sums stalled ticks by module name, and forgives a tenth of all time.
+A sampled handler counts if it is blocked, or, by its CPU time, if it spans two ticks. Lowering only the stack's budget would have been
+simpler, but that reads a clock, and so cannot tell one slow handler from a paused process. It went from 2 to 1.2 s, which is still three such pauses.
+
 ## Threads of a member
 
 | Thread | Exists | Work |
