@@ -95,7 +95,7 @@ final class ScenarioRunCommand implements Callable<Integer> {
         names = "--start-time",
         required = true,
         paramLabel = "SECONDS",
-        description = "The Unix time at which the load starts. The group must form before it.")
+        description = "The earliest Unix time at which the load starts; equal on all machines.")
     long startSeconds;
 
     @Option(

@@ -11,10 +11,10 @@ import java.util.Optional;
 
 /**
  * The only exchange between the machines of a run. Each asks the first machine, over UDP, for its
- * time and for how many runs all machines have finished. It carries no commands.
+ * time and for how many barriers all machines have reached. It carries no commands.
  */
 final class ClockService {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   // Requests are as long as replies, so that both take equally long.
   private static final int PACKET_BYTES = 48;
   private static final int REPLY_TIMEOUT_MS = 200;
@@ -24,19 +24,18 @@ final class ClockService {
    *
    * @param offsetNanos the first machine's clock minus the local one
    * @param errorNanos the most by which that can be wrong: half the round trip
-   * @param finishedRunCount the number of runs that every machine has finished
-   * @param baseNanos on the first machine's clock: the start time while no run is finished, and
-   *     otherwise the end of the last one
+   * @param barrierCount the number of barriers that every machine has reached
+   * @param barrierNanos when the last of those was complete, on the first machine's clock
    */
-  record Reading(long offsetNanos, long errorNanos, int finishedRunCount, long baseNanos) {}
+  record Reading(long offsetNanos, long errorNanos, int barrierCount, long barrierNanos) {}
 
   private ClockService() {}
 
   /** Answers requests until {@code socket} is closed. */
-  static void serveRequests(DatagramSocket socket, ClusterOptions options, long startNanos) {
-    int[] finishedRunCounts = new int[options.hosts().size()];
+  static void serveRequests(DatagramSocket socket, ClusterOptions options) {
+    int[] barrierCounts = new int[options.hosts().size()];
     int commonCount = 0;
-    long baseNanos = startNanos;
+    long barrierNanos = 0;
     while (!socket.isClosed()) {
       var bytes = ByteBuffer.allocate(PACKET_BYTES);
       var packet = new DatagramPacket(bytes.array(), PACKET_BYTES);
@@ -50,16 +49,16 @@ final class ClockService {
             || version != VERSION
             || runKey != options.startTime().toEpochMilli()
             || hostIndex < 0
-            || hostIndex >= finishedRunCounts.length) {
+            || hostIndex >= barrierCounts.length) {
           continue;
         }
-        finishedRunCounts[hostIndex] = Math.max(finishedRunCounts[hostIndex], bytes.getInt());
-        if (Arrays.stream(finishedRunCounts).min().orElseThrow() > commonCount) {
+        barrierCounts[hostIndex] = Math.max(barrierCounts[hostIndex], bytes.getInt());
+        if (Arrays.stream(barrierCounts).min().orElseThrow() > commonCount) {
           commonCount++;
-          baseNanos = System.nanoTime();
+          barrierNanos = System.nanoTime();
         }
         bytes.clear().putLong(requestNanos).putLong(System.nanoTime());
-        bytes.putInt(commonCount).putLong(baseNanos);
+        bytes.putInt(commonCount).putLong(barrierNanos);
         socket.send(packet);
       } catch (IOException closedOrUnreachable) {
         // A client repeats its request.
@@ -69,7 +68,7 @@ final class ClockService {
 
   /** Makes one request. Returns empty if no reply comes. */
   static Optional<Reading> takeReading(
-      InetSocketAddress server, ClusterOptions options, int finishedRunCount)
+      InetSocketAddress server, ClusterOptions options, int barrierCount)
       throws InterruptedException {
     var bytes = ByteBuffer.allocate(PACKET_BYTES);
     var packet = new DatagramPacket(bytes.array(), PACKET_BYTES);
@@ -78,7 +77,7 @@ final class ClockService {
       socket.setSoTimeout(REPLY_TIMEOUT_MS);
       bytes.putInt(VERSION).putLong(options.startTime().toEpochMilli());
       long requestNanos = System.nanoTime();
-      bytes.putLong(requestNanos).putInt(options.hostIndex()).putInt(finishedRunCount);
+      bytes.putLong(requestNanos).putInt(options.hostIndex()).putInt(barrierCount);
       socket.send(packet);
       socket.receive(packet);
       long errorNanos = (System.nanoTime() - requestNanos) / 2;

@@ -9,7 +9,7 @@ import java.util.Optional;
  * The settings of a run on several machines. Only {@code hostIndex} differs between them.
  *
  * @param hosts the name or IPv4 address of each machine
- * @param startTime the scenario's time 0, on the first machine's wall clock
+ * @param startTime the earliest time 0 of the scenario, on the first machine's wall clock
  * @param firstPort the UDP port of the clock service; member index i listens on TCP port {@code
  *     firstPort + 1 + i}
  */

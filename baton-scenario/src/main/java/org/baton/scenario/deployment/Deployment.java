@@ -35,7 +35,7 @@ public interface Deployment extends Closeable {
   default void awaitFounder() throws IOException, InterruptedException {}
 
   /** Returns the scenario's time 0. Call it once the group has formed. */
-  long chooseStartNanos() throws IOException;
+  long chooseStartNanos() throws IOException, InterruptedException;
 
   /**
    * Waits until every machine has finished its histories, so that members may stop.

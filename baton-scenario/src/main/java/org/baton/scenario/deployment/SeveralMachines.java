@@ -31,20 +31,23 @@ public final class SeveralMachines implements Deployment {
   private static final Duration FOUNDER_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration FINISH_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration BARRIER_POLL_INTERVAL = Duration.ofMillis(200);
 
   /** How long the first machine still answers after all have finished, for their last readings. */
   private static final Duration LINGER = Duration.ofSeconds(3);
 
-  /** The time from the end of the run to time 0 of its control run. */
-  private static final Duration CONTROL_START_DELAY = Duration.ofSeconds(60);
+  /** How long a machine waits for a slower one to start, or to found the group. */
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  /** The time from the barrier after the formation to time 0, in which every machine learns it. */
+  private static final Duration START_DELAY = Duration.ofSeconds(3);
 
   private final Scenario scenario;
   private final ClusterOptions options;
   private final InetSocketAddress serverAddress;
   private final @Nullable DatagramSocket server;
   private ClockService.Reading reading;
-  private int finishedRunCount;
+  private int barrierCount;
 
   /** Checks that the file can run on several machines, and synchronizes with the first. */
   public SeveralMachines(Scenario scenario, ClusterOptions options)
@@ -52,11 +55,6 @@ public final class SeveralMachines implements Deployment {
     this.scenario = scenario;
     this.options = options;
     validateScenario();
-    long startNanos =
-        System.nanoTime() + Duration.between(Instant.now(), options.startTime()).toNanos();
-    if (startNanos < System.nanoTime()) {
-      throw new IllegalArgumentException("the start time " + options.startTime() + " has passed");
-    }
     serverAddress =
         new InetSocketAddress(
             InetAddress.getByName(options.hosts().getFirst()), options.firstPort());
@@ -66,15 +64,15 @@ public final class SeveralMachines implements Deployment {
       Thread.ofPlatform()
           .name("clock-service")
           .daemon()
-          .start(() -> ClockService.serveRequests(socket, options, startNanos));
+          .start(() -> ClockService.serveRequests(socket, options));
     }
     reading =
-        takeBestReading(startNanos)
+        takeBestReading(getStartDeadlineNanos())
             .orElseThrow(
                 () ->
                     new IOException(
-                        "no answer from UDP %s before the start time; every machine needs the same --hosts and --start-time"
-                            .formatted(serverAddress)));
+                        "no answer from UDP %s for %d s after the start time; every machine needs the same --hosts and --start-time"
+                            .formatted(serverAddress, START_TIMEOUT.toSeconds())));
   }
 
   private void validateScenario() {
@@ -109,7 +107,7 @@ public final class SeveralMachines implements Deployment {
       throws InterruptedException {
     List<ClockService.Reading> readings = new ArrayList<>();
     while (readings.size() < READING_COUNT && System.nanoTime() < deadlineNanos) {
-      ClockService.takeReading(serverAddress, options, finishedRunCount).ifPresent(readings::add);
+      ClockService.takeReading(serverAddress, options, barrierCount).ifPresent(readings::add);
       Thread.sleep(READING_INTERVAL);
     }
     return readings.stream().min(Comparator.comparingLong(ClockService.Reading::errorNanos));
@@ -159,50 +157,67 @@ public final class SeveralMachines implements Deployment {
   @Override
   public void awaitFounder() throws IOException, InterruptedException {
     var address = new InetSocketAddress(serverAddress.getAddress(), getPort(0));
+    long deadlineNanos = getStartDeadlineNanos();
     while (!isLocal(0)) {
       try (var socket = new Socket()) {
         socket.connect(address, CONNECT_TIMEOUT_MILLIS);
         return;
       } catch (IOException e) {
-        if (getStartNanos() < System.nanoTime()) {
-          throw new IOException("member 0 did not listen on " + address + " by the start time", e);
+        if (deadlineNanos < System.nanoTime()) {
+          throw new IOException(
+              "member 0 did not listen on %s for %d s after the start time"
+                  .formatted(address, START_TIMEOUT.toSeconds()),
+              e);
         }
         Thread.sleep(FOUNDER_POLL_INTERVAL);
       }
     }
   }
 
+  /** The first machine reaches the barrier no earlier than its wall clock allows. */
   @Override
-  public long chooseStartNanos() throws IOException {
-    if (reading.finishedRunCount() != finishedRunCount) {
-      throw new IOException("the control run cannot start: a machine did not finish the first run");
+  public long chooseStartNanos() throws IOException, InterruptedException {
+    if (server != null) {
+      Thread.sleep(getTimeUntilStart().minus(START_DELAY));
     }
-
-    long startNanos = getStartNanos();
-    if (startNanos < System.nanoTime()) {
-      throw new IOException(
-          "the group formed %d ms after the start time"
-              .formatted((System.nanoTime() - startNanos) / 1_000_000));
-    }
-    return startNanos;
+    ClockService.Reading reply =
+        awaitBarrier(getStartDeadlineNanos())
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "a machine was not ready for %d s after the start time"
+                            .formatted(START_TIMEOUT.toSeconds())));
+    return reply.barrierNanos() + START_DELAY.toNanos() - reading.offsetNanos();
   }
 
-  private long getStartNanos() {
-    long delayNanos = finishedRunCount == 0 ? 0 : CONTROL_START_DELAY.toNanos();
-    return reading.baseNanos() + delayNanos - reading.offsetNanos();
+  private Duration getTimeUntilStart() {
+    return Duration.between(Instant.now(), options.startTime());
+  }
+
+  private long getStartDeadlineNanos() {
+    return System.nanoTime() + Math.max(getTimeUntilStart().toNanos(), 0) + START_TIMEOUT.toNanos();
+  }
+
+  /** Reaches the next barrier. Returns empty unless all machines do by {@code deadlineNanos}. */
+  private Optional<ClockService.Reading> awaitBarrier(long deadlineNanos)
+      throws InterruptedException {
+    barrierCount++;
+    while (System.nanoTime() < deadlineNanos) {
+      Optional<ClockService.Reading> reply =
+          ClockService.takeReading(serverAddress, options, barrierCount)
+              .filter(it -> it.barrierCount() >= barrierCount);
+      if (reply.isPresent()) {
+        return reply;
+      }
+      Thread.sleep(BARRIER_POLL_INTERVAL);
+    }
+    return Optional.empty();
   }
 
   /** The bound covers the first reading's error, and any drift that a second reading shows. */
   @Override
   public Map<String, Double> finishRun() throws InterruptedException {
-    finishedRunCount++;
-    long deadlineNanos = System.nanoTime() + FINISH_TIMEOUT.toNanos();
-    while (System.nanoTime() < deadlineNanos
-        && ClockService.takeReading(serverAddress, options, finishedRunCount)
-            .filter(reply -> reply.finishedRunCount() >= finishedRunCount)
-            .isEmpty()) {
-      Thread.sleep(FINISH_POLL_INTERVAL);
-    }
+    awaitBarrier(System.nanoTime() + FINISH_TIMEOUT.toNanos());
     ClockService.Reading first = reading;
     Optional<ClockService.Reading> last = takeBestReading(System.nanoTime() + LINGER.toNanos() / 2);
     if (server != null) {

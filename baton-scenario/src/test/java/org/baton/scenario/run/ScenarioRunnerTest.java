@@ -126,7 +126,7 @@ class ScenarioRunnerTest {
                    {'on': 'swap_first_activated', 'swap_id': 'order', 'action': 'kill',
                     'target': 'leader', 'mode': 'silent', 'expect': {'eviction': 'required'}}]""";
     Files.writeString(file, formatScenario(3, 3, 300, fields));
-    Instant startTime = Instant.now().plusSeconds(20);
+    Instant startTime = Instant.now();
     Path merged = directory.resolve("results");
     try (var ports = new Loopback(4);
         var machines = Executors.newCachedThreadPool()) {

@@ -90,6 +90,7 @@ public final class HandlerWatchdog {
 
   private String describeHandler() {
     return "a handler of %s did not return; it is at %s"
-        .formatted(watched.getModuleName(), Arrays.stream(thread.getStackTrace()).limit(3).toList());
+        .formatted(
+            watched.getModuleName(), Arrays.stream(thread.getStackTrace()).limit(3).toList());
   }
 }
