@@ -1,5 +1,7 @@
 package org.baton.simulator.kit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -91,6 +93,7 @@ public final class HandlerWatchdog {
   private String describeHandler() {
     return "a handler of %s did not return; it is at %s"
         .formatted(
-            watched.getModuleName(), Arrays.stream(thread.getStackTrace()).limit(3).toList());
+            requireNonNull(watched).getModuleName(),
+            Arrays.stream(thread.getStackTrace()).limit(3).toList());
   }
 }
