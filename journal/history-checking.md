@@ -103,3 +103,14 @@ if only a minority had learned of a correct commit, and archive seed 11266 later
 an eviction before all crashed. A member now also supports a committed view if its disk listed those voters after its
 crash. A model-labelled review wrote three faulty histories that this rule alone excused. So the supporters must also be a
 majority of the new view, and a participant of the restart must have committed it.
+
+### Four violations that passed
+
+A second model-labelled review wrote these histories. Each is now in `RestartCheckTest`.
+
+| History | What was wrong |
+| --- | --- |
+| A majority of the old view restarts, while absent members that committed the next view could restart too | The previous fix ignored an absent member's commit. It cannot justify a restart, but must constrain it. |
+| An unforced restart loses an accepted message, and a forced one follows or nobody survives | Only final survivors were compared, and any later forced restart disabled the check. |
+| One of five restarts alone | Members that had terminated, or had been started and killed again, counted as present. |
+| A restart loses a swap whose future completed | Only a later recovered message made a swap mandatory. A unit test even expected the loss. |

@@ -34,6 +34,15 @@ final class Generations {
     return restarts.tailMap(generation, false).values();
   }
 
+  /** Returns the first forced generation after {@code generation}, or {@link Long#MAX_VALUE}. */
+  long findNextForcedGeneration(long generation) {
+    return listRestartsAfter(generation).stream()
+        .filter(Restarted::forced)
+        .mapToLong(Restarted::generation)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns whether no later restart lost the message at {@code index} of {@code generation}. */
   boolean isRetained(long generation, long index) {
     return listRestartsAfter(generation).stream()

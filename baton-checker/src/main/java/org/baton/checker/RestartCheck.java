@@ -89,17 +89,31 @@ final class RestartCheck {
             .mapToLong(member -> member.getHistory().getStartNanos())
             .min()
             .orElseThrow();
-    // A voter can have taken part if it had been started again, or had never been killed.
+    // A voter can have taken part only if its latest incarnation ran after firstStartNanos.
     List<Incarnation> absentMembers =
         timeline.getMembers().stream()
-            .filter(member -> member.getKillNanos() <= firstStartNanos)
             .filter(
                 member ->
                     timeline
                         .findMemberAt(member.getMemberIndex(), restart.timeNanos())
-                        .equals(Optional.of(member)))
+                        .filter(latest -> latest.getStopNanos() <= firstStartNanos)
+                        .isPresent())
             .toList();
-    Optional<View> successor = findCommittedSuccessor(view, absentMembers);
+    Optional<View> knownSuccessor = findCommittedSuccessor(view, absentMembers);
+    requireMajority(restart, view, knownSuccessor, absentMembers);
+    // A view that only absent members committed constrains the restart, but cannot justify it.
+    Optional<View> lastSuccessor = findCommittedSuccessor(view, List.of());
+    if (!lastSuccessor.equals(knownSuccessor)) {
+      requireMajority(restart, view, lastSuccessor, absentMembers);
+    }
+  }
+
+  /** Requires a majority of {@code successor}, or of {@code view} if there is none. */
+  private void requireMajority(
+      Restarted restart,
+      GroupView view,
+      Optional<View> successor,
+      List<Incarnation> absentMembers) {
     Set<Long> voterIds = successor.map(RestartCheck::collectIds).orElse(view.memberIds());
     int voterCount = voterIds.size();
     int absentCount = 0;
@@ -126,7 +140,7 @@ final class RestartCheck {
     }
   }
 
-  /** Returns the last view that a participant of the restart knows to be rightly committed. */
+  /** Returns the last view validly committed by a member outside {@code absentMembers}. */
   private Optional<View> findCommittedSuccessor(
       GroupView announced, List<Incarnation> absentMembers) {
     return finalViews.entrySet().stream()
@@ -181,7 +195,19 @@ final class RestartCheck {
             .isPresent();
   }
 
-  /** A swap is certainly recovered if a message after it is. A later one may or may not be. */
+  /** Returns the swaps whose future completed, and that no forced restart can have lost. */
+  private Set<SwapRecord> collectDurableSwaps(Incarnation survivor) {
+    return timeline.getMembers().stream()
+        .filter(
+            member ->
+                generations.findNextForcedGeneration(member.getGeneration())
+                    > survivor.getGeneration())
+        .flatMap(member -> member.getHistory().getEvents(HistoryEvent.SwapReturned.class).stream())
+        .map(HistoryEvent.SwapReturned::swap)
+        .collect(Collectors.toSet());
+  }
+
+  /** A swap must be recovered if its future completed, or if a message after it is recovered. */
   private void checkModules(Incarnation survivor) {
     Map<ModuleKind, Set<ModuleSpec>> allowed = new EnumMap<>(ModuleKind.class);
     List<Map.Entry<Incarnation, SwapReported>> installations =
@@ -193,6 +219,7 @@ final class RestartCheck {
             .filter(e -> SwapCheck.installsModules(e.getValue().swap()))
             .sorted(Comparator.comparingLong(e -> e.getValue().timeNanos()))
             .toList();
+    Set<SwapRecord> durableSwaps = collectDurableSwaps(survivor);
     Set<SwapRecord> seen = new HashSet<>();
     for (var installation : installations) {
       SwapRecord swap = installation.getValue().swap();
@@ -200,7 +227,8 @@ final class RestartCheck {
         Incarnation member = installation.getKey();
         // A power loss can come before any callback, so that only a replay reports the swap.
         boolean isReplayed = !member.getSwapReports().contains(installation.getValue());
-        if (!isReplayed && generations.isRetained(member.getGeneration(), swap.index() + 1)) {
+        if (durableSwaps.contains(swap)
+            || (!isReplayed && generations.isRetained(member.getGeneration(), swap.index() + 1))) {
           allowed.put(module.kind(), new HashSet<>());
         }
         Optional.ofNullable(allowed.get(module.kind())).ifPresent(modules -> modules.add(module));

@@ -29,6 +29,7 @@ final class SendCheck {
       refused.addChecked(sent.getRefusedCount());
       checkPayloads(member, sent);
       checkAccepted(member);
+      checkRecovered(member);
       checkUnknown(member, sent);
       member
           .getHistory()
@@ -115,6 +116,21 @@ final class SendCheck {
             sender,
             "which was accepted at",
             timeline.formatTime(sends.findAcceptanceTime(missing)));
+      }
+    }
+  }
+
+  /** Every generation before the next forced one must recover the accepted messages. */
+  private void checkRecovered(Incarnation sender) {
+    long acceptedSequence = sender.getHistory().getSends().getAcceptedSequence();
+    long forcedGeneration =
+        timeline.getGenerations().findNextForcedGeneration(sender.getGeneration());
+    for (Incarnation member : timeline.getMembers()) {
+      if (member.getGeneration() > sender.getGeneration()
+          && member.getGeneration() < forcedGeneration
+          && getLastSequence(member, sender.getId()) < acceptedSequence) {
+        accepted.addViolation(
+            member, "restarted without accepted sequence", acceptedSequence, "of", sender);
       }
     }
   }

@@ -103,10 +103,12 @@ class RestartCheckTest extends CheckerTestBase {
   }
 
   @Test
-  void unacceptedMessagesAndTheLastSwapMayBeLostRepeatedly() {
+  void unacceptedMessagesAndASwapWithAPendingFutureMayBeLostRepeatedly() {
     for (int round = 0; round < 2; round++) {
       Sent lost = deliverUnaccepted();
-      group.runSwap("lost-" + round, State.COMPLETED, 0, 1);
+      group.requestSwap("lost-" + round, group.get(0));
+      group.reportSwap("lost-" + round, State.PREPARING, group.active);
+      group.reportSwap("lost-" + round, State.COMPLETED, group.active);
       losePower();
       replayArchive();
       group.kill(0);
@@ -234,6 +236,75 @@ class RestartCheckTest extends CheckerTestBase {
     group.startMember(6);
     restartFromDisk(2, false);
     assertViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
+  void viewThatOnlyAbsentMembersCommittedConstrainsARestart() {
+    prepareView(group.select(2, 3, 4), group.select(0, 1, 2, 3, 4));
+    commitView(group.select(2, 3, 4), group.select(3, 4));
+    losePower();
+    restartFromDisk(3, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 1 of the 3 members");
+  }
+
+  @Test
+  void forcedRestartDoesNotExemptAnEarlierLoss() {
+    archive.removeLast();
+    losePower();
+    restartFromDisk(5, false);
+    writeArchive();
+    losePower();
+    restartFromDisk(1, true);
+    assertViolation(ACCEPTED_DELIVERED, "restarted without accepted sequence");
+  }
+
+  @Test
+  void lossOfAnAcceptedMessageIsReportedWithoutSurvivors() {
+    archive.removeLast();
+    losePower();
+    restartFromDisk(5, false);
+    losePower();
+    assertViolation(ACCEPTED_DELIVERED, "restarted without accepted sequence");
+  }
+
+  @Test
+  void terminatedMembersDoNotCountTowardsTheRestartMajority() {
+    group.kill(0, 1, 2);
+    group.runStalled(3000, group.active, null);
+    group.runStalled(5000, group.active, Refusal.NO_MAJORITY);
+    group.active.forEach(member -> member.terminate(Termination.Cause.RESTARTED));
+    group.active.clear();
+    group.advance(60_000);
+    restartFromDisk(1, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 1 of the 5 members");
+  }
+
+  @Test
+  void membersThatWereKilledAgainDoNotCountTowardsTheRestartMajority() {
+    losePower();
+    group.startMember(2);
+    group.startMember(3);
+    group.advance(10);
+    group.kill(2, 3);
+    group.advance(60_000);
+    restartFromDisk(1, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 1 of the 5 members");
+  }
+
+  @Test
+  void swapWhoseFutureCompletedMustSurvivePowerLoss() {
+    group.runSwap("lost", State.COMPLETED, 0, 1);
+    losePower();
+    restartFromDisk(5, false);
+    assertOnlyViolation(SWAP_ATOMICITY, "but the group last ran");
+  }
+
+  @Test
+  void forcedRestartMayLoseASwapWhoseFutureCompleted() {
+    group.runSwap("lost", State.COMPLETED, 0, 1);
+    losePower();
+    restartFromDisk(1, true);
+    assertNoViolation();
   }
 
   @Test
