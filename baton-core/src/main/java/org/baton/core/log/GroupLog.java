@@ -1,5 +1,7 @@
 package org.baton.core.log;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
@@ -10,6 +12,9 @@ import org.baton.spi.service.Round;
 
 /** The side of the replicated log that only fixed modules use. */
 public interface GroupLog {
+  /** A longer time without a decision is a stall, because checkpoints come every 100 ms. */
+  long STALL_NANOS = MILLISECONDS.toNanos(250);
+
   Service<GroupLog, Service.None, Events> SERVICE =
       Service.of(GroupLog.class, Service.None.class, Events.class);
 

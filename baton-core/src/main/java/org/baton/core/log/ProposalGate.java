@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
+import org.baton.core.state.Command;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers this member's turns to the order module, and checks the proposals that it makes. */
 final class ProposalGate {
-  /** Checkpoints are decided every 100 ms, whatever the round-trip time. */
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(250);
+  /** A member that loses the turn gets no further checkpoint to end its suspension. */
+  private static final long SUSPENSION_EXPIRY_NANOS = MILLISECONDS.toNanos(500);
 
   private final TotalOrder order;
   private final Lanes lanes;
@@ -33,6 +34,7 @@ final class ProposalGate {
   private final long intervalNanos;
 
   private long earliestOfferNanos;
+  private long suspensionEndNanos;
   private Turn offeredTurn = new Turn(Round.firstOf(0), 0);
   private Turn usedTurn = offeredTurn;
   private long usedByModuleId;
@@ -54,6 +56,10 @@ final class ProposalGate {
 
   void recordSlot() {
     earliestOfferNanos = clock.getNanos() + intervalNanos;
+  }
+
+  void recordSubmittedCheckpoint(Command.Checkpoint checkpoint) {
+    suspensionEndNanos = checkpoint.suspendsCuts() ? clock.getNanos() + SUSPENSION_EXPIRY_NANOS : 0;
   }
 
   /** An epoch needs a first slot even without traffic, because that slot announces its view. */
@@ -78,8 +84,10 @@ final class ProposalGate {
    * only when a majority holds all their blocks. See journal/eviction.md.
    */
   Cut getAvailableCut(Replica replica) {
-    if (replica.getLog().getLastIndex() > replica.getLog().getDecidedIndex()
-        && clock.getNanos() - replica.getLastProgressNanos() > STALL_NANOS) {
+    boolean isStalled =
+        replica.getLog().getLastIndex() > replica.getLog().getDecidedIndex()
+            && clock.getNanos() - replica.getLastProgressNanos() > GroupLog.STALL_NANOS;
+    if (isStalled || clock.getNanos() < suspensionEndNanos) {
       return Cut.EMPTY;
     }
     List<BlockId> lastBlocks = new ArrayList<>();

@@ -301,6 +301,9 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
    */
   private boolean addCommand(Command command) {
     Replica state = getReplica();
+    if (command instanceof Command.Checkpoint checkpoint) {
+      gate.recordSubmittedCheckpoint(checkpoint);
+    }
     Predicate<Command> isDuplicate =
         command instanceof Command.Checkpoint ? command::equals : command::repeats;
     if (state.getLog().containsCommandAfter(state.getExecutedIndex(), isDuplicate)) {

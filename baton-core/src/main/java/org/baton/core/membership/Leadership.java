@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
@@ -48,6 +49,7 @@ final class Leadership {
   private long nextCheckpointNanos;
   private long epochStartNanos;
   private long rolesChangedNanos;
+  private boolean stalledBeforeEviction;
 
   Leadership(
       ModuleContext context,
@@ -109,8 +111,14 @@ final class Leadership {
     if (exceedsLimit) {
       lagPolicy.recordOverload(nowNanos);
     }
+    // Blocks that a crashed relay has lost stall the log, and a view would wait for their repair.
+    Map<Long, Long> silenceMillis = health.listSilences(roster);
+    boolean isStalled = nowNanos - log.getProgress().lastProgressNanos() > GroupLog.STALL_NANOS;
+    stalledBeforeEviction =
+        Command.Checkpoint.precedesEviction(silenceMillis) && (stalledBeforeEviction || isStalled);
     boolean throttled =
         exceedsLimit
+            || stalledBeforeEviction
             || backlog.throttled()
             || lag.throttled()
             || state
@@ -119,8 +127,7 @@ final class Leadership {
                 .isPresent();
 
     log.submit(
-        new Command.Checkpoint(
-            lag.stableSlot(), throttled, backlog.maxIndex(), health.listSilences(roster)));
+        new Command.Checkpoint(lag.stableSlot(), throttled, backlog.maxIndex(), silenceMillis));
   }
 
   private void changeRoles(Membership membership, Roster roster, long nowNanos) {

@@ -47,9 +47,15 @@ final class ModuleAudit {
   }
 
   /** Runs after each checkpoint, so only while the log is live. */
-  void run(Deployment deployment, Roster roster, long nowNanos) {
+  void run(Deployment deployment, Roster roster, Command.Checkpoint checkpoint, long nowNanos) {
     // A long gap between checkpoints was an outage, which says nothing about a module.
     long liveNanos = Math.min(nowNanos - lastRunNanos, MAX_CHECKPOINT_GAP_NANOS);
+    // The stack offers no blocks in a stall or a suspension, and a congested proposer may lack
+    // them.
+    boolean offeredBlocks =
+        nowNanos - lastRunNanos < GroupLog.STALL_NANOS
+            && !checkpoint.suspendsCuts()
+            && health.wasHealthySince(lastRunNanos, roster);
     lastRunNanos = nowNanos;
     List<Status> statuses =
         health.getEntries().stream()
@@ -75,7 +81,7 @@ final class ModuleAudit {
         deployment.getInstallation(ModuleKind.TOTAL_ORDER),
         !cutIsOrdered,
         "its slots do not cut the available blocks",
-        liveNanos);
+        offeredBlocks ? liveNanos : 0);
   }
 
   /** A block is no longer awaited once its lane has advanced past it, or has been closed. */

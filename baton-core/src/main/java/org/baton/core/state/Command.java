@@ -40,9 +40,23 @@ public sealed interface Command {
   record Checkpoint(
       long stableSlot, boolean throttled, long maxIndex, Map<Long, Long> silenceMillis)
       implements Command {
+    private static final long TOLERATED_PAUSE_MILLIS = 1000;
+    private static final long MAX_REMOVAL_MILLIS = 5000;
+
     @Override
     public boolean repeats(Command other) {
       return other instanceof Checkpoint;
+    }
+
+    /** Tells whether proposers must cut no blocks, so that an eviction is decided quickly. */
+    public boolean suspendsCuts() {
+      return throttled && precedesEviction(silenceMillis);
+    }
+
+    /** Tells whether a silence exceeds a tolerated pause, but not the time for a removal. */
+    public static boolean precedesEviction(Map<Long, Long> silenceMillis) {
+      return silenceMillis.values().stream()
+          .anyMatch(millis -> millis > TOLERATED_PAUSE_MILLIS && millis < MAX_REMOVAL_MILLIS);
     }
   }
 
