@@ -262,6 +262,10 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       return;
     }
     health.recordStatus(source, status, executedSlot);
+    if (source.equals(members.getLeader())) {
+      // To an ordinary voter, this is the answer to a ping.
+      recovery.recordBeacon(clock.getNanos());
+    }
     if (!isCoordinator(members) || ownDeparture != null) {
       return;
     }

@@ -35,7 +35,14 @@ final class RecoveryTrigger {
    */
   private static final long BEACON_GRACE_NANOS = MILLISECONDS.toNanos(500);
 
+  /**
+   * A voter pings the coordinators for this long before its candidacy, whose handshakes can occupy
+   * it for seconds. Standbys send it nothing otherwise.
+   */
+  private static final long VERIFICATION_NANOS = MILLISECONDS.toNanos(600);
+
   private final Peer self;
+  private final Channel<HealthMessage> channel;
   private final GroupLog log;
   private final Transport transport;
   private final HealthTable health;
@@ -48,6 +55,7 @@ final class RecoveryTrigger {
   RecoveryTrigger(
       ModuleContext context, Peer self, Channel<HealthMessage> channel, HealthTable health) {
     this.self = self;
+    this.channel = channel;
     this.log = context.require(GroupLog.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.health = health;
@@ -104,7 +112,7 @@ final class RecoveryTrigger {
   void runAsVoter(Roster roster, long nowNanos) {
     GroupLog.Progress progress = log.getProgress();
     long stallNanos = getStallNanos(progress, nowNanos);
-    if (stallNanos <= STALL_NANOS) {
+    if (stallNanos <= StatusReporter.STALL_NANOS) {
       return;
     }
     if (candidateOrder == null) {
@@ -117,6 +125,9 @@ final class RecoveryTrigger {
     long orphanedSinceNanos = nowNanos - stallNanos;
     for (Peer coordinator : roster.getCoordinators()) {
       orphanedSinceNanos = Math.max(orphanedSinceNanos, getContactNanos(coordinator, progress));
+    }
+    if (nowNanos - orphanedSinceNanos > timeoutNanos - VERIFICATION_NANOS) {
+      channel.send(roster.getCoordinators(), new HealthMessage.Ping());
     }
     long probeStartNanos =
         orphanedSinceNanos + baseTimeoutNanos + candidateOrder.getPacingStartNanos();
