@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -88,9 +89,14 @@ class RollingUpgradeTest {
       Future<?> _ = sender.scheduleWithFixedDelay(() -> sendMessage(client), 0, 2, MILLISECONDS);
       List<String> stoppedLeaders = new ArrayList<>();
       List<String> stoppedArchiveMembers = new ArrayList<>();
-      for (Daemon daemon : daemons) {
+      List<Daemon> oldDaemons = new ArrayList<>(daemons);
+      while (!oldDaemons.isEmpty()) {
         awaitCompleteGroup(client);
-        if (client.getStatus().roles().leader().name().equals(daemon.name())) {
+        // The leader goes first, because load can move the role to a member that is not replaced.
+        String leaderName = client.getStatus().roles().leader().name();
+        oldDaemons.sort(Comparator.comparing(it -> !it.name().equals(leaderName)));
+        Daemon daemon = oldDaemons.removeFirst();
+        if (daemon.name().equals(leaderName)) {
           stoppedLeaders.add(daemon.name());
         }
         if (listArchiveMembers(client).contains(daemon.name())) {

@@ -20,6 +20,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -125,6 +126,24 @@ final class EvictionTest {
           targets.forEach(target -> cluster.getFaults().crash(target, true));
           cluster.runFor(Duration.ofSeconds(5));
           assertThat(targets).allMatch(target -> Scripts.isRemoved(cluster, target));
+        });
+  }
+
+  /** With an archive, a view takes three slots. None may wait for further blocks. */
+  @Test
+  void removesASilentCrashWithin5SecondsWhileBlocksAreSlow() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(12).withArchive(new ClusterSettings.Archive(3, 256 << 20)),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(2));
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          long delayNanos = Duration.ofMillis(1300).toNanos();
+          cluster.listActive().forEach(it -> network.setBulkDelay(it.getIndex(), delayNanos));
+
+          assertRemovedInTime(cluster, List.of(Scripts.listOrdinary(cluster).getLast()));
+
+          cluster.listActive().forEach(it -> network.setBulkDelay(it.getIndex(), 0));
         });
   }
 

@@ -138,6 +138,27 @@ final class TakeoverTest {
         });
   }
 
+  /** Rank 18 hears only the standbys, which send it nothing unless it pings them. */
+  @Test
+  void answeringStandbysPostponeACandidacy() {
+    Scripts.assertPasses(
+        MEMBER_COUNT,
+        cluster -> {
+          int voterIndex = Scripts.listOrdinaryByRank(cluster).get(15).getIndex();
+          List<Integer> standbyIndexes =
+              cluster.listCoordinators().stream().skip(1).map(SimulatedMember::getIndex).toList();
+          SimulatedNetwork.LinkSet links =
+              (source, destination) ->
+                  destination == voterIndex && !standbyIndexes.contains(source);
+          cluster.getWorld().getNetwork().block(links);
+
+          long candidateCount = countCandidates(cluster, Duration.ofMillis(1300));
+
+          cluster.getWorld().getNetwork().unblock(links);
+          assertThat(candidateCount).isZero();
+        });
+  }
+
   /** Predecessors answer after their timeout, but not later than successors. */
   @Test
   void slowAnswersMakeNoPacedVoterSkipItsDelay() {
