@@ -92,10 +92,13 @@ class RollingUpgradeTest {
       List<Daemon> oldDaemons = new ArrayList<>(daemons);
       while (!oldDaemons.isEmpty()) {
         awaitCompleteGroup(client);
-        // The leader goes first, because load can move the role to a member that is not replaced.
+        // A follower goes first, and then whoever leads: load can move that role.
         String leaderName = client.getStatus().roles().leader().name();
         oldDaemons.sort(Comparator.comparing(it -> !it.name().equals(leaderName)));
-        Daemon daemon = oldDaemons.removeFirst();
+        Daemon daemon =
+            oldDaemons.size() == daemons.size()
+                ? oldDaemons.removeLast()
+                : oldDaemons.removeFirst();
         if (daemon.name().equals(leaderName)) {
           stoppedLeaders.add(daemon.name());
         }

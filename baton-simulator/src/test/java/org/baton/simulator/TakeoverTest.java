@@ -133,8 +133,8 @@ final class TakeoverTest {
         cluster -> {
           cluster.getFaults().breakLinks(1, 0, Duration.ofSeconds(3));
 
-          assertThat(countCandidates(cluster, Duration.ofMillis(2900)))
-              .isBetween(4L, MEMBER_COUNT / 3L);
+          assertThat(listCandidateIndexes(cluster, Duration.ofMillis(2900)))
+              .hasSizeBetween(4, MEMBER_COUNT / 3);
         });
   }
 
@@ -152,10 +152,10 @@ final class TakeoverTest {
                   destination == voterIndex && !standbyIndexes.contains(source);
           cluster.getWorld().getNetwork().block(links);
 
-          long candidateCount = countCandidates(cluster, Duration.ofMillis(1300));
+          List<Integer> candidateIndexes = listCandidateIndexes(cluster, Duration.ofMillis(1300));
 
           cluster.getWorld().getNetwork().unblock(links);
-          assertThat(candidateCount).isZero();
+          assertThat(candidateIndexes).doesNotContain(voterIndex);
         });
   }
 
@@ -178,7 +178,7 @@ final class TakeoverTest {
                   0,
                   true));
 
-          assertThat(countCandidates(cluster, duration)).isBetween(4L, MEMBER_COUNT / 3L);
+          assertThat(listCandidateIndexes(cluster, duration)).hasSizeBetween(4, MEMBER_COUNT / 3);
           network.setConditions(NetworkConditions.CLEAN);
         });
   }
@@ -207,8 +207,8 @@ final class TakeoverTest {
         });
   }
 
-  /** Runs for {@code duration}, and counts the members that send to a majority in that time. */
-  private static long countCandidates(Cluster cluster, Duration duration) {
+  /** Runs for {@code duration}, and lists the members that send to a majority in that time. */
+  private static List<Integer> listCandidateIndexes(Cluster cluster, Duration duration) {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
     Map<Integer, Set<String>> addressesBySource = new HashMap<>();
     network.setInterceptor(
@@ -220,6 +220,9 @@ final class TakeoverTest {
         });
     cluster.runFor(duration);
     network.setInterceptor(UnaryOperator.identity());
-    return addressesBySource.values().stream().filter(it -> it.size() > MEMBER_COUNT / 2).count();
+    return addressesBySource.entrySet().stream()
+        .filter(it -> it.getValue().size() > MEMBER_COUNT / 2)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

@@ -30,6 +30,9 @@ final class ModuleAudit {
   private static final long FAULT_DURATION_NANOS = SECONDS.toNanos(2);
   private static final long MAX_CHECKPOINT_GAP_NANOS = MILLISECONDS.toNanos(150);
 
+  /** An order module gets this much longer in congestion, where it is often offered no blocks. */
+  private static final int CONGESTION_FACTOR = 4;
+
   private final GroupLog log;
   private final Lanes lanes;
   private final HealthTable health;
@@ -50,12 +53,10 @@ final class ModuleAudit {
   void run(Deployment deployment, Roster roster, Command.Checkpoint checkpoint, long nowNanos) {
     // A long gap between checkpoints was an outage, which says nothing about a module.
     long liveNanos = Math.min(nowNanos - lastRunNanos, MAX_CHECKPOINT_GAP_NANOS);
-    // The stack offers no blocks in a stall or a suspension, and a congested proposer may lack
-    // them.
-    boolean offeredBlocks =
-        nowNanos - lastRunNanos < GroupLog.STALL_NANOS
-            && !checkpoint.suspendsCuts()
-            && health.wasHealthySince(lastRunNanos, roster);
+    boolean isCongested =
+        nowNanos - lastRunNanos >= GroupLog.STALL_NANOS
+            || checkpoint.suspendsCuts()
+            || !health.wasHealthySince(lastRunNanos, roster);
     lastRunNanos = nowNanos;
     List<Status> statuses =
         health.getEntries().stream()
@@ -81,7 +82,7 @@ final class ModuleAudit {
         deployment.getInstallation(ModuleKind.TOTAL_ORDER),
         !cutIsOrdered,
         "its slots do not cut the available blocks",
-        offeredBlocks ? liveNanos : 0);
+        isCongested ? liveNanos / CONGESTION_FACTOR : liveNanos);
   }
 
   /** A block is no longer awaited once its lane has advanced past it, or has been closed. */

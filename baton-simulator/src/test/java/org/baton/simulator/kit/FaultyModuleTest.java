@@ -16,6 +16,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,6 +92,23 @@ final class FaultyModuleTest {
               cluster, () -> getModules(cluster).equals(original), ROLLBACK_TIMEOUT);
           assertThat(Scripts.getLeader(cluster).getStatus().swaps().getLast().reason())
               .contains("planted exception");
+        });
+  }
+
+  /** A round trip of 60 ms keeps the ping timeout at a level that indicates congestion. */
+  @Test
+  void emptyCutsAreRolledBackOnASlowNetwork() {
+    assertNoPromiseBreaks(
+        cluster -> {
+          List<ModuleSpec> original = getModules(cluster);
+          swapTo(cluster, FaultyModule.CUTS_NOTHING, LATE_ONSET);
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(
+                  new NetworkConditions(30_000_000, 1_000_000, 125_000_000, 0, 0, 0, true));
+          cluster.runFor(LATE_ONSET.plusSeconds(2));
+          assertRolledBack(cluster, FaultyModule.CUTS_NOTHING, original);
         });
   }
 
