@@ -95,7 +95,7 @@ final class FaultyModuleTest {
         });
   }
 
-  /** A round trip of 60 ms keeps the ping timeout at a level that indicates congestion. */
+  /** A round trip of 120 ms keeps the ping timeout at a level that indicates congestion. */
   @Test
   void emptyCutsAreRolledBackOnASlowNetwork() {
     assertNoPromiseBreaks(
@@ -106,7 +106,7 @@ final class FaultyModuleTest {
               .getWorld()
               .getNetwork()
               .setConditions(
-                  new NetworkConditions(30_000_000, 1_000_000, 125_000_000, 0, 0, 0, true));
+                  new NetworkConditions(60_000_000, 1_000_000, 125_000_000, 0, 0, 0, true));
           cluster.runFor(LATE_ONSET.plusSeconds(2));
           assertRolledBack(cluster, FaultyModule.CUTS_NOTHING, original);
         });
