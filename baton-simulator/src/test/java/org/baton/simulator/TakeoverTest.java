@@ -138,24 +138,22 @@ final class TakeoverTest {
         });
   }
 
-  /** Rank 18 hears only the standbys, which send it nothing unless it pings them. */
+  /** The log stalls, and rank 18 gets no beacon. Standbys send it nothing unless it pings them. */
   @Test
   void answeringStandbysPostponeACandidacy() {
     Scripts.assertPasses(
         MEMBER_COUNT,
         cluster -> {
-          int voterIndex = Scripts.listOrdinaryByRank(cluster).get(15).getIndex();
-          List<Integer> standbyIndexes =
-              cluster.listCoordinators().stream().skip(1).map(SimulatedMember::getIndex).toList();
-          SimulatedNetwork.LinkSet links =
-              (source, destination) ->
-                  destination == voterIndex && !standbyIndexes.contains(source);
-          cluster.getWorld().getNetwork().block(links);
+          Duration duration = Duration.ofMillis(1200);
+          List<SimulatedMember> ordinary = Scripts.listOrdinaryByRank(cluster);
+          SimulatedMember voter = ordinary.get(15);
+          cluster.getFaults().breakLink(voter, Scripts.getLeader(cluster), false, duration);
+          ordinary
+              .reversed()
+              .subList(0, MEMBER_COUNT / 2 + 1)
+              .forEach(it -> cluster.getFaults().pause(it, duration));
 
-          List<Integer> candidateIndexes = listCandidateIndexes(cluster, Duration.ofMillis(1300));
-
-          cluster.getWorld().getNetwork().unblock(links);
-          assertThat(candidateIndexes).doesNotContain(voterIndex);
+          assertThat(listCandidateIndexes(cluster, duration)).doesNotContain(voter.getIndex());
         });
   }
 

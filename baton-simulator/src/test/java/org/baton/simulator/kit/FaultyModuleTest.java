@@ -16,7 +16,6 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
-import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -95,20 +94,24 @@ final class FaultyModuleTest {
         });
   }
 
-  /** A round trip of 120 ms keeps the ping timeout at a level that indicates congestion. */
+  /** Half of the voters pause repeatedly, so every checkpoint follows a stall. */
   @Test
-  void emptyCutsAreRolledBackOnASlowNetwork() {
+  void emptyCutsAreRolledBackLaterInCongestion() {
     assertNoPromiseBreaks(
         cluster -> {
           List<ModuleSpec> original = getModules(cluster);
+          List<SimulatedMember> paused = cluster.listCoordinators().subList(1, 3);
           swapTo(cluster, FaultyModule.CUTS_NOTHING, LATE_ONSET);
-          cluster
-              .getWorld()
-              .getNetwork()
-              .setConditions(
-                  new NetworkConditions(60_000_000, 1_000_000, 125_000_000, 0, 0, 0, true));
-          cluster.runFor(LATE_ONSET.plusSeconds(2));
-          assertRolledBack(cluster, FaultyModule.CUTS_NOTHING, original);
+          long timeoutNanos = LATE_ONSET.plusSeconds(30).toNanos();
+          while (!getModules(cluster).equals(original)
+              && cluster.getWorld().getNanos() < timeoutNanos) {
+            paused.forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(300)));
+            cluster.runFor(Duration.ofMillis(310));
+          }
+
+          assertThat(getModules(cluster)).isEqualTo(original);
+          assertThat(cluster.getWorld().getNanos())
+              .isGreaterThan(LATE_ONSET.plusSeconds(8).toNanos());
         });
   }
 
