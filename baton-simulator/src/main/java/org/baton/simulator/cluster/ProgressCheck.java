@@ -184,7 +184,10 @@ public final class ProgressCheck {
         return obstacle;
       }
     }
-    return Optional.empty();
+    // An automatic rollback has no pending request, and changes no index.
+    return members.stream().map(member -> member.getStatus().modules()).distinct().count() > 1
+        ? Optional.of("the members have different modules")
+        : Optional.empty();
   }
 
   private static Optional<String> findLag(SimulatedMember member, SimulatedApplication reference) {
