@@ -214,7 +214,8 @@ Asking the leader sooner was rejected on paper, because a saturated group would 
 
 A fourth attempt worked: repair now backs off only after three cycles if the block's writer is demoted. With a connected leader, 12
 seeds went from 3.84 to 5.30 s (mean 4.32) to 3.78 to 4.76 s (mean 4.10). On eight new seeds for each of four partitions of 1,000, all 32
-removals took 3.52 to 4.92 s. The margin is thin, and we have no proof of the bound.
+removals took 3.52 to 4.92 s. Once [cuts stopped before an eviction](separate-machines.md#three-more-runs-of-1000), 16 of those runs took 3.20 to 4.30 s.
+We have no proof of the bound.
 
 If only 80% of the links into 198 of 400 members are blocked, including the coordinators, the leader hears a majority and the
 log never stalls. It demotes the members that it cannot hear, so its successors have the same fault. They resign in turn,

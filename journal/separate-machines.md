@@ -57,8 +57,7 @@ writer whose lane has stopped, and waits ten times as long while the lane advanc
 
 ## The 5 s bound under overload
 
-No run on separate machines has reordered, doubled or corrupted a message. The promise that broke, four times and for four
-reasons, was the removal of a crashed member within 5 s.
+No checked run on separate machines has reordered, doubled or corrupted a message. The promise that broke, in six runs, was the removal of a crashed member within 5 s.
 
 | Run | Late members | Cause | Change |
 | --- | --- | --- | --- |
@@ -66,6 +65,8 @@ reasons, was the removal of a crashed member within 5 s.
 | 400, after a burst of 600,000/s. Two machines had lost links in the test network | 2 of 398, at 5.04 and 5.80 s | Repairs filled the coordinators' links | [A repair budget and a smaller window](backlog-control.md#a-saturated-network) |
 | 1,000, first run | All, at about 50 s | An election storm | [Paced candidates](#1000-machines) |
 | 1,000, second run | 1, at 5.53 s | Probably large slots | [Small commands](#slots-that-list-every-member) |
+| 1,000, third run | All, at 5.2 to 6.3 s | Each slot of a view change waited for block repair | [No cuts before an eviction](#three-more-runs-of-1000) |
+| 1,000, fourth run | 1, at 5.6 s | Probably a needless candidacy | [Pings before a candidacy](#three-more-runs-of-1000) |
 
 Random simulation had found none of them. It charges nothing for computation or for a handshake, and its loads are
 light.
@@ -137,11 +138,47 @@ the leader was removed in 2.7 s while the group was overloaded. [Performance](..
 Two runs on different sets of 40 machines, at a5cfd66 and bc485a9, held every invariant too. Their p99 was 92 and 151 ms with the
 default modules, and 104 and 393 ms under `grid`. They reached 62 and 61% of the relay's bytes.
 
+## Three more runs of 1,000
+
+The simulator said that small slots had solved the removal. They had not. These runs of `machines_1000.json` share one set of machines:
+975 with one core, 24 with two, and one with eight. Seconds from the crash to the view, on the first and the last member:
+
+| Commit | Change | The leader, in mid-swap | 50 members |
+| --- | --- | --- | --- |
+| b78719f | | 4.8, 6.3 | 5.2, 6.0 |
+| 1989c07 | No cuts between a stall and the eviction | 4.1, 5.6 | 2.6, 4.0 |
+| 5d4aa3d | And pings before a candidacy | 2.9, 4.1 | 2.6, 3.8 |
+
+The last run held every invariant. The other two are known only from their logs: the collecting disk filled, and we deleted their histories.
+
+**A view waited for data three times.** Under `grid`, a crashed relay loses blocks for a row or for everyone, and a slot is decided only when a
+majority has repaired them. That took over a second. With an archive, a view needs three slots in sequence, and each cut new blocks. The
+simulator's 50 messages/s had hidden it. Now, if the log stalls for 250 ms while a member has been silent for over 1 s, the leader's checkpoints
+stop all cuts until the eviction. With blocks delayed by 1.3 s, a simulated removal among 12 members fell from 6.8 to 2.7 s. The cost is that such a
+group delivers nothing new for about 1.3 s.
+
+**One member was late by itself.** In the first two runs it had opened a connection to almost every member: 1,037 and 1,076, against a median of 178 in the third.
+In the second it had joined last, and the last rank is the first [paced candidate](candidate-order.md). So we infer that it became a candidate during a stall, and
+that its handshakes then occupied its only core. Standbys send an ordinary voter nothing, so one busy leader looked like three silent coordinators. A
+voter now pings them for 600 ms first.
+
+**A correct module was rolled back.** In the first run, the leader blamed `multi-paxos` for not cutting blocks for 2 s; a stalled log offers it none. We first
+ignored all congested time, and a review showed that a faulty module could then stay for good. Congested time now counts a quarter. That correction came
+after the last run.
+
+**A fixed start time wasted a run.** One of 40 machines trained its AOT cache slowly, and the group formed 19 s too late. Runners now start at a barrier.
+
+At b78719f, the relay carried 51 MB/s, and had a p99 of 48 to 73 ms at 6.4 MB/s. Baton carried 44,000 incompressible messages/s of 781 B with a
+p99 of 237 ms, and saturated at 48,000 to 50,000/s. Every invariant held.
+
 ## What is still wrong
 
-- No run on 1,000 real machines has held every invariant, because none has followed those changes. We also have no result
-  of the relay or of saturation at that size.
+- No run on 400 machines has followed these changes, and none has had its control run. The machine time went to the runs of 1,000.
+- At 1,000, `grid` does not recover from a view change within 14 s: the p99 reaches 19 s. We suspect the handshakes, because a removal shifts
+  the ranks, and with them the links. 73 members lost contact with the majority at some time.
 - `grid` has almost no capacity to spare at 300,000/s on 400 machines. In the last run, the backlog of the burst was still
   growing older at the end.
-- The first seconds of every run have a median of 0.3 to 0.5 s. We suspect the load generator's cold code and the send
+- Two sets of 40 machines disagree about a swap's cost. The worst swap added 497 ms to the p99 at 8a4e000. At 5d4aa3d every swap window
+  was faster than its control run, which shows only that the noise exceeds the limit of 5 ms. They saturated at 64 and 53% of the relay.
+- The first seconds of every run have a median of 0.3 to 0.5 s, and about 1 s at 1,000. We suspect the load generator's cold code and the send
   window's slow start.
