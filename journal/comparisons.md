@@ -242,3 +242,13 @@ Further single runs:
 | 100 members, the same | 64,300 | 88 ms | 4.35 |
 | 32 members, plain, with the optimizing compiler, which that commit disabled at this size | 440,000 | 51 ms | 1.89 |
 | The same at a fixed rate; the target is 2.5 ms | 50,000 | 8.8 ms | 14.5 |
+
+## After the fixes for 1,000 machines
+
+One run of `tcp_32.json` at 6dacce9 had a p99 of 5.6 s, with 11% steal time. To rule out a regression, we alternated two commits on an otherwise
+idle machine, without the control run. We did not alternate `one_machine_400.json`, which fell from 140,000 to 131,000 messages/s on the same seed.
+
+| Commit | p50, ms | p99, ms | CPU-s per million deliveries |
+| --- | --- | --- | --- |
+| c5901ee | 35, 31, 22 | 763, 142, 71 | 2.77, 2.76, 2.80 |
+| 6dacce9 | 26, 30, 27 | 115, 338, 88 | 2.79, 2.78, 2.81 |
