@@ -114,3 +114,9 @@ A second model-labelled review wrote these histories. Each is now in `RestartChe
 | An unforced restart loses an accepted message, and a forced one follows or nobody survives | Only final survivors were compared, and any later forced restart disabled the check. |
 | One of five restarts alone | Members that had terminated, or had been started and killed again, counted as present. |
 | A restart loses a swap whose future completed | Only a later recovered message made a swap mandatory. A unit test even expected the loss. |
+
+### A run that ended during a rollback
+
+Seed 66826 failed `swap_atomicity` with two sets of modules. The run had ended 6 ms after an automatic rollback, which five of seven members had applied.
+Such a rollback has no pending request and changes no index, so the group looked converged. Convergence now also requires equal modules; a lasting
+difference fails as `no_deadlock` after 60 s.
