@@ -81,3 +81,20 @@ accepted one was among them. `RESOLVE` agreed with the records for all 955 sends
 delivered, 400 not). A restarted client was sending again within 1.5 to 2.5 s, polled every 0.5 s. The
 client that stopped for 20 s was evicted at 10 s of lag and read `EVICTED`; its daemon's resident memory
 grew from 180 to 249 MiB. The script was not kept.
+
+## A test that blocked on its own fault
+
+The Python fault test hung in 5 of 96 runs, after it had paused a daemon. The log ended at the eviction,
+which looked like a daemon that does not recover from a pause. All five stack dumps showed the test
+instead. A joiner that becomes an archive member asks its client for a snapshot. If the test read that
+request after SIGSTOP, it wrote 2 MiB to the paused daemon and blocked, on the thread that had to send
+SIGCONT. A real client blocks in the same way, until its daemon resumes or exits.
+
+| Option | Outcome |
+| --- | --- |
+| A client that buffers its writes without a bound | Not built. It changes the client's memory use for a test's sake. |
+| Answer the request before the pause | Not enough: no run would pause a daemon that waits for a snapshot. |
+| Wait for the request; pause once after the answer, and once before it | Chosen. 240 of 240 runs pass, eight at a time on four cores each. |
+
+The first version of the last option hung in 6 of 224 runs, because `resolve_message` cleared the event
+that the new wait needed.

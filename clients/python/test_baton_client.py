@@ -1,5 +1,6 @@
 """Tests the client against real daemons."""
 
+import faulthandler
 import hashlib
 import random
 import select
@@ -19,8 +20,10 @@ DIRECTORY = Path(__file__).resolve().parent
 class Replica:
     """A client whose state is the concatenation of all payloads."""
 
-    def __init__(self, member):
+    def __init__(self, member, defers_snapshots):
         self.member = member
+        self.defers_snapshots = defers_snapshots
+        self.deferred_snapshots = {}
         self.state = bytearray(b"log:")
         self.last_index = 0
         self.events = []
@@ -35,6 +38,8 @@ class Replica:
                     continue
                 case baton.Restore(last_index, snapshot):
                     self.last_index, self.state = last_index, bytearray(snapshot)
+                case baton.SnapshotRequest(request_id) if self.defers_snapshots:
+                    self.deferred_snapshots[request_id] = bytes(self.state)
                 case baton.SnapshotRequest(request_id):
                     self.member.send_snapshot(request_id, bytes(self.state))
             self.events.append(event)
@@ -42,9 +47,15 @@ class Replica:
     def get_events(self, event_type):
         return [event for event in self.events if isinstance(event, event_type)]
 
+    def discard_events(self, event_type):
+        self.events = [event for event in self.events if not isinstance(event, event_type)]
+
 
 class ClientTest(unittest.TestCase):
     def setUp(self):
+        # wait_until cannot time out while a socket call blocks.
+        faulthandler.dump_traceback_later(TIMEOUT_SECONDS)
+        self.addCleanup(faulthandler.cancel_dump_traceback_later)
         self.group = self.enterContext(LocalGroup())
         self.group.start_daemon("a", "--found")
         self.replicas = []
@@ -59,9 +70,9 @@ class ClientTest(unittest.TestCase):
             for replica in self.replicas:
                 replica.apply_events()
 
-    def add_replica(self, name, sender=None):
+    def add_replica(self, name, sender=None, defers_snapshots=False):
         """Wait until the replica has joined, while `sender` sends."""
-        replica = Replica(self.group.connect_member(name))
+        replica = Replica(self.group.connect_member(name), defers_snapshots)
         self.replicas.append(replica)
 
         def has_joined():
@@ -92,7 +103,7 @@ class ClientTest(unittest.TestCase):
 
     def resolve_message(self, replica, message_id):
         for _ in range(TIMEOUT_SECONDS * 100):
-            replica.events.clear()
+            replica.discard_events(baton.Resolved)
             replica.member.request_resolution(message_id)
             self.wait_until(lambda: replica.get_events(baton.Resolved))
             (resolved,) = replica.get_events(baton.Resolved)
@@ -100,6 +111,27 @@ class ClientTest(unittest.TestCase):
             if resolved.resolution != "PENDING":
                 break
         return resolved.resolution
+
+    def evict_by_pause(self, replica, observer):
+        """Return the id of a message that `replica` sends while it is evicted and paused."""
+        # A write blocks when a paused daemon's socket is full, and this thread must resume it.
+        # The Status reply shows that the daemon has read every earlier snapshot.
+        self.wait_until(lambda: replica.get_events(baton.SnapshotRequest))
+        replica.defers_snapshots = True
+        replica.member.request_status()
+        self.wait_until(lambda: replica.get_events(baton.Status))
+
+        peer = replica.member.peer
+        self.group.signal_daemon(peer.name, signal.SIGSTOP)
+        self.wait_until(lambda: peer not in observer.get_events(baton.View)[-1].members)
+        unknown_id = replica.member.send_message(b"after the eviction")
+        self.group.signal_daemon(peer.name, signal.SIGCONT)
+        for request_id, snapshot in replica.deferred_snapshots.items():
+            replica.member.send_snapshot(request_id, snapshot)
+        self.wait_until(lambda: replica.get_events(baton.Terminated))
+        self.assertEqual(replica.events[-1].cause, "EVICTED")
+        self.replicas.remove(replica)
+        return unknown_id
 
     def assert_pipelined_sends_are_refused(self, member):
         payload = bytes(baton.MAX_MESSAGE_BYTES)
@@ -138,13 +170,13 @@ class ClientTest(unittest.TestCase):
         self.assert_states_match()
 
         # A paused daemon is evicted, and tells its client.
-        self.group.signal_daemon("c", signal.SIGSTOP)
-        self.wait_until(lambda: third.member.peer not in first.get_events(baton.View)[-1].members)
-        unknown_id = third.member.send_message(b"after the eviction")
-        self.group.signal_daemon("c", signal.SIGCONT)
-        self.wait_until(lambda: third.get_events(baton.Terminated))
-        self.assertEqual(third.events[-1].cause, "EVICTED")
-        self.replicas.remove(third)
+        unknown_id = self.evict_by_pause(third, observer=first)
+        third = self.add_replica("c", sender=first, defers_snapshots=True)
+        self.assertEqual(self.resolve_message(third, unknown_id), "NEVER_DELIVERED")
+        self.assert_states_match()
+
+        # The same, while the daemon's archive waits for the client's snapshot.
+        unknown_id = self.evict_by_pause(third, observer=first)
         third = self.add_replica("c", sender=first)
         self.assertEqual(self.resolve_message(third, unknown_id), "NEVER_DELIVERED")
         self.assert_states_match()

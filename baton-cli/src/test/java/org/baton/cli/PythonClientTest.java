@@ -12,6 +12,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Runs the tests in {@code clients/python} against daemons from this build. */
 class PythonClientTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
   @Test
   void pythonTestsPass(@TempDir Path directory) throws Exception {
     Path home = Path.of(System.getProperty("baton.home"));
@@ -32,9 +34,10 @@ class PythonClientTest {
 
     Process python = builder.start();
     try {
-      boolean hasPassed = python.waitFor(Duration.ofMinutes(5)) && python.exitValue() == 0;
+      boolean hasExited = python.waitFor(TIMEOUT);
       String output = Files.readString(log);
-      assertThat(hasPassed).as("%s", output).isTrue();
+      assertThat(hasExited).as("unittest exits within %s:%n%s", TIMEOUT, output).isTrue();
+      assertThat(python.exitValue()).as("exit code of unittest:%n%s", output).isZero();
       assertThat(output).doesNotContain("Ran 0 tests");
     } finally {
       python.descendants().forEach(ProcessHandle::destroyForcibly);
