@@ -44,7 +44,7 @@ final class RunningModules {
   /** Spaces out the restarts of a module that keeps failing and has no fallback. */
   private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(1);
 
-  private record Retiring(long moduleId, long slotIndex, long sinceNanos) {}
+  private record Retiring(Installation installation, long slotIndex, long sinceNanos) {}
 
   private record Fault(Command.ReportFault report, long nanos) {}
 
@@ -56,7 +56,7 @@ final class RunningModules {
   private final Switchover switchover;
   private final Runnable onFault;
   private final Counters.Counter faultCount;
-  private final Map<ModuleKind, Long> runningIds = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Installation> running = new EnumMap<>(ModuleKind.class);
   private final Map<ModuleKind, Long> firstModuleIds = new EnumMap<>(ModuleKind.class);
   private final Map<ModuleKind, Fault> faults = new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<Retiring> retiring = new ArrayDeque<>();
@@ -116,7 +116,7 @@ final class RunningModules {
     while (!retiring.isEmpty()
         && (retiring.element().slotIndex() < stableSlot
             || clock.getNanos() - retiring.element().sinceNanos() > MAX_OVERLAP_NANOS)) {
-      stack.remove(retiring.remove().moduleId());
+      stack.remove(retiring.remove().installation().moduleId());
     }
   }
 
@@ -133,9 +133,9 @@ final class RunningModules {
     if (isRunning(installation)) {
       return;
     }
-    Long replacedId = runningIds.remove(kind);
-    if (replacedId != null) {
-      retiring.add(new Retiring(replacedId, group.getExecutedSlot(), clock.getNanos()));
+    Installation replaced = running.remove(kind);
+    if (replaced != null) {
+      retiring.add(new Retiring(replaced, group.getExecutedSlot(), clock.getNanos()));
     }
     Service<?, ?, ?> service = SwappableServices.getService(kind);
     String failure = loaded.takeFailure(spec);
@@ -149,7 +149,7 @@ final class RunningModules {
       stack.bindNullProvider(service);
       return;
     }
-    runningIds.put(kind, installation.moduleId());
+    running.put(kind, installation);
     stack.launch(
         new ModuleIdentity(installation.moduleId(), spec.name()),
         service,
@@ -159,21 +159,34 @@ final class RunningModules {
   }
 
   private boolean isRunning(Installation installation) {
-    return runningIds.getOrDefault(installation.spec().kind(), 0L) == installation.moduleId();
+    Installation current = running.get(installation.spec().kind());
+    return current != null && current.moduleId() == installation.moduleId();
   }
 
   private void onModuleFault(Installation installation, Throwable cause) {
     LOG.error("{}: the module {} failed", self, installation.spec(), cause);
     faultCount.increment();
     ModuleKind kind = installation.spec().kind();
-    if (isRunning(installation)) {
-      stack.bindNullProvider(SwappableServices.getService(kind));
-      switchover.onProviderReplaced(kind);
-    }
+    removeInstances(kind, installation.firstModuleId());
     // A restarted instance counts too: its fault may have caused the role change that replaced it.
     if (installation.moduleId() >= firstModuleIds.getOrDefault(kind, 0L)) {
       recordFault(installation, SwappableServices.describeFault(self, cause));
       onFault.run();
+    }
+  }
+
+  /** Instances that each got stuck in turn would stall this member until it is evicted. */
+  private void removeInstances(ModuleKind kind, long firstModuleId) {
+    for (Retiring replaced : retiring) {
+      if (replaced.installation().firstModuleId() == firstModuleId) {
+        stack.remove(replaced.installation().moduleId());
+      }
+    }
+    Installation current = running.get(kind);
+    if (current != null && current.firstModuleId() == firstModuleId) {
+      stack.remove(current.moduleId());
+      stack.bindNullProvider(SwappableServices.getService(kind));
+      switchover.onProviderReplaced(kind);
     }
   }
 

@@ -3,7 +3,9 @@ package org.baton.simulator.kit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -17,6 +19,8 @@ import org.baton.spi.service.Timer;
 /** A sequencer whose instance throws once its member has started one with another leader. */
 final class FailsAfterRestart implements ModuleFactory {
   private final Map<Peer, Peer> latestLeadersByMember = new HashMap<>();
+  private final Set<Peer> failedMembers = new HashSet<>();
+  private int handlerCountAfterFault;
 
   private final class Instance implements ProtocolModule {
     private final Roster roster;
@@ -36,11 +40,20 @@ final class FailsAfterRestart implements ModuleFactory {
     }
 
     private void checkLeader() {
+      if (failedMembers.contains(roster.getSelf())) {
+        handlerCountAfterFault++;
+      }
       if (!roster.getLeader().equals(latestLeadersByMember.get(roster.getSelf()))) {
+        failedMembers.add(roster.getSelf());
         throw new IllegalStateException("planted exception");
       }
       timer.schedule(MILLISECONDS.toNanos(1));
     }
+  }
+
+  /** Counts the timer handlers that ran on a member after any of its instances had thrown. */
+  int getHandlerCountAfterFault() {
+    return handlerCountAfterFault;
   }
 
   @Override

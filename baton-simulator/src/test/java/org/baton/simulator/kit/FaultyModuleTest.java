@@ -75,7 +75,7 @@ final class FaultyModuleTest {
 
   /** The leader is demoted during the stall, so the instance that throws is already replaced. */
   @Test
-  void faultOfARestartedInstanceIsRolledBack() {
+  void faultOfARestartedInstanceStopsAllInstancesAndIsRolledBack() {
     assertNoPromiseBreaks(
         cluster -> {
           List<ModuleSpec> original = getModules(cluster);
@@ -91,6 +91,7 @@ final class FaultyModuleTest {
               cluster, () -> getModules(cluster).equals(original), ROLLBACK_TIMEOUT);
           assertThat(Scripts.getLeader(cluster).getStatus().swaps().getLast().reason())
               .contains("planted exception");
+          assertThat(factory.getHandlerCountAfterFault()).isZero();
         });
   }
 
