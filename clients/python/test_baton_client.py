@@ -44,6 +44,11 @@ class Replica:
                     self.member.send_snapshot(request_id, bytes(self.state))
             self.events.append(event)
 
+    def resume_snapshots(self):
+        self.defers_snapshots = False
+        while self.deferred_snapshots:
+            self.member.send_snapshot(*self.deferred_snapshots.popitem())
+
     def get_events(self, event_type):
         return [event for event in self.events if isinstance(event, event_type)]
 
@@ -114,24 +119,25 @@ class ClientTest(unittest.TestCase):
 
     def evict_by_pause(self, replica, observer):
         """Return the id of a message that `replica` sends while it is evicted and paused."""
-        # A write blocks when a paused daemon's socket is full, and this thread must resume it.
-        # The Status reply shows that the daemon has read every earlier snapshot.
-        self.wait_until(lambda: replica.get_events(baton.SnapshotRequest))
+        # A snapshot would fill the socket, and block the thread that must send SIGCONT.
         replica.defers_snapshots = True
-        replica.member.request_status()
-        self.wait_until(lambda: replica.get_events(baton.Status))
-
         peer = replica.member.peer
         self.group.signal_daemon(peer.name, signal.SIGSTOP)
         self.wait_until(lambda: peer not in observer.get_events(baton.View)[-1].members)
         unknown_id = replica.member.send_message(b"after the eviction")
         self.group.signal_daemon(peer.name, signal.SIGCONT)
-        for request_id, snapshot in replica.deferred_snapshots.items():
-            replica.member.send_snapshot(request_id, snapshot)
+        return unknown_id
+
+    def replace_evicted(self, replica, unknown_id, sender):
+        """Return the next incarnation of `replica`, which defers its snapshots."""
+        replica.resume_snapshots()
         self.wait_until(lambda: replica.get_events(baton.Terminated))
         self.assertEqual(replica.events[-1].cause, "EVICTED")
         self.replicas.remove(replica)
-        return unknown_id
+        successor = self.add_replica(replica.member.peer.name, sender, defers_snapshots=True)
+        self.assertEqual(self.resolve_message(successor, unknown_id), "NEVER_DELIVERED")
+        self.assert_states_match()
+        return successor
 
     def assert_pipelined_sends_are_refused(self, member):
         payload = bytes(baton.MAX_MESSAGE_BYTES)
@@ -169,17 +175,25 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.resolve_message(third, unknown_id), "DELIVERED")
         self.assert_states_match()
 
-        # A paused daemon is evicted, and tells its client.
+        # A paused daemon is evicted, and tells its client. Status shows that it has its snapshot.
+        self.wait_until(lambda: third.get_events(baton.SnapshotRequest))
+        third.member.request_status()
+        self.wait_until(lambda: third.get_events(baton.Status))
         unknown_id = self.evict_by_pause(third, observer=first)
-        third = self.add_replica("c", sender=first, defers_snapshots=True)
-        self.assertEqual(self.resolve_message(third, unknown_id), "NEVER_DELIVERED")
-        self.assert_states_match()
+        third = self.replace_evicted(third, unknown_id, sender=first)
 
-        # The same, while the daemon's archive waits for the client's snapshot.
+        # The same directly after a join, so that the snapshot arrives during the termination.
         unknown_id = self.evict_by_pause(third, observer=first)
-        third = self.add_replica("c", sender=first)
-        self.assertEqual(self.resolve_message(third, unknown_id), "NEVER_DELIVERED")
-        self.assert_states_match()
+        third = self.replace_evicted(third, unknown_id, sender=first)
+
+        # The same with a snapshot that is written to the closed connection.
+        self.wait_until(lambda: third.get_events(baton.SnapshotRequest))
+        unknown_id = self.evict_by_pause(third, observer=first)
+        poller = select.poll()
+        poller.register(third.member, select.POLLHUP)
+        self.assertTrue(poller.poll(TIMEOUT_SECONDS * 1000), "the connection is still open")
+        third = self.replace_evicted(third, unknown_id, sender=first)
+        third.resume_snapshots()
 
         third.member.request_status()
         self.wait_until(lambda: third.get_events(baton.Status))

@@ -106,6 +106,8 @@ public final class ClientSession implements Application {
 
   @Override
   public void onTerminated(Termination termination) {
+    // A reader that waits for the member to take a chunk would make the next client BUSY.
+    snapshots.close();
     output.reportAccepted(attachedMember.join().getAcceptedSequence());
     output.endWith(
         new FrameBuilder(FrameType.TERMINATED)

@@ -48,11 +48,10 @@ final class SnapshotRequests {
     pipes.remove(requestId);
   }
 
-  /** Fails the pending requests and all later ones. */
+  /** Fails the pending requests and all later ones. Their remaining chunks are discarded. */
   synchronized void close() {
     closed = true;
     pipes.values().forEach(pipe -> pipe.markFailed(DISCONNECTED));
-    pipes.clear();
   }
 
   private synchronized long addPipe(SnapshotPipe pipe) {

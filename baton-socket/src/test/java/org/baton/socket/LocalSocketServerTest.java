@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Set;
 import org.baton.api.SendResult;
@@ -62,6 +63,26 @@ class LocalSocketServerTest extends SocketTestBase {
 
     client.writeFrames(TestClient.createSend(1, "order"));
     assertThat(client.skipTo(FrameType.ACCEPTED).getLong()).isEqualTo(1);
+  }
+
+  @Test
+  void admitsAClientAfterAMemberTerminatesWithAnUnreadSnapshot() throws IOException {
+    startFounderSession();
+    var _ = session.takeSnapshot();
+    long requestId = client.skipTo(FrameType.SNAPSHOT_REQUEST).getLong();
+    // One read buffers all of these frames, so the reply shows that the server has the chunks.
+    var frames = new FrameBuilder(FrameType.GET_STATUS);
+    for (int i = 0; i < 100; i++) {
+      frames.startFrame(FrameType.SNAPSHOT_CHUNK).putLong(requestId).putInt(i);
+    }
+    client.writeFrames(frames);
+    client.skipTo(FrameType.STATUS);
+
+    member.close();
+    client.skipTo(FrameType.TERMINATED);
+    connectClient();
+
+    assertThat(server.acceptSession()).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @ParameterizedTest
