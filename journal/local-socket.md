@@ -86,15 +86,26 @@ grew from 180 to 249 MiB. The script was not kept.
 
 The Python fault test hung in 5 of 96 runs, after it had paused a daemon. The log ended at the eviction,
 which looked like a daemon that does not recover from a pause. All five stack dumps showed the test
-instead. A joiner that becomes an archive member asks its client for a snapshot. If the test read that
-request after SIGSTOP, it wrote 2 MiB to the paused daemon and blocked, on the thread that had to send
+instead. A joiner that starts to archive asks its client for a snapshot. If the test read that
+request after SIGSTOP, it wrote 2.4 MiB to the paused daemon and blocked, on the thread that had to send
 SIGCONT. A real client blocks in the same way, until its daemon resumes or exits.
 
 | Option | Outcome |
 | --- | --- |
 | A client that buffers its writes without a bound | Not built. It changes the client's memory use for a test's sake. |
 | Answer the request before the pause | Not enough: no run would pause a daemon that waits for a snapshot. |
-| Wait for the request; pause once after the answer, and once before it | Chosen. 240 of 240 runs pass, eight at a time on four cores each. |
+| Wait for the request; pause once after the answer, and once before it | Passed 240 of 240 runs, but a review rejected it. In 11 of 64 old runs the pause had preceded the request, and now it never did. |
+| Defer answers during each pause; pause after the answer, directly after a join, and with a request pending | Chosen. |
 
-The first version of the last option hung in 6 of 224 runs, because `resolve_message` cleared the event
+The first version of the third option hung in 6 of 224 runs, because `resolve_message` cleared the event
 that the new wait needed.
+
+We had concluded that only the test was wrong. But in the interleaving that we had dropped, the review
+found a defect, in 1 of 16 runs: the client read `EVICTED`, connected again and got `BUSY`. The old
+connection's reader was waiting 5 s for the terminated member to take a chunk, and a new client waits only
+1 s for the end of that input. Termination now fails the pending snapshots. Their ids stay known, or a late
+chunk would turn `TERMINATED` into a protocol violation.
+
+The same wait remains if the client disconnects while its member runs. The server cannot see that
+disconnect behind the chunks, and failing the snapshot at each new connection would let a second client
+disturb the first. So the manual tells clients to retry.

@@ -49,6 +49,31 @@ A fault now counts for every instance of the installed module. The watchdog sums
 A sampled handler counts if it is blocked, or, by its CPU time, if it spans two ticks. Lowering only the stack's budget would have been
 simpler, but that reads a clock, and so cannot tell one slow handler from a paused process. It went from 2 to 1.2 s, which is still three such pauses.
 
+## One module, two stalls
+
+"The member does nothing for that second" assumed one instance for each module. But a role change starts a new
+instance while the old one relays for up to 500 ms, and a stuck member causes role changes. The watchdog removed
+only the stuck instance. The next call in the queue then stuck the other one, before the member had sent anything.
+Two stalls take 2.4 s, and 2.3 s evict. `LocalClusterTest` lost a member in one of six full builds, without its
+logs. The same steps by script did so in 1 of 66 runs, with two stalls on every member.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the watchdog's sums after it abandons a thread | Not built. The second instance would still leak a spinning thread. Sums are by name, so a fallback to an older version of the module would start with none of its budget. |
+| Send a report between two stalls | Not built. It needs a path around the stack's FIFO queue. |
+| The first fault removes every instance of the installation | Chosen. |
+
+To force the case, a module gets stuck once it is restarted, and a pause of 0.4 s changes the roles. Three processes,
+24 runs of each build, side by side:
+
+| Build | Abandoned threads on each member | Runs with an eviction |
+| --- | --- | --- |
+| Before | 2 | 16 |
+| After | 1 | 0 |
+
+The simulator charges 500 ms for a stuck handler, so two stalls evict nobody there. Different modules, or two
+installations of one, can still get stuck in turn.
+
 ## Threads of a member
 
 | Thread | Exists | Work |

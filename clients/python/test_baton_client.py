@@ -123,6 +123,11 @@ class ClientTest(unittest.TestCase):
         replica.defers_snapshots = True
         peer = replica.member.peer
         self.group.signal_daemon(peer.name, signal.SIGSTOP)
+        for request_id, snapshot in replica.deferred_snapshots.items():
+            # One small chunk fits, and stays unread ahead of the send.
+            chunk = request_id.to_bytes(8) + snapshot[:1024]
+            replica.member._connection.write_frame(baton._FrameType.SNAPSHOT_CHUNK, chunk)
+            replica.deferred_snapshots[request_id] = snapshot[1024:]
         self.wait_until(lambda: peer not in observer.get_events(baton.View)[-1].members)
         unknown_id = replica.member.send_message(b"after the eviction")
         self.group.signal_daemon(peer.name, signal.SIGCONT)
