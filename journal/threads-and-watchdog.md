@@ -71,8 +71,23 @@ To force the case, a module gets stuck once it is restarted, and a pause of 0.4 
 | Before | 2 | 16 |
 | After | 1 | 0 |
 
-The simulator charges 500 ms for a stuck handler, so two stalls evict nobody there. Different modules, or two
-installations of one, can still get stuck in turn.
+The simulator charges 500 ms for a stuck handler, so two stalls evict nobody there.
+
+### Several modules
+
+Different modules could still get stuck in turn. We wrote that down as a limit, expecting one eviction and a rejoin.
+An independent audit found two broken promises instead. Five real processes, one run of each:
+
+| Modules that never return | Before | After |
+| --- | --- | --- |
+| All three on every member, and a silent crash; two victims | Removal in 5.56 and 5.57 s | 3.79 and 3.80 s |
+| Two after their restart, and a silent crash | 6.12 s, as a group's ninth case | 3.62 s, in a new group |
+| All three on one member | Evicted 17 times in 60 s with 53 abandoned threads; the rollback did not complete | Rolled back; no eviction, 3 threads |
+
+For 5 s after it abandons a thread, the watchdog now allows any module 1.5 stalled ticks instead of 10. On paper,
+three modules then take 1.8 s. The price is that a correct module is rolled back if it stalls for 0.2 s in that
+period. Failing every module of the stuck one's jar was not built: it would roll back correct modules with certainty,
+and miss modules from other jars.
 
 ## Threads of a member
 

@@ -10,20 +10,35 @@ import java.util.Map;
 final class StallBudget {
   static final int MAX_STALLED_TICKS = 10;
 
+  /** Covers the removal of a crashed member, which every stall delays. */
+  static final int REDUCED_PERIOD_TICKS = 50;
+
+  /** Three modules that get stuck in turn must stall the member for less than an eviction needs. */
+  private static final double REDUCED_MAX_STALLED_TICKS = 1.5;
+
   /** The share of all time for which a module may stall indefinitely. */
   private static final double DECAY_PER_TICK = 0.1;
 
   private final Map<String, Double> stalledTicksByModule = new HashMap<>();
+  private int remainingReducedTicks;
 
   /** Counts one tick. Call it before {@link #chargeStall}. */
   void recordTick() {
+    remainingReducedTicks = Math.max(remainingReducedTicks - 1, 0);
     stalledTicksByModule.replaceAll((_, stalledTicks) -> stalledTicks - DECAY_PER_TICK);
     stalledTicksByModule.values().removeIf(stalledTicks -> stalledTicks <= 0);
   }
 
+  /** Restarts every sum, because a fallback may have the same name, and reduces the limit. */
+  void recordAbandonment() {
+    stalledTicksByModule.clear();
+    remainingReducedTicks = REDUCED_PERIOD_TICKS;
+  }
+
   /** Returns true if the module has now exhausted its budget. */
   boolean chargeStall(String moduleName, double stalledTicks) {
+    double maxTicks = remainingReducedTicks > 0 ? REDUCED_MAX_STALLED_TICKS : MAX_STALLED_TICKS;
     return stalledTicks > 0
-        && stalledTicksByModule.merge(moduleName, stalledTicks, Double::sum) >= MAX_STALLED_TICKS;
+        && stalledTicksByModule.merge(moduleName, stalledTicks, Double::sum) >= maxTicks;
   }
 }

@@ -35,6 +35,7 @@ final class Watchdog implements Runnable {
   private final HandlerGuard guard;
   private final Thread.Builder protocolThreads;
   private final Runnable protocolLoop;
+  private final StallBudget budget = new StallBudget();
   private final AtomicLong abandonedThreadCount = new AtomicLong();
   private Runnable tickListener = () -> {};
   private volatile boolean replacementRequested;
@@ -71,6 +72,7 @@ final class Watchdog implements Runnable {
       replacementRequested = false;
       Thread thread = protocolThreads.start(this::runProtocolLoop);
       if (watchThread(thread)) {
+        budget.recordAbandonment();
         abandonedThreadCount.incrementAndGet();
         thread.interrupt();
       } else if (!replacementRequested) {
@@ -91,7 +93,6 @@ final class Watchdog implements Runnable {
 
   /** Returns true if it has abandoned {@code thread}, and false if the thread has ended. */
   private boolean watchThread(Thread thread) {
-    var budget = new StallBudget();
     HandlerGuard.Execution previous = null;
     long previousCpuNanos = 0;
     while (!joinThread(thread, TICK)) {

@@ -27,4 +27,28 @@ class StallBudgetTest {
     assertThat(budget.chargeStall("second", 9)).isFalse();
     assertThat(budget.chargeStall("first", 1)).isTrue();
   }
+
+  @Test
+  void abandonmentReducesTheBudgetOfEveryModuleTemporarily() {
+    var reduced = new StallBudget();
+    int fullTickCount = stallUntilAbandoned(reduced, "order");
+
+    assertThat(stallUntilAbandoned(reduced, "order")).isEqualTo(2);
+    assertThat(stallUntilAbandoned(reduced, "detector")).isEqualTo(2);
+    for (int i = 0; i < StallBudget.REDUCED_PERIOD_TICKS; i++) {
+      reduced.recordTick();
+    }
+    assertThat(stallUntilAbandoned(reduced, "multicast")).isEqualTo(fullTickCount);
+  }
+
+  /** Returns the number of ticks. */
+  private static int stallUntilAbandoned(StallBudget target, String moduleName) {
+    int tickCount = 0;
+    do {
+      target.recordTick();
+      tickCount++;
+    } while (!target.chargeStall(moduleName, 1));
+    target.recordAbandonment();
+    return tickCount;
+  }
 }

@@ -28,12 +28,13 @@ class WatchdogTest {
   private final List<Throwable> faults = new CopyOnWriteArrayList<>();
   private final Watchdog watchdog =
       new Watchdog(stack.getGuard(), Thread.ofPlatform(), stack::runPending);
+  private long lastModuleId;
 
   /** Launches a supervised module that runs {@code handler} {@code callCount} times. */
   private void launchModule(int callCount, Runnable handler) {
     stack.declareSwappable(SERVICE);
     stack.launch(
-        new ModuleIdentity(1, "module"),
+        new ModuleIdentity(++lastModuleId, "module-" + lastModuleId),
         SERVICE,
         context -> {
           context.provide(SERVICE, handler);
@@ -91,6 +92,19 @@ class WatchdogTest {
     watchdog.run();
 
     assertThat(faults).singleElement().asString().contains("did not return");
+  }
+
+  @Test
+  void shorterStallIsAbandonedAfterAnotherModuleGotStuck() {
+    launchModule(100, LockSupport::park);
+    watchdog.run();
+
+    long stallNanos = (StallBudget.MAX_STALLED_TICKS - 1) * Watchdog.TICK.toNanos();
+    launchModule(1, () -> LockSupport.parkNanos(stallNanos));
+    watchdog.run();
+
+    assertThat(watchdog.getAbandonedThreadCount()).isEqualTo(2);
+    assertThat(faults).hasSize(2);
   }
 
   private static void spinFor(long durationNanos) {
