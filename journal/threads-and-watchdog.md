@@ -89,6 +89,15 @@ three modules then take 1.8 s. The price is that a correct module is rolled back
 period. Failing every module of the stuck one's jar was not built: it would roll back correct modules with certainty,
 and miss modules from other jars.
 
+A second audit of that change found four more cases, again with five processes:
+
+| Case | Before | Cause | Change | After, one run |
+| --- | --- | --- | --- | --- |
+| One module blocks in a socket read, and a silent crash | Removal in 12.3 and 12.7 s | The thread is `RUNNABLE`, so a tick weighed 0.2, of which 0.1 decayed | A handler that spans a tick and is in native code counts in full | 3.53 s |
+| Three modules take 900 ms for each handler, and a silent crash | 5.68 and 5.79 s | Each used its own budget before the first abandonment | The limit also falls once the sum over all modules reaches 10 ticks | 3.84 s |
+| A correct detector blocks for 14 to 45 ms in each second, beside a stuck module | Rolled back in 1 of 4 cases | Two brief blocked samples reached 1.5 ticks | Only a handler that spans a tick gets the lower limit | See below |
+| Three modules spin on every member, on three cores in all | 5.78 s | Inferred: a starved handler's ticks weigh less | None. It is the overload that the guarantees exclude | |
+
 ## Threads of a member
 
 | Thread | Exists | Work |

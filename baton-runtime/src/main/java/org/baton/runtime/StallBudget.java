@@ -37,8 +37,22 @@ final class StallBudget {
 
   /** Returns true if the module has now exhausted its budget. */
   boolean chargeStall(String moduleName, double stalledTicks) {
-    double maxTicks = remainingReducedTicks > 0 ? REDUCED_MAX_STALLED_TICKS : MAX_STALLED_TICKS;
     return stalledTicks > 0
-        && stalledTicksByModule.merge(moduleName, stalledTicks, Double::sum) >= maxTicks;
+        && stalledTicksByModule.merge(moduleName, stalledTicks, Double::sum) >= MAX_STALLED_TICKS;
+  }
+
+  /**
+   * Like {@link #chargeStall}, for a handler that spanned the whole tick. The limit is reduced
+   * after an abandonment, and once all modules together have used one module's budget.
+   */
+  boolean chargeLongHandler(String moduleName, double stalledTicks) {
+    return chargeStall(moduleName, stalledTicks)
+        || (isLimitReduced()
+            && stalledTicksByModule.getOrDefault(moduleName, 0.0) >= REDUCED_MAX_STALLED_TICKS);
+  }
+
+  private boolean isLimitReduced() {
+    return remainingReducedTicks > 0
+        || stalledTicksByModule.values().stream().reduce(0.0, Double::sum) >= MAX_STALLED_TICKS;
   }
 }

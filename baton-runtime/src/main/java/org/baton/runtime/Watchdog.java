@@ -1,6 +1,7 @@
 package org.baton.runtime;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -103,9 +104,13 @@ final class Watchdog implements Runnable {
         boolean isBlocked =
             thread.getState() != Thread.State.RUNNABLE && guard.getCurrentExecution() == current;
         long cpuNanos = getCpuNanos(thread);
-        double runningTicks = current == previous ? weighTick(cpuNanos - previousCpuNanos) : 0;
-        if (budget.chargeStall(current.getModuleName(), isBlocked ? 1 : runningTicks)
-            && abandonExecution(current, thread)) {
+        String moduleName = current.getModuleName();
+        boolean isExhausted =
+            current == previous
+                ? budget.chargeLongHandler(
+                    moduleName, isBlocked ? 1 : weighTick(thread, cpuNanos - previousCpuNanos))
+                : budget.chargeStall(moduleName, isBlocked ? 1 : 0);
+        if (isExhausted && abandonExecution(current, thread)) {
           return true;
         }
         previousCpuNanos = cpuNanos;
@@ -132,11 +137,14 @@ final class Watchdog implements Runnable {
   }
 
   /**
-   * Weighs a tick in which one handler was runnable throughout. Half of a core counts in full. With
-   * less, the thread was waiting for a core, or was blocked in native code.
+   * Weighs a tick in which one handler was runnable throughout. Half of a core counts in full, and
+   * so does native code, such as a socket read. Otherwise the thread was waiting for a core.
    */
-  private static double weighTick(long cpuNanos) {
-    return Math.clamp(2.0 * cpuNanos / TICK.toNanos(), MIN_TICK_WEIGHT, 1);
+  private static double weighTick(Thread thread, long cpuNanos) {
+    ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId());
+    return info != null && info.isInNative()
+        ? 1
+        : Math.clamp(2.0 * cpuNanos / TICK.toNanos(), MIN_TICK_WEIGHT, 1);
   }
 
   private static long getCpuNanos(Thread thread) {

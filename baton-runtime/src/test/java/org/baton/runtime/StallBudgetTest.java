@@ -30,25 +30,38 @@ class StallBudgetTest {
 
   @Test
   void abandonmentReducesTheBudgetOfEveryModuleTemporarily() {
-    var reduced = new StallBudget();
-    int fullTickCount = stallUntilAbandoned(reduced, "order");
+    int fullTickCount = stallUntilAbandoned("order");
 
-    assertThat(stallUntilAbandoned(reduced, "order")).isEqualTo(2);
-    assertThat(stallUntilAbandoned(reduced, "detector")).isEqualTo(2);
+    assertThat(stallUntilAbandoned("order")).isEqualTo(2);
+    assertThat(stallUntilAbandoned("detector")).isEqualTo(2);
     for (int i = 0; i < StallBudget.REDUCED_PERIOD_TICKS; i++) {
-      reduced.recordTick();
+      budget.recordTick();
     }
-    assertThat(stallUntilAbandoned(reduced, "multicast")).isEqualTo(fullTickCount);
+    assertThat(stallUntilAbandoned("multicast")).isEqualTo(fullTickCount);
+  }
+
+  @Test
+  void stallsOfAllModulesTogetherReduceTheBudget() {
+    assertThat(budget.chargeLongHandler("order", 9)).isFalse();
+
+    assertThat(stallUntilAbandoned("detector")).isEqualTo(2);
+  }
+
+  @Test
+  void handlersThatBlockBrieflyKeepTheFullBudget() {
+    budget.recordAbandonment();
+
+    assertThat(budget.chargeStall("detector", 9)).isFalse();
   }
 
   /** Returns the number of ticks. */
-  private static int stallUntilAbandoned(StallBudget target, String moduleName) {
+  private int stallUntilAbandoned(String moduleName) {
     int tickCount = 0;
     do {
-      target.recordTick();
+      budget.recordTick();
       tickCount++;
-    } while (!target.chargeStall(moduleName, 1));
-    target.recordAbandonment();
+    } while (!budget.chargeLongHandler(moduleName, 1));
+    budget.recordAbandonment();
     return tickCount;
   }
 }

@@ -2,6 +2,9 @@ package org.baton.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Selector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -105,6 +108,28 @@ class WatchdogTest {
 
     assertThat(watchdog.getAbandonedThreadCount()).isEqualTo(2);
     assertThat(faults).hasSize(2);
+  }
+
+  @Test
+  void blockingSystemCallCountsInFull() throws IOException {
+    AtomicInteger tickCount = new AtomicInteger();
+    watchdog.replaceThreadWhen(() -> tickCount.incrementAndGet() < 0, Runnable::run);
+    try (Selector selector = Selector.open()) {
+      launchModule(
+          1,
+          () -> {
+            tickCount.set(0);
+            try {
+              selector.select();
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+      watchdog.run();
+    }
+
+    assertThat(faults).singleElement().asString().contains("did not return");
+    assertThat(tickCount).hasValueLessThan(5 * StallBudget.MAX_STALLED_TICKS);
   }
 
   private static void spinFor(long durationNanos) {
