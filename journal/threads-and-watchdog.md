@@ -91,12 +91,25 @@ and miss modules from other jars.
 
 A second audit of that change found four more cases, again with five processes:
 
-| Case | Before | Cause | Change | After, one run |
+| Case | Before | Cause | Change | After |
 | --- | --- | --- | --- | --- |
 | One module blocks in a socket read, and a silent crash | Removal in 12.3 and 12.7 s | The thread is `RUNNABLE`, so a tick weighed 0.2, of which 0.1 decayed | A handler that spans a tick and is in native code counts in full | 3.53 s |
 | Three modules take 900 ms for each handler, and a silent crash | 5.68 and 5.79 s | Each used its own budget before the first abandonment | The limit also falls once the sum over all modules reaches 10 ticks | 3.84 s |
-| A correct detector blocks for 14 to 45 ms in each second, beside a stuck module | Rolled back in 1 of 4 cases | Two brief blocked samples reached 1.5 ticks | Only a handler that spans a tick gets the lower limit | See below |
-| Three modules spin on every member, on three cores in all | 5.78 s | Inferred: a starved handler's ticks weigh less | None. It is the overload that the guarantees exclude | |
+| A correct detector blocks for 14 to 45 ms in each second, beside a stuck module | Rolled back in 1 of 4 cases | Two brief blocked samples reached 1.5 ticks | Only a handler that spans a tick gets the lower limit | 0 of 10 cases |
+| Three modules spin on every member, on three cores in all | 5.78 s | Inferred: a starved handler's ticks weigh less | None. It is the overload that the guarantees exclude | 4.87 s |
+
+A third audit made three modules slow at once, with handlers too short for the watchdog's samples. We had relied on the
+stack's own budget for those. But each instance had its own, and counted the other modules' handlers as other time, so a
+third of the thread never exceeded it. Running time omits those stalls, and the timeouts hardly advanced.
+
+| Each handler of all three modules | Removal of a silent crash before, two runs | With one budget for all modules, one run |
+| --- | --- | --- |
+| Computes for 150 ms | 21.2 and 21.5 s | 3.96 s |
+| Blocks in native code for 180 ms | 8.6 and 9.6 s | 3.93 s |
+| Sleeps for 90 ms | 7.9 and 8.2 s | 3.60 s |
+
+The budget stays exhausted for a while after the culprit's removal, so it cannot blame whichever handler ends next.
+It blames a module that used a quarter of the handler time since the excess was last zero.
 
 ## Threads of a member
 

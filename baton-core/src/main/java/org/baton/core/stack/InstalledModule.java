@@ -28,7 +28,7 @@ final class InstalledModule implements FixedModuleContext {
   private final ServiceStack stack;
   private final ModuleIdentity identity;
   private final @Nullable Supervisor supervisor;
-  private final ModuleBudget budget = new ModuleBudget();
+  private final ModuleBudget budget;
   private final ServiceHandles handles;
   private final Set<Route> requiredRoutes = new LinkedHashSet<>();
   private final Set<Route> publishedRoutes = new LinkedHashSet<>();
@@ -43,6 +43,7 @@ final class InstalledModule implements FixedModuleContext {
     this.stack = stack;
     this.identity = identity;
     this.supervisor = supervisor;
+    this.budget = new ModuleBudget(stack.getHandlerTimeBudget(), identity.name());
     this.handles = new ServiceHandles(stack, this);
   }
 

@@ -12,23 +12,19 @@ final class ModuleBudget {
   private static final int BYTES_PER_COST = 256;
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
-  /**
-   * How far the module's handler time may exceed all other time. It delays a removal by as much.
-   */
-  private static final long MAX_EXCESS_NANOS = MILLISECONDS.toNanos(1200);
-
-  /** One handler counts for at most this, because the whole process may have been paused. */
-  private static final long MAX_HANDLER_NANOS = MILLISECONDS.toNanos(500);
-
+  private final HandlerTimeBudget sharedTime;
+  private final String moduleName;
   private long windowStartNanos;
   private long windowCost;
-  private long transitionNanos;
-  private long excessNanos;
   private @Nullable ContractViolation violation;
 
+  ModuleBudget(HandlerTimeBudget sharedTime, String moduleName) {
+    this.sharedTime = sharedTime;
+    this.moduleName = moduleName;
+  }
+
   void beginHandler(long nowNanos) {
-    excessNanos = Math.max(excessNanos - Math.abs(nowNanos - transitionNanos), 0);
-    transitionNanos = nowNanos;
+    sharedTime.beginHandler(nowNanos);
     if (Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
       windowCost = 0;
@@ -36,10 +32,10 @@ final class ModuleBudget {
   }
 
   void endHandler(long nowNanos) {
-    excessNanos += Math.min(nowNanos - transitionNanos, MAX_HANDLER_NANOS);
-    transitionNanos = nowNanos;
-    if (excessNanos > MAX_EXCESS_NANOS) {
-      violation = new ContractViolation("its handlers occupied the protocol thread for over 1 s");
+    if (sharedTime.endHandler(moduleName, nowNanos)) {
+      violation =
+          new ContractViolation(
+              "its handlers occupied the protocol thread for over 1 s, alone or with other modules");
     }
   }
 

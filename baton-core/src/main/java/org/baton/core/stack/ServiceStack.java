@@ -39,6 +39,7 @@ public final class ServiceStack {
   private final ListenerDirectory listeners = new ListenerDirectory();
   private final List<InstalledModule> unstartedModules = new ArrayList<>();
   private final HandlerGuard guard = new HandlerGuard();
+  private final HandlerTimeBudget handlerTimeBudget = new HandlerTimeBudget();
   private final LongSupplier clock;
   private long malformedMessageCount;
 
@@ -237,6 +238,10 @@ public final class ServiceStack {
 
   ListenerDirectory getListeners() {
     return listeners;
+  }
+
+  HandlerTimeBudget getHandlerTimeBudget() {
+    return handlerTimeBudget;
   }
 
   long getNanos() {
