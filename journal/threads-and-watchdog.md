@@ -111,6 +111,13 @@ third of the thread never exceeded it. Running time omits those stalls, and the 
 The budget stays exhausted for a while after the culprit's removal, so it cannot blame whichever handler ends next.
 It blames a module that used a quarter of the handler time since the excess was last zero.
 
+A fourth audit left three findings, which are open:
+
+- If the fallback is slow too, the delays add up: removals took 5.16, 5.48 and 6.40 s.
+- A correct fallback with handlers of 3 ms failed once, 26 ms after its installation, beside a slow order module. Probably it
+  inherited the time of its predecessor, which had the same name. Accounting by installation would prevent that.
+- A detector with a nominal 38% of the thread was rolled back in three of three cases, once without a slow module. Its real share was not measured.
+
 ## Threads of a member
 
 | Thread | Exists | Work |
