@@ -90,7 +90,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
-    long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).moduleId();
+    long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).instanceId();
     dependsOnBypass &= moduleId == multicastModuleId;
     multicastModuleId = moduleId;
     Roster previous = roster;

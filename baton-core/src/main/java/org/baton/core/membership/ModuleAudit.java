@@ -108,12 +108,12 @@ final class ModuleAudit {
 
   private void audit(Installation module, boolean failing, String reason, long liveNanos) {
     ModuleKind kind = module.spec().kind();
-    Long auditedId = auditedModuleIds.put(kind, module.moduleId());
-    if (!failing || auditedId == null || auditedId != module.moduleId()) {
+    Long auditedId = auditedModuleIds.put(kind, module.instanceId());
+    if (!failing || auditedId == null || auditedId != module.instanceId()) {
       failingNanos.remove(kind);
     } else if (failingNanos.merge(kind, liveNanos, Long::sum) > FAULT_DURATION_NANOS
         && module.hasFallback()) {
-      report.submit(new Command.ReportFault(kind, module.moduleId(), reason));
+      report.submit(new Command.ReportFault(kind, module.installationId(), reason));
     }
   }
 }

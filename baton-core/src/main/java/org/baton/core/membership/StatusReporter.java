@@ -119,7 +119,7 @@ final class StatusReporter implements FailureDetector.Events {
     roster = newRoster;
     intervalNanos = getIntervalNanos(newRoster);
     epoch = state.getEpoch();
-    long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).moduleId();
+    long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).instanceId();
     if (moduleId != multicastModuleId) {
       multicastModuleId = moduleId;
       multicastGauge.reset(lanes.getStatistics(), clock.getNanos());

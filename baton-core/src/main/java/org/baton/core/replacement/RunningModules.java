@@ -57,7 +57,7 @@ final class RunningModules {
   private final Runnable onFault;
   private final Counters.Counter faultCount;
   private final Map<ModuleKind, Installation> running = new EnumMap<>(ModuleKind.class);
-  private final Map<ModuleKind, Long> firstModuleIds = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Long> installationIds = new EnumMap<>(ModuleKind.class);
   private final Map<ModuleKind, Fault> faults = new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<Retiring> retiring = new ArrayDeque<>();
   private @Nullable String loadFailure;
@@ -81,7 +81,7 @@ final class RunningModules {
   /** Module ids must be registered in increasing order, so that early replies can wait. */
   void reconcile(Deployment deployment, Roster roster) {
     deployment.installations().stream()
-        .sorted(Comparator.comparingLong(Installation::moduleId))
+        .sorted(Comparator.comparingLong(Installation::instanceId))
         .forEach(installation -> reconcile(installation, roster));
   }
 
@@ -116,16 +116,16 @@ final class RunningModules {
     while (!retiring.isEmpty()
         && (retiring.element().slotIndex() < stableSlot
             || clock.getNanos() - retiring.element().sinceNanos() > MAX_OVERLAP_NANOS)) {
-      stack.remove(retiring.remove().installation().moduleId());
+      stack.remove(retiring.remove().installation().instanceId());
     }
   }
 
   private void reconcile(Installation installation, Roster roster) {
     ModuleSpec spec = installation.spec();
     ModuleKind kind = spec.kind();
-    firstModuleIds.put(kind, installation.firstModuleId());
+    installationIds.put(kind, installation.installationId());
     Fault fault = faults.get(kind);
-    if (fault != null && fault.report().moduleId() < installation.firstModuleId()) {
+    if (fault != null && fault.report().installationId() < installation.installationId()) {
       faults.remove(kind);
     }
     // Loading the fallback now makes a rollback immediate.
@@ -151,7 +151,7 @@ final class RunningModules {
     }
     running.put(kind, installation);
     stack.launch(
-        new ModuleIdentity(installation.moduleId(), spec.name()),
+        new ModuleIdentity(installation.instanceId(), spec.name()),
         service,
         SwappableServices.bindConstructor(factory, spec, roster),
         SwappableServices.createSupervisor(kind, cause -> onModuleFault(installation, cause)));
@@ -160,31 +160,31 @@ final class RunningModules {
 
   private boolean isRunning(Installation installation) {
     Installation current = running.get(installation.spec().kind());
-    return current != null && current.moduleId() == installation.moduleId();
+    return current != null && current.instanceId() == installation.instanceId();
   }
 
   private void onModuleFault(Installation installation, Throwable cause) {
     LOG.error("{}: the module {} failed", self, installation.spec(), cause);
     faultCount.increment();
     ModuleKind kind = installation.spec().kind();
-    removeInstances(kind, installation.firstModuleId());
+    removeInstances(kind, installation.installationId());
     // A restarted instance counts too: its fault may have caused the role change that replaced it.
-    if (installation.moduleId() >= firstModuleIds.getOrDefault(kind, 0L)) {
+    if (installation.instanceId() >= installationIds.getOrDefault(kind, 0L)) {
       recordFault(installation, SwappableServices.describeFault(self, cause));
       onFault.run();
     }
   }
 
   /** Instances that each got stuck in turn would stall this member until it is evicted. */
-  private void removeInstances(ModuleKind kind, long firstModuleId) {
+  private void removeInstances(ModuleKind kind, long installationId) {
     for (Retiring replaced : retiring) {
-      if (replaced.installation().firstModuleId() == firstModuleId) {
-        stack.remove(replaced.installation().moduleId());
+      if (replaced.installation().installationId() == installationId) {
+        stack.remove(replaced.installation().instanceId());
       }
     }
     Installation current = running.get(kind);
-    if (current != null && current.firstModuleId() == firstModuleId) {
-      stack.remove(current.moduleId());
+    if (current != null && current.installationId() == installationId) {
+      stack.remove(current.instanceId());
       stack.bindNullProvider(SwappableServices.getService(kind));
       switchover.onProviderReplaced(kind);
     }
@@ -192,7 +192,7 @@ final class RunningModules {
 
   private void recordFault(Installation installation, String reason) {
     ModuleKind kind = installation.spec().kind();
-    Command.ReportFault report = new Command.ReportFault(kind, installation.moduleId(), reason);
+    Command.ReportFault report = new Command.ReportFault(kind, installation.installationId(), reason);
     faults.putIfAbsent(kind, new Fault(report, clock.getNanos()));
   }
 }

@@ -117,8 +117,8 @@ public sealed interface Command {
 
   record AbortSwap(String swapId, String reason) implements Command {}
 
-  /** An instance of a running module failed, so the group installs its fallback. */
-  record ReportFault(ModuleKind kind, long moduleId, String reason) implements Command {}
+  /** An installation is faulty for the whole group, which therefore installs its fallback. */
+  record ReportFault(ModuleKind kind, long installationId, String reason) implements Command {}
 
   /**
    * Adds the next view to the {@link ViewRecord} with {@code revision}, or replaces a prepared one.

@@ -70,7 +70,7 @@ public record Deployment(
 
   /** Returns a number that increases with each completed swap and each rollback. */
   public long getLastInstallationId() {
-    return installations.stream().mapToLong(Installation::firstModuleId).max().orElseThrow();
+    return installations.stream().mapToLong(Installation::installationId).max().orElseThrow();
   }
 
   public List<ModuleSpec> getModules() {

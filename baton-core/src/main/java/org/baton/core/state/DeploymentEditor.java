@@ -69,7 +69,7 @@ final class DeploymentEditor {
     installations.put(
         kind,
         new Installation(
-            current.spec(), current.fallback(), current.firstModuleId(), ++lastModuleId));
+            current.spec(), current.fallback(), current.installationId(), ++lastModuleId));
   }
 
   /** Gives a running trial new instances. Its approvals stand. */
@@ -156,7 +156,7 @@ final class DeploymentEditor {
   /** Installs the fallback of a failed module. Reports about an earlier module are ignored. */
   void rollBack(Command.ReportFault fault) {
     Installation failed = getInstallation(fault.kind());
-    if (fault.moduleId() < failed.firstModuleId()) {
+    if (fault.installationId() < failed.installationId()) {
       return;
     }
     ModuleSpec lastResort =
@@ -178,7 +178,7 @@ final class DeploymentEditor {
     Installation order = getInstallation(ModuleKind.TOTAL_ORDER);
     if (++stallCount >= MAX_STALLS && order.hasFallback()) {
       String reason = "it stalled " + stallCount + " times although all members were responsive";
-      rollBack(new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.moduleId(), reason));
+      rollBack(new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.installationId(), reason));
     }
   }
 

@@ -124,10 +124,10 @@ class TransitionTest {
   @Test
   void manyReportsOfOneFaultRollBackOnce() {
     run("a", SwapRequest.Mode.SWAP, NEW_ORDER);
-    long moduleId = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).moduleId();
+    long installationId = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).installationId();
 
-    apply(new Command.ReportFault(ModuleKind.TOTAL_ORDER, moduleId, "first"));
-    apply(new Command.ReportFault(ModuleKind.TOTAL_ORDER, moduleId, "second"));
+    apply(new Command.ReportFault(ModuleKind.TOTAL_ORDER, installationId, "first"));
+    apply(new Command.ReportFault(ModuleKind.TOTAL_ORDER, installationId, "second"));
 
     assertThat(getOrder()).isEqualTo(OLD_ORDER);
     assertThat(getStates()).containsExactly(State.COMPLETED, State.ROLLED_BACK);
