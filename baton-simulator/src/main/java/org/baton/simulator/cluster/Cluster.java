@@ -87,6 +87,10 @@ public final class Cluster {
     return faults;
   }
 
+  public DirectoryFaults getDirectories() {
+    return new DirectoryFaults(this);
+  }
+
   public Totals getTotals() {
     return totals;
   }

@@ -45,10 +45,23 @@ public final class FaultInjector {
   /** A {@code silent} crash is a power loss; otherwise the member's address refuses connections. */
   public void crash(SimulatedMember member, boolean silent) {
     if (member.isRunning()) {
-      member.crash(silent);
+      cluster.findDisk(member.getIndex()).ifPresent(disk -> disk.getFiles().cancelInterrupt());
+member.crash(silent);
       count(silent ? "silent_crash" : "crash", member);
       record(Fault.Kind.KILL, List.of(member.getIndex()));
     }
+  }
+
+  /**
+   * Lets {@code member} complete {@code operationCount} more disk changes and syncs, and crashes it
+   * at the next one. A sweep raises {@code operationCount} until the member stays running.
+   */
+  public void crashAfterDiskOperations(SimulatedMember member, long operationCount, boolean silent) {
+    cluster
+        .getDirectories()
+        .getFiles(member)
+        .interruptAfter(operationCount, () -> cluster.schedule(0, () -> crash(cluster.getMembers().get(member.getIndex()), silent)));
+    pendingLifts.add(cluster.getDirectories().getFiles(member)::cancelInterrupt);
   }
 
   /** Starts a new incarnation at the address of a member that has crashed or shut down. */
@@ -242,7 +255,7 @@ public final class FaultInjector {
 
   /** Leaves {@code freeBytes} on the member's disk. */
   public void fillDisk(SimulatedMember member, long freeBytes, Duration duration) {
-    SimulatedDisk files = cluster.findDisk(member.getIndex()).orElseThrow().getFiles();
+    SimulatedDisk files = cluster.getDirectories().getFiles(member);
     applyToMember(
         "full_disk",
         Effect.DEGRADE,
@@ -252,9 +265,10 @@ public final class FaultInjector {
         () -> files.setCapacityBytes(Long.MAX_VALUE));
   }
 
-  /** Lifts every fault that has a duration. */
+  /** Lifts every fault that has a duration, and cancels the crashes that wait for a disk. */
   public void liftAll() {
     List.copyOf(pendingLifts).forEach(Runnable::run);
+pendingLifts.clear();
   }
 
   /**
@@ -367,7 +381,7 @@ public final class FaultInjector {
     cluster.schedule(duration.toNanos(), lift);
   }
 
-  private void count(String name, Object target) {
+  void count(String name, Object target) {
     cluster.getTotals().add("faults", name, 1);
     cluster.print(Trace.SIMULATOR, "FAULT " + name + " " + target);
   }

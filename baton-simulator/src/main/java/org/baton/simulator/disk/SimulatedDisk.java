@@ -1,4 +1,6 @@
 package org.baton.simulator.disk;
+import static java.util.Objects.requireNonNull;
+import java.util.Objects;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -26,6 +28,9 @@ public final class SimulatedDisk implements Disk {
   private final List<Consumer<Map<String, Content>>> unsyncedOperations = new ArrayList<>();
   private long capacityBytes = Long.MAX_VALUE;
   private long remainingOperations = Long.MAX_VALUE;
+  private long operationCount;
+  private long interruptedOperation = Long.MAX_VALUE;
+  private Runnable interruptListener = () -> {};
   private int powerLossCount;
   private int openFileCount;
 
@@ -40,9 +45,27 @@ public final class SimulatedDisk implements Disk {
     capacityBytes = value;
   }
 
-  /** Makes every change and sync fail after {@code operationCount} more, until a power loss. */
-  public void failAfter(long operationCount) {
-    remainingOperations = operationCount;
+  /** Makes every change and sync fail after {@code count} more, until a power loss. */
+  public void failAfter(long count) {
+    remainingOperations = count;
+  }
+
+  /** Returns the number of changes and syncs so far. */
+  public long getOperationCount() {
+    return operationCount;
+  }
+
+  /**
+   * Lets {@code count} more changes and syncs succeed. The next one calls {@code listener}, and
+   * fails like all that follow it. Replaces the previous call.
+   */
+  public void interruptAfter(long count, Runnable listener) {
+    interruptedOperation = operationCount + count;
+    interruptListener = listener;
+  }
+
+  public void cancelInterrupt() {
+    interruptedOperation = Long.MAX_VALUE;
   }
 
   /**
@@ -78,8 +101,39 @@ public final class SimulatedDisk implements Disk {
   /** Returns a disk with the files' current content, all of it durable, like a backup. */
   public SimulatedDisk copy() {
     var copy = new SimulatedDisk();
-    files.keySet().forEach(name -> copy.setContent(name, getContent(name)));
+    copy.restore(this);
     return copy;
+  }
+
+  /** Replaces all files durably with those of {@code backup}. Open files stay usable. */
+  public void restore(SimulatedDisk backup) {
+    listFiles().forEach(this::removeFile);
+    backup.files.keySet().forEach(name -> setContent(name, backup.getContent(name)));
+  }
+
+  /** Deletes a file durably, like another program. Open files stay usable. */
+  public void removeFile(String name) {
+    applyUnsyncedOperations();
+    files.remove(name);
+    durableFiles.remove(name);
+  }
+
+  /** Shortens an existing file to at most {@code size} bytes. Open files see the change. */
+  public void truncateFile(String name, int size) {
+    Content content = requireNonNull(files.get(name), name);
+    content.size = Math.min(content.size, size);
+    content.syncedSize = Math.min(content.syncedSize, size);
+  }
+
+  /** Flips the lowest bit at {@code offset} of an existing file. Open files see the change. */
+  public void flipBit(String name, int offset) {
+    Content content = requireNonNull(files.get(name), name);
+    content.bytes[Objects.checkIndex(offset, content.size)] ^= 1;
+  }
+
+  /** Returns 0 if there is no such file. */
+  public int getSize(String name) {
+    return files.getOrDefault(name, new Content()).size;
   }
 
   public byte[] getContent(String name) {
@@ -167,10 +221,16 @@ public final class SimulatedDisk implements Disk {
   }
 
   private void countOperation() throws IOException {
+    if (operationCount == interruptedOperation) {
+      cancelInterrupt();
+      remainingOperations = 0;
+      interruptListener.run();
+    }
     if (remainingOperations == 0) {
       throw new IOException("Input/output error");
     }
     remainingOperations--;
+ operationCount++;
   }
 
   private final class OpenFile implements File {

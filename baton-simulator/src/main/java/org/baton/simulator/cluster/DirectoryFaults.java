@@ -1,0 +1,52 @@
+package org.baton.simulator.cluster;
+
+import org.baton.simulator.disk.SimulatedDisk;
+
+/** Damages the data directory at a member's node, whether or not the member is running. */
+public final class DirectoryFaults {
+  private final Cluster cluster;
+
+  DirectoryFaults(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public SimulatedDisk getFiles(SimulatedMember member) {
+    return cluster.findDisk(member.getIndex()).orElseThrow().getFiles();
+  }
+
+  /** Returns a backup for {@link #restoreDirectory}. */
+  public SimulatedDisk copyDirectory(SimulatedMember member) {
+    return getFiles(member).copy();
+  }
+
+  public void restoreDirectory(SimulatedMember member, SimulatedDisk backup) {
+    cluster.getFaults().count("restored_directory", member + " to " + backup.listFiles());
+    getFiles(member).restore(backup);
+  }
+
+  public void emptyDirectory(SimulatedMember member) {
+    cluster.getFaults().count("empty_directory", member);
+    getFiles(member).restore(new SimulatedDisk());
+  }
+
+  public void deleteFile(SimulatedMember member, String name) {
+    cluster.getFaults().count("deleted_file", member + " " + name);
+    getFiles(member).removeFile(name);
+  }
+
+  public void truncateFile(SimulatedMember member, String name, int size) {
+    cluster.getFaults().count("truncated_file", "%s %s to %d bytes".formatted(member, name, size));
+    getFiles(member).truncateFile(name, size);
+  }
+
+  public void flipBit(SimulatedMember member, String name, int offset) {
+    cluster.getFaults().count("corrupt_file", "%s %s at offset %d".formatted(member, name, offset));
+    getFiles(member).flipBit(name, offset);
+  }
+
+  /** Limits the size of all files together, for the rest of the run. */
+  public void limitCapacity(SimulatedMember member, long capacityBytes) {
+    cluster.getFaults().count("small_disk", "%s of %d bytes".formatted(member, capacityBytes));
+    getFiles(member).setCapacityBytes(capacityBytes);
+  }
+}
