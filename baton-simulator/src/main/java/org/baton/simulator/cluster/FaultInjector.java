@@ -46,7 +46,7 @@ public final class FaultInjector {
   public void crash(SimulatedMember member, boolean silent) {
     if (member.isRunning()) {
       cluster.findDisk(member.getIndex()).ifPresent(disk -> disk.getFiles().cancelInterrupt());
-member.crash(silent);
+      member.crash(silent);
       count(silent ? "silent_crash" : "crash", member);
       record(Fault.Kind.KILL, List.of(member.getIndex()));
     }
@@ -56,11 +56,16 @@ member.crash(silent);
    * Lets {@code member} complete {@code operationCount} more disk changes and syncs, and crashes it
    * at the next one. A sweep raises {@code operationCount} until the member stays running.
    */
-  public void crashAfterDiskOperations(SimulatedMember member, long operationCount, boolean silent) {
+  public void crashAfterDiskOperations(
+      SimulatedMember member, long operationCount, boolean silent) {
     cluster
         .getDirectories()
         .getFiles(member)
-        .interruptAfter(operationCount, () -> cluster.schedule(0, () -> crash(cluster.getMembers().get(member.getIndex()), silent)));
+        .interruptAfter(
+            operationCount,
+            () ->
+                cluster.schedule(
+                    0, () -> crash(cluster.getMembers().get(member.getIndex()), silent)));
     pendingLifts.add(cluster.getDirectories().getFiles(member)::cancelInterrupt);
   }
 
@@ -268,7 +273,7 @@ member.crash(silent);
   /** Lifts every fault that has a duration, and cancels the crashes that wait for a disk. */
   public void liftAll() {
     List.copyOf(pendingLifts).forEach(Runnable::run);
-pendingLifts.clear();
+    pendingLifts.clear();
   }
 
   /**

@@ -1,6 +1,6 @@
 package org.baton.simulator.disk;
+
 import static java.util.Objects.requireNonNull;
-import java.util.Objects;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -230,7 +231,7 @@ public final class SimulatedDisk implements Disk {
       throw new IOException("Input/output error");
     }
     remainingOperations--;
- operationCount++;
+    operationCount++;
   }
 
   private final class OpenFile implements File {
