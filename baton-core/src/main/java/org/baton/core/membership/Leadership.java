@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
+import org.baton.core.admission.Admission;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.Group;
 import org.baton.core.log.GroupLog;
@@ -208,7 +209,7 @@ final class Leadership {
       }
     }
     List<Long> promoted = selectPromotions(readyLearnerIds, removedIds, roster);
-    List<Peer> admitted = admission.listApplicants(roster);
+    List<Peer> admitted = admission.listJoiners(roster);
     viewChanger.run(
         new Command.ChangeView(state.getEpoch(), admitted, promoted, removals),
         state,

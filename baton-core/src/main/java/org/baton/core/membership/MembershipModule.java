@@ -8,6 +8,8 @@ import java.util.Optional;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
+import org.baton.core.admission.Admission;
+import org.baton.core.admission.JoinClient;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.ExecutedSlot;
@@ -98,8 +100,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     context.subscribe(Transport.SERVICE, this::onPeerDown);
   }
 
-  public Applicant getApplicant() {
-    return admission.getLocalApplicant();
+  public JoinClient getJoinClient() {
+    return admission.getJoinClient();
   }
 
   public void leave() {
@@ -124,7 +126,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   }
 
   public void onHandshakeRefused(Peer peer, String reason) {
-    getApplicant().onHandshakeRefused(peer, reason);
+    getJoinClient().onHandshakeRefused(peer, reason);
   }
 
   /** Ends this member's life. Only the first call has an effect. */
@@ -284,7 +286,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   }
 
   private void onPeerDown(Peer peer) {
-    getApplicant().onPeerDown(peer);
+    getJoinClient().onPeerDown(peer);
     if (health.recordDown(peer.id())) {
       reporter.reportSoon();
       tickTimer.schedule(0);

@@ -1,4 +1,4 @@
-/** Who belongs to the group: joining, liveness, roles, eviction, and when to force a recovery. */
+/** Who belongs to the group: liveness, roles, eviction, and when to force a recovery. */
 @NullMarked
 package org.baton.core.membership;
 

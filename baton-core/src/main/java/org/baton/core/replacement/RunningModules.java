@@ -192,7 +192,8 @@ final class RunningModules {
 
   private void recordFault(Installation installation, String reason) {
     ModuleKind kind = installation.spec().kind();
-    Command.ReportFault report = new Command.ReportFault(kind, installation.installationId(), reason);
+    Command.ReportFault report =
+        new Command.ReportFault(kind, installation.installationId(), reason);
     faults.putIfAbsent(kind, new Fault(report, clock.getNanos()));
   }
 }

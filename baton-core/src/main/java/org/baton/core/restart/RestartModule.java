@@ -201,7 +201,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     Census.Entry active = current.findActive().orElse(null);
     if (active != null) {
       withdraw(active.member() + " is in a running group");
-      membership.getApplicant().applyTo(active.member());
+      membership.getJoinClient().applyTo(active.member());
     } else if (isCandidate) {
       runCandidacy(current);
     } else {

@@ -68,7 +68,7 @@ public final class Startup {
             startAfresh(founder);
           } else {
             onUsedDirectory.accept(contents);
-            membership.getApplicant().joinFromUsedDirectory();
+            membership.getJoinClient().joinFromUsedDirectory();
           }
         },
         cause -> {
@@ -81,7 +81,7 @@ public final class Startup {
   /** Replays {@code archive} to the application, and then enters the provisional generation. */
   void restartGroup(ArchiveCatalog.Restorable archive, Restart restart, ViewRecord fenced) {
     LOG.info("{} restarts the group from its archive: {}", local.self(), restart);
-    membership.getApplicant().stopApplying();
+    membership.getJoinClient().stopApplying();
     ArchiveReplay replay = new ArchiveReplay(local.platform().getDisk().orElseThrow(), archive);
     Runnable enterGeneration =
         () -> {
@@ -97,9 +97,9 @@ public final class Startup {
 
   private void startAfresh(boolean founder) {
     if (founder) {
-      membership.getApplicant().joinOrFound(this::foundGroup);
+      membership.getJoinClient().joinOrFound(this::foundGroup);
     } else {
-      membership.getApplicant().join();
+      membership.getJoinClient().join();
     }
   }
 

@@ -124,7 +124,8 @@ class TransitionTest {
   @Test
   void manyReportsOfOneFaultRollBackOnce() {
     run("a", SwapRequest.Mode.SWAP, NEW_ORDER);
-    long installationId = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).installationId();
+    long installationId =
+        state.deployment().getInstallation(ModuleKind.TOTAL_ORDER).installationId();
 
     apply(new Command.ReportFault(ModuleKind.TOTAL_ORDER, installationId, "first"));
     apply(new Command.ReportFault(ModuleKind.TOTAL_ORDER, installationId, "second"));

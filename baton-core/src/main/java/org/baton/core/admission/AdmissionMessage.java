@@ -1,4 +1,4 @@
-package org.baton.core.membership;
+package org.baton.core.admission;
 
 import java.util.List;
 import org.baton.api.Peer;

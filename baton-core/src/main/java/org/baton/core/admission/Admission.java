@@ -1,4 +1,4 @@
-package org.baton.core.membership;
+package org.baton.core.admission;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.baton.core.system.Checksums.computeChecksum;
@@ -24,8 +24,8 @@ import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 
-/** The members' side of joining: answers an {@link Applicant}, and welcomes it once admitted. */
-final class Admission {
+/** The members' side of joining: answers a {@link JoinClient}, and welcomes it once admitted. */
+public final class Admission {
 
   private static final Codec<EpochStart> EPOCH_START_CODEC = Codec.of(EpochStart.class);
 
@@ -42,13 +42,13 @@ final class Admission {
   private final Group group;
   private final Channel<AdmissionMessage> channel;
   private final BulkChannel<Welcome> welcomeChannel;
-  private final Applicant localApplicant;
-  private final LinkedHashMap<Peer, Long> applicants = new LinkedHashMap<>();
+  private final JoinClient joinClient;
+  private final LinkedHashMap<Peer, Long> joiners = new LinkedHashMap<>();
   private @Nullable Membership membership;
 
   private byte @Nullable [] encodedEpochStart;
 
-  Admission(ModuleContext context, LocalMember local, Consumer<Termination> terminator) {
+  public Admission(ModuleContext context, LocalMember local, Consumer<Termination> terminator) {
     this.self = local.self();
     this.hasState = local.hasState();
     this.clock = context.require(Clock.SERVICE);
@@ -56,34 +56,34 @@ final class Admission {
     this.channel = new Channel<>(context, AdmissionMessage.class, this::onMessage);
     this.welcomeChannel =
         new BulkChannel<>(context, Welcome.class, (_, header, body) -> enter(header, body));
-    this.localApplicant = new Applicant(context, local, channel, terminator);
+    this.joinClient = new JoinClient(context, local, channel, terminator);
   }
 
-  Applicant getLocalApplicant() {
-    return localApplicant;
+  public JoinClient getJoinClient() {
+    return joinClient;
   }
 
-  void updateMembership(Membership next) {
+  public void updateMembership(Membership next) {
     boolean epochChanged = membership == null || membership.epoch() != next.epoch();
     membership = next;
     if (epochChanged) {
       encodedEpochStart = null;
-      next.learners().stream().filter(m -> applicants.remove(m) != null).forEach(this::welcome);
+      next.learners().stream().filter(m -> joiners.remove(m) != null).forEach(this::welcome);
     }
   }
 
   /** Returns the joiners that the next view should admit. */
-  List<Peer> listApplicants(Roster roster) {
-    applicants.values().removeIf(nanos -> clock.getNanos() - nanos > APPLICATION_EXPIRY_NANOS);
-    return applicants.keySet().stream()
-        .filter(applicant -> roster.getRank(applicant.id()) < 0)
+  public List<Peer> listJoiners(Roster roster) {
+    joiners.values().removeIf(nanos -> clock.getNanos() - nanos > APPLICATION_EXPIRY_NANOS);
+    return joiners.keySet().stream()
+        .filter(joiner -> roster.getRank(joiner.id()) < 0)
         .limit(MAX_ADMISSIONS_PER_VIEW)
         .toList();
   }
 
   private void onMessage(Peer source, AdmissionMessage message) {
     if (membership == null) {
-      localApplicant.onMessage(source, message);
+      joinClient.onMessage(source, message);
     } else if (message instanceof AdmissionMessage.Apply apply && apply.hasState() != hasState) {
       channel.send(
           source, new AdmissionMessage.Refuse(false, LocalMember.describeStateMismatch(hasState)));
@@ -107,8 +107,8 @@ final class Admission {
               false, "the group has " + Membership.MAX_MEMBERS + " members"));
     } else {
       sendRedirect(joiner, current);
-      if (current.roles().leader().equals(self) && applicants.size() < Membership.MAX_MEMBERS) {
-        applicants.put(joiner, clock.getNanos());
+      if (current.roles().leader().equals(self) && joiners.size() < Membership.MAX_MEMBERS) {
+        joiners.put(joiner, clock.getNanos());
       }
     }
   }
@@ -128,10 +128,10 @@ final class Admission {
 
   private void enter(Welcome header, ByteBuf body) {
     byte[] bytes = ByteBufUtil.getBytes(body);
-    if (localApplicant.isApplying() && computeChecksum(bytes) == header.checksum()) {
+    if (joinClient.isApplying() && computeChecksum(bytes) == header.checksum()) {
       EpochStart start = EPOCH_START_CODEC.decode(bytes);
       if (start.state().membership().learners().contains(self)) {
-        localApplicant.stopApplying();
+        joinClient.stopApplying();
         group.enter(start);
       }
     }

@@ -1,4 +1,4 @@
-package org.baton.core.membership;
+package org.baton.core.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** The joiner's side of admission: asks its seeds until it is admitted, or may found the group. */
-public final class Applicant {
-  private static final Logger LOG = PlainTextLogger.getLogger(Applicant.class);
+public final class JoinClient {
+  private static final Logger LOG = PlainTextLogger.getLogger(JoinClient.class);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final long SEARCH_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long TIMEOUT_SECONDS = 30;
@@ -44,7 +44,7 @@ public final class Applicant {
   private boolean knowsOfGroup;
   private boolean hasUsedDirectory;
 
-  Applicant(
+  JoinClient(
       ModuleContext context,
       LocalMember local,
       Channel<AdmissionMessage> channel,
@@ -123,13 +123,13 @@ public final class Applicant {
     }
   }
 
-  void onPeerDown(Peer peer) {
+  public void onPeerDown(Peer peer) {
     if (peer.id() == Network.ANY_ID) {
       recordSeedWithoutGroup(peer.address());
     }
   }
 
-  void onHandshakeRefused(Peer peer, String reason) {
+  public void onHandshakeRefused(Peer peer, String reason) {
     if (applying && peer.id() == Network.ANY_ID && seeds.contains(peer.address())) {
       refusingSeeds.add(peer.address());
       if (foundGroup != null || refusingSeeds.containsAll(seeds)) {
