@@ -39,6 +39,14 @@ public record Fault(
     /** Degrades the links of the members in any way that is not a partition. */
     SET_NETWORK,
     SET_NETWORK_END,
+    SLOW_CPU,
+    SLOW_CPU_END,
+    /** The hypervisor withholds CPU time from the members' machine. Measured, not injected. */
+    STEAL,
+    STEAL_END,
+    /** Not a fault by itself: the members' links have a bandwidth limit. */
+    BANDWIDTH_CAP,
+    BANDWIDTH_CAP_END,
     /** Not a fault: associates a swap request with its event. */
     SWAP
   }

@@ -28,6 +28,8 @@ public final class Incarnation {
   private final List<TimeSpan> pauses;
   private final List<TimeSpan> slowSpans;
   private final List<TimeSpan> degradedSpans;
+  private final List<TimeSpan> slowCpuSpans = new ArrayList<>();
+  private final List<TimeSpan> bandwidthCapSpans;
 
   /** {@code successorNanos} is when the member's next incarnation started. */
   Incarnation(History history, long successorNanos, FaultLog log, boolean runHasRestarts) {
@@ -65,6 +67,10 @@ public final class Incarnation {
     slowSpans = collectSpans(ownFaults, Fault.Kind.SLOW_CONSUMER, Fault.Kind.SLOW_CONSUMER_END);
     // Network conditions belong to the address, so they outlive a restart.
     degradedSpans = collectSpans(faults, Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END);
+    bandwidthCapSpans =
+        collectSpans(faults, Fault.Kind.BANDWIDTH_CAP, Fault.Kind.BANDWIDTH_CAP_END);
+    slowCpuSpans.addAll(collectSpans(faults, Fault.Kind.STEAL, Fault.Kind.STEAL_END));
+    slowCpuSpans.addAll(collectSpans(ownFaults, Fault.Kind.SLOW_CPU, Fault.Kind.SLOW_CPU_END));
   }
 
   private static long findFirstTime(List<Fault> faults, Fault.Kind kind, TimeSpan tenure) {
@@ -183,9 +189,31 @@ public final class Incarnation {
     return degradedSpans;
   }
 
+  /** Returns the spans in which its process got only a part of the CPU time. */
+  List<TimeSpan> getSlowCpuSpans() {
+    return slowCpuSpans;
+  }
+
+  /** Returns whether its CPU time or its bandwidth was limited at any time in {@code span}. */
+  boolean isThrottled(TimeSpan span) {
+    return span.overlapsAny(slowCpuSpans) || span.overlapsAny(bandwidthCapSpans);
+  }
+
+  /**
+   * Returns how much later than {@code reference} it delivered the message at {@code index}. If it
+   * had not by {@code endNanos}, the lag counts until then.
+   */
+  public long measureDeliveryLag(Incarnation reference, long index, long endNanos) {
+    long ownNanos = Math.min(history.getDeliveries().readTimes().findTime(index), endNanos);
+    long referenceNanos = reference.history.getDeliveries().readTimes().findTime(index);
+    return index > reference.history.getDeliveries().getRestoredIndex() && ownNanos > referenceNanos
+        ? ownNanos - referenceNanos
+        : 0;
+  }
+
   /** Returns the spans in which it was paused, slowed or on degraded links. */
   public List<TimeSpan> getImpairments() {
-    return Stream.of(pauses, slowSpans, degradedSpans).flatMap(List::stream).toList();
+    return Stream.of(pauses, slowSpans, degradedSpans, slowCpuSpans).flatMap(List::stream).toList();
   }
 
   @Override

@@ -52,7 +52,10 @@ final class RemovalCheck {
               .mapToLong(HistoryEvent::timeNanos)
               .min()
               .orElse(NEVER);
-      long deadlineNanos = computeDeadline(observer, crashNanos);
+      long strictDeadlineNanos = computeDeadline(observer, crashNanos);
+      long deadlineNanos =
+          strictDeadlineNanos
+              + (installedNanos > strictDeadlineNanos ? measureThrottledLag(observer, crashed) : 0);
       boolean remains =
           deadlineNanos < Math.min(observer.getStopNanos(), timeline.getFaultLog().endNanos())
               && timeline
@@ -97,6 +100,26 @@ final class RemovalCheck {
     return deadlineNanos;
   }
 
+  /**
+   * A view cannot overtake messages. Returns by how much limited CPU time or bandwidth delayed the
+   * last message before the removal of {@code crashed} on {@code observer}.
+   */
+  private long measureThrottledLag(Incarnation observer, Incarnation crashed) {
+    GroupView removal = timeline.findRemoval(crashed).orElse(null);
+    if (removal == null
+        || !observer.isThrottled(new TimeSpan(crashed.getStopNanos(), removal.timeNanos()))) {
+      return 0;
+    }
+    long index =
+        removal.installer().getViews().stream()
+            .filter(view -> view.viewId() == removal.id())
+            .findFirst()
+            .orElseThrow()
+            .deliveredIndex();
+    return observer.measureDeliveryLag(
+        removal.installer(), index, timeline.getFaultLog().endNanos());
+  }
+
   /** Tells whether {@code pause} exceeds the tolerated length, and its end restores a majority. */
   private boolean isLongOutage(TimeSpan pause) {
     return pause.getDurationNanos() > MAX_HARMLESS_PAUSE_NANOS
@@ -109,6 +132,7 @@ final class RemovalCheck {
     List<TimeSpan> otherCauses = new ArrayList<>(timeline.getPartitionSpans());
     otherCauses.addAll(member.getSlowSpans());
     otherCauses.addAll(member.getDegradedSpans());
+    otherCauses.addAll(member.getSlowCpuSpans());
     List<TimeSpan> shortPauses = new ArrayList<>();
     for (TimeSpan pause : TimeSpan.merge(member.getPauses(), MIN_PAUSE_GAP_NANOS)) {
       (pause.getDurationNanos() <= MAX_HARMLESS_PAUSE_NANOS ? shortPauses : otherCauses).add(pause);

@@ -22,6 +22,11 @@ public final class DeliveryLog {
     void visit(long index, long runningHash);
   }
 
+  /** Receives {@code count} messages whose sequence numbers and indexes are both consecutive. */
+  public interface RunVisitor {
+    void visit(long firstSequence, long firstIndex, int count);
+  }
+
   private final List<ByteBuffer> segments;
   private final long restoredIndex;
   private final Map<Long, ByteBuffer> chunksByEnd = new HashMap<>();
@@ -83,6 +88,21 @@ public final class DeliveryLog {
         RecordStream.Type.CHECKPOINTS,
         (segment, offset, _) ->
             visitor.visit(segment.getLong(offset), segment.getLong(offset + 8)));
+  }
+
+  /** Decodes the delivery times on each call. Histories of version 0.1.0 have none. */
+  public DeliveryTimes readTimes() {
+    return new DeliveryTimes(segments, restoredIndex);
+  }
+
+  /** Visits the member's own messages that it delivered, in the order of delivery. */
+  public void forEachOwnRun(RunVisitor visitor) {
+    RecordStream.forEachRecord(
+        segments,
+        RecordStream.Type.OWN_RUNS,
+        (segment, offset, _) ->
+            visitor.visit(
+                segment.getLong(offset), segment.getLong(offset + 8), segment.getInt(offset + 16)));
   }
 
   /** Returns the low 32 bits of the running hash at {@code index}, if this member retained them. */

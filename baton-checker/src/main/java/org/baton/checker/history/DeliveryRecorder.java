@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>the running hash at each of the last {@link #CHUNK_SIZE} indexes, in a ring;
  *   <li>the running hash at every index of a share of the chunks, so that some member has the
  *       reference value for the index at which another one crashed;
- *   <li>for each sender, the last sequence number and a digest of all its messages.
+ *   <li>for each sender, the last sequence number and a digest of all its messages;
+ *   <li>the indexes of the member's own messages.
  * </ul>
  */
 final class DeliveryRecorder {
@@ -63,6 +64,7 @@ final class DeliveryRecorder {
   private final LatencyRecorder latency;
   private final RecordStream checkpoints;
   private final RecordStream senderCells;
+  private final RecordStream ownRuns;
   private final ByteBuffer tail;
   private final PayloadHasher hasher = new PayloadHasher();
   private final Map<Peer, Sender> senders = new LinkedHashMap<>();
@@ -73,6 +75,8 @@ final class DeliveryRecorder {
   private int chunkStride = 1;
   private int rank;
   private int anomalyCount;
+  private int ownRunCountOffset;
+  private long nextOwnIndex = -1;
 
   DeliveryRecorder(
       HistorySink sink,
@@ -84,6 +88,7 @@ final class DeliveryRecorder {
     this.latency = latency;
     checkpoints = new RecordStream(sink, RecordStream.Type.CHECKPOINTS);
     senderCells = new RecordStream(sink, RecordStream.Type.SENDERS);
+    ownRuns = new RecordStream(sink, RecordStream.Type.OWN_RUNS);
     RecordStream tailStream = new RecordStream(sink, RecordStream.Type.TAIL);
     int tailBytes = Long.BYTES + RING_BYTES;
     int offset = tailStream.reserve(tailBytes);
@@ -123,6 +128,24 @@ final class DeliveryRecorder {
     if (index % CHUNK_SIZE == 0) {
       recordCheckpoint();
     }
+  }
+
+  /** Extends the last run of the member's own messages, or starts another. */
+  void recordOwnDelivery(Message message) {
+    if (message.index() == nextOwnIndex) {
+      ByteBuffer segment = ownRuns.getSegment();
+      segment.putInt(ownRunCountOffset, segment.getInt(ownRunCountOffset) + 1);
+    } else {
+      int offset = ownRuns.reserve(20);
+      ownRunCountOffset = offset + 16;
+      ownRuns
+          .getSegment()
+          .putLong(offset, message.sequence())
+          .putLong(offset + 8, message.index())
+          .putInt(ownRunCountOffset, 1);
+      ownRuns.commit(20);
+    }
+    nextOwnIndex = message.index() + 1;
   }
 
   /** Spreads the chunks that are kept in full evenly over the members of a view. */

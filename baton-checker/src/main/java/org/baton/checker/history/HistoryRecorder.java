@@ -171,6 +171,9 @@ public final class HistoryRecorder {
     @Override
     public void onMessage(Message message) {
       deliveries.recordDelivery(message);
+      if (message.sender().id() == selfId) {
+        deliveries.recordOwnDelivery(message);
+      }
       if (message.isEndOfBatch()) {
         recordAcceptedSequence();
       }

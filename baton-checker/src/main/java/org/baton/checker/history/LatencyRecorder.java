@@ -44,6 +44,7 @@ final class LatencyRecorder {
   private final @Nullable OpenInterval[] intervalTable = new OpenInterval[INTERVAL_TABLE_SIZE];
   private final Queue<OpenInterval> openIntervals = new ArrayDeque<>();
   private final Deque<OpenInterval> freeIntervals = new ArrayDeque<>();
+  private final int[] countsByStep = new int[(int) (INTERVAL_NANOS / DeliveryTimes.STEP_NANOS) + 1];
   private Histogram recentLatencies = LatencyLog.createHistogram();
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private int senderCount;
@@ -115,7 +116,7 @@ final class LatencyRecorder {
    */
   private void flushIdleIntervals(long currentInterval) {
     if (deliveryCount > 0) {
-      intervals.append(deliveryInterval, deliveryCount, maxGapNanos);
+      writeDeliveryInterval();
       deliveryCount = 0;
       maxGapNanos = 0;
     }
@@ -132,6 +133,26 @@ final class LatencyRecorder {
     }
   }
 
+  /** Writes three longs, and then the entries that {@link DeliveryTimes} reads. */
+  private void writeDeliveryInterval() {
+    int offset =
+        intervals.reserve(DeliveryTimes.ENTRIES_OFFSET + countsByStep.length * Integer.BYTES);
+    ByteBuffer segment = intervals.getSegment();
+    segment
+        .putLong(offset, deliveryInterval)
+        .putLong(offset + 8, deliveryCount)
+        .putLong(offset + 16, maxGapNanos);
+    int length = DeliveryTimes.ENTRIES_OFFSET;
+    for (int step = 0; step < countsByStep.length; step++) {
+      if (countsByStep[step] > 0) {
+        segment.putInt(offset + length, step << DeliveryTimes.COUNT_BITS | countsByStep[step]);
+        length += Integer.BYTES;
+        countsByStep[step] = 0;
+      }
+    }
+    intervals.commit(length);
+  }
+
   private void countDeliveries(long nowNanos) {
     long currentInterval = Math.floorDiv(nowNanos, INTERVAL_NANOS);
     if (currentInterval != deliveryInterval) {
@@ -142,6 +163,8 @@ final class LatencyRecorder {
       deliveryInterval = currentInterval;
     }
     deliveryCount += batchSize;
+    long elapsedNanos = nowNanos - currentInterval * INTERVAL_NANOS;
+    countsByStep[(int) Math.ceilDiv(elapsedNanos, DeliveryTimes.STEP_NANOS)] += batchSize;
     maxGapNanos = Math.max(maxGapNanos, nowNanos - lastDeliveryNanos);
     lastDeliveryNanos = nowNanos;
   }

@@ -21,7 +21,8 @@ final class RecordStream {
     SENDERS,
     INTERVALS,
     HISTOGRAMS,
-    OUTLIERS
+    OUTLIERS,
+    OWN_RUNS
   }
 
   /** Receives the body of a record. */

@@ -141,9 +141,10 @@ final class Run {
     List<Incarnation> targets = findTargets(fault);
     Stream<Long> ends =
         switch (fault.kind()) {
-          case RESUME, SLOW_CONSUMER_END, SET_NETWORK_END -> null;
+          case RESUME, SLOW_CONSUMER_END, SET_NETWORK_END, SLOW_CPU_END -> null;
+          case STEAL, STEAL_END, BANDWIDTH_CAP, BANDWIDTH_CAP_END -> null;
           case KILL, HEAL -> Stream.empty();
-          case PAUSE, SLOW_CONSUMER, SET_NETWORK ->
+          case PAUSE, SLOW_CONSUMER, SLOW_CPU, SET_NETWORK ->
               targets.stream()
                   .flatMap(
                       member ->
