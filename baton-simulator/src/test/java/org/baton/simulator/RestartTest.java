@@ -1,26 +1,32 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.FOREVER;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.assertNoGroupForms;
+import static org.baton.simulator.RestartScripts.awaitFullArchive;
+import static org.baton.simulator.RestartScripts.createSettings;
+import static org.baton.simulator.RestartScripts.getDisk;
+import static org.baton.simulator.RestartScripts.listArchiving;
+import static org.baton.simulator.RestartScripts.listOthers;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
-import org.baton.api.Peer;
 import org.baton.api.SwapRequest;
-import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
-import org.baton.simulator.cluster.ProgressCheck;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.ModuleCatalog;
-import org.baton.simulator.platform.NodeDisk;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.Test;
@@ -29,9 +35,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The archive under faults. The checker verifies in each run that no accepted message is lost. */
 final class RestartTest {
-  private static final Duration FOREVER = Duration.ofHours(1);
-  private static final Duration TIMEOUT = Duration.ofSeconds(20);
-
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void sampleSeedPasses(long seed) {
@@ -371,55 +374,5 @@ final class RestartTest {
           assertThat(last.getStatus().archive().members()).containsExactly(last.getSelf());
           cluster.getMembers().stream().toList().forEach(cluster.getFaults()::restart);
         });
-  }
-
-  /** Runs {@code script} once three members archive, and then demands a working group. */
-  private static Outcome runScript(int memberCount, Consumer<Cluster> script) {
-    return Scripts.assertPasses(
-        1,
-        createSettings(memberCount),
-        cluster -> {
-          awaitFullArchive(cluster);
-          script.accept(cluster);
-          cluster.getWorkload().stop();
-          cluster.getFaults().liftAll();
-          new ProgressCheck(cluster).awaitConvergence();
-        });
-  }
-
-  private static ClusterSettings createSettings(int memberCount) {
-    return ClusterSettings.of(memberCount).withArchive(new ClusterSettings.Archive(3, 1 << 20));
-  }
-
-  private static void awaitFullArchive(Cluster cluster) {
-    awaitCondition(cluster, () -> listArchiving(cluster).size() == 3, TIMEOUT);
-    cluster.runFor(Duration.ofMillis(300));
-  }
-
-  private static void assertNoGroupForms(Cluster cluster, List<SimulatedMember> members) {
-    cluster.runFor(TIMEOUT);
-    assertThat(members).allMatch(SimulatedMember::isRunning).noneMatch(SimulatedMember::isActive);
-  }
-
-  private static List<SimulatedMember> listArchiving(Cluster cluster) {
-    List<Peer> peers = cluster.listActive().getFirst().getStatus().archive().members();
-    return cluster.listActive().stream().filter(it -> peers.contains(it.getSelf())).toList();
-  }
-
-  private static List<SimulatedMember> listOthers(Cluster cluster, List<SimulatedMember> excluded) {
-    return cluster.listActive().stream().filter(it -> !excluded.contains(it)).toList();
-  }
-
-  private static void losePower(Cluster cluster, List<SimulatedMember> members) {
-    members.forEach(member -> cluster.getFaults().crash(member, true));
-    cluster.runFor(Duration.ofMillis(10));
-  }
-
-  private static List<SimulatedMember> restart(Cluster cluster, List<SimulatedMember> members) {
-    return members.stream().map(cluster.getFaults()::restart).toList();
-  }
-
-  private static NodeDisk getDisk(Cluster cluster, SimulatedMember member) {
-    return cluster.findDisk(member.getIndex()).orElseThrow();
   }
 }

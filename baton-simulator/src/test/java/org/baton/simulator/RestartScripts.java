@@ -1,0 +1,79 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.api.Peer;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.ProgressCheck;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.NodeDisk;
+
+/** The steps of scripts for groups with an archive. */
+final class RestartScripts {
+  static final Duration FOREVER = Duration.ofHours(1);
+  static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private RestartScripts() {}
+
+  static Outcome runScript(int memberCount, Consumer<Cluster> script) {
+    return runScript(createSettings(memberCount), script);
+  }
+
+  /** Runs {@code script} once the archive set is complete, and then demands a working group. */
+  static Outcome runScript(ClusterSettings settings, Consumer<Cluster> script) {
+    return Scripts.assertPasses(
+        1,
+        settings,
+        cluster -> {
+          awaitFullArchive(cluster);
+          script.accept(cluster);
+          cluster.getWorkload().stop();
+          cluster.getFaults().liftAll();
+          new ProgressCheck(cluster).awaitConvergence();
+        });
+  }
+
+  static ClusterSettings createSettings(int memberCount) {
+    return ClusterSettings.of(memberCount).withArchive(new ClusterSettings.Archive(3, 1 << 20));
+  }
+
+  static void awaitFullArchive(Cluster cluster) {
+    int archiveSize = cluster.getSettings().archive().orElseThrow().memberCount();
+    awaitCondition(cluster, () -> listArchiving(cluster).size() == archiveSize, TIMEOUT);
+    cluster.runFor(Duration.ofMillis(300));
+  }
+
+  static void assertNoGroupForms(Cluster cluster, List<SimulatedMember> members) {
+    cluster.runFor(TIMEOUT);
+    assertThat(members).allMatch(SimulatedMember::isRunning).noneMatch(SimulatedMember::isActive);
+  }
+
+  static List<SimulatedMember> listArchiving(Cluster cluster) {
+    List<Peer> peers = cluster.listActive().getFirst().getStatus().archive().members();
+    return cluster.listActive().stream().filter(it -> peers.contains(it.getSelf())).toList();
+  }
+
+  static List<SimulatedMember> listOthers(Cluster cluster, List<SimulatedMember> excluded) {
+    return cluster.listActive().stream().filter(it -> !excluded.contains(it)).toList();
+  }
+
+  static void losePower(Cluster cluster, List<SimulatedMember> members) {
+    members.forEach(member -> cluster.getFaults().crash(member, true));
+    cluster.runFor(Duration.ofMillis(10));
+  }
+
+  static List<SimulatedMember> restart(Cluster cluster, List<SimulatedMember> members) {
+    return members.stream().map(cluster.getFaults()::restart).toList();
+  }
+
+  static NodeDisk getDisk(Cluster cluster, SimulatedMember member) {
+    return cluster.findDisk(member.getIndex()).orElseThrow();
+  }
+}
