@@ -25,6 +25,7 @@ public final class SimulatedApplication implements Application {
   private final Cluster cluster;
   private final SimulatedMember member;
   private final List<SwapRecord> swaps = new ArrayList<>();
+  private final List<Restart> restarts = new ArrayList<>();
   private View view = new View(0, 0, List.of());
   private @Nullable Roles roles;
   private @Nullable Termination termination;
@@ -58,6 +59,11 @@ public final class SimulatedApplication implements Application {
   /** Returns every report of {@link #onSwap}, oldest first. */
   public List<SwapRecord> getSwaps() {
     return Collections.unmodifiableList(swaps);
+  }
+
+  /** Returns every report of {@link #onRestart}, oldest first. */
+  public List<Restart> getRestarts() {
+    return Collections.unmodifiableList(restarts);
   }
 
   public @Nullable Termination getTermination() {
@@ -127,6 +133,7 @@ public final class SimulatedApplication implements Application {
 
   @Override
   public void onRestart(Restart restart) {
+    restarts.add(restart);
     cluster.print(member, restart);
   }
 
