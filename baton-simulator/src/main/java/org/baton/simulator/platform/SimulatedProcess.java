@@ -57,6 +57,10 @@ public final class SimulatedProcess implements Platform, Network {
   private long alarmNanos = NEVER;
   private long alarmEventNanos = NEVER;
   private long busyUntilNanos;
+
+  /** While this is in the future, it is the time that the running handler has reached. */
+  private long handlerEndNanos;
+
   private long maxStallNanos;
   private int pauseCount;
   private boolean crashed;
@@ -114,6 +118,20 @@ public final class SimulatedProcess implements Platform, Network {
   /** Deschedules the protocol thread for up to {@code nanos} after each iteration of its loop. */
   public void setMaxStallNanos(long nanos) {
     maxStallNanos = nanos;
+  }
+
+  /** Makes the calling handler take {@code nanos}, unless the watchdog abandons it first. */
+  public void occupyProtocolThread(long nanos) {
+    if (nanos < WATCHDOG_TIMEOUT_NANOS) {
+      handlerEndNanos = getThreadNanos() + nanos;
+      busyUntilNanos = handlerEndNanos;
+    } else {
+      requireNonNull(requireNonNull(member).getGuard().getCurrentExecution()).tryAbandon();
+    }
+  }
+
+  private long getThreadNanos() {
+    return Math.max(events.getNanos(), handlerEndNanos);
   }
 
   /**
@@ -234,13 +252,13 @@ public final class SimulatedProcess implements Platform, Network {
       }
     } catch (AbandonedThreadError _) {
       Thread.interrupted();
-      busyUntilNanos = events.getNanos() + WATCHDOG_TIMEOUT_NANOS;
+      busyUntilNanos = getThreadNanos() + WATCHDOG_TIMEOUT_NANOS;
       wakeAfter(0);
     }
   }
 
   private void setAlarm(long delayNanos) {
-    alarmNanos = events.getNanos() + Math.min(delayNanos, NEVER / 2);
+    alarmNanos = getThreadNanos() + Math.min(delayNanos, NEVER / 2);
     if (alarmNanos < alarmEventNanos) {
       scheduleAlarmEvent();
     }
@@ -275,7 +293,7 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public long nanoTime() {
-    return clockOriginNanos + events.getNanos();
+    return clockOriginNanos + getThreadNanos();
   }
 
   @Override
@@ -370,6 +388,14 @@ public final class SimulatedProcess implements Platform, Network {
       throw new IllegalArgumentException(
           "the frame has " + frame.getByteCount() + " bytes; the limit is " + MAX_FRAME_BYTES);
     }
+    if (events.getNanos() < handlerEndNanos) {
+      events.scheduleAt(handlerEndNanos, () -> transmit(frame));
+    } else {
+      transmit(frame);
+    }
+  }
+
+  private void transmit(Frame frame) {
     if (isListening()) {
       world.getNetwork().send(frame);
     }
