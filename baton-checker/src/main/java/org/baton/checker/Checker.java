@@ -27,6 +27,7 @@ public final class Checker {
         key -> collected.computeIfAbsent(key, _ -> new Findings());
     new OrderCheck(timeline, findings).run();
     new SendCheck(timeline, findings).run();
+    RealTimeCheck.checkOrder(timeline, findings.apply(Invariant.REAL_TIME_ORDER));
     ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     new SwapCheck(timeline, findings.apply(Invariant.SWAP_ATOMICITY)).run();
     new MajorityCheck(timeline, findings.apply(Invariant.MAJORITY_REQUIRED)).run();

@@ -20,7 +20,7 @@ final class Generations {
 
   Generations(List<History> histories) {
     histories.stream()
-        .flatMap(history -> history.findFirst(Restarted.class).stream())
+        .flatMap(history -> history.getEvents(Restarted.class).stream())
         .sorted(Comparator.comparingLong(Restarted::timeNanos))
         .forEach(restart -> restarts.putIfAbsent(restart.generation(), restart));
   }
@@ -41,6 +41,15 @@ final class Generations {
         .mapToLong(Restarted::generation)
         .findFirst()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the last forced generation up to {@code generation}, or {@link #FIRST}. */
+  long findLastForcedGeneration(long generation) {
+    return restarts.headMap(generation, true).values().stream()
+        .filter(Restarted::forced)
+        .mapToLong(Restarted::generation)
+        .max()
+        .orElse(FIRST);
   }
 
   /** Returns whether no later restart lost the message at {@code index} of {@code generation}. */

@@ -37,11 +37,20 @@ public final class Incarnation {
     List<Fault> faults =
         log.faults().stream().filter(f -> f.members().contains(history.getMemberIndex())).toList();
     TimeSpan tenure = new TimeSpan(history.getStartNanos(), successorNanos);
-    Optional<Restarted> restart = history.findFirst(Restarted.class);
-    generation = restart.map(Restarted::generation).orElse(Generations.FIRST);
+    Optional<Restarted> restart =
+        history.getEvents(Restarted.class).reversed().stream().findFirst();
+    generation =
+        restart
+            .map(Restarted::generation)
+            .or(
+                () ->
+                    history
+                        .findFirst(HistoryEvent.Restored.class)
+                        .map(HistoryEvent.Restored::generation))
+            .filter(value -> value != HistoryEvent.NOT_RECORDED)
+            .orElse(Generations.FIRST);
     mayOnlyHaveReplayed =
         runHasRestarts
-            && restart.isEmpty()
             && history.getEvents(ViewInstalled.class).stream()
                 .noneMatch(view -> view.memberIds().contains(history.getId()));
     List<HistoryEvent> recorded = history.getEvents();
@@ -103,6 +112,7 @@ public final class Incarnation {
     return events.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
+  /** Returns the last generation that its snapshot or its callbacks reached. */
   public long getGeneration() {
     return generation;
   }

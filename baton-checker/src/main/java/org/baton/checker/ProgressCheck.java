@@ -3,12 +3,16 @@ package org.baton.checker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.baton.api.Termination;
 import org.baton.checker.history.HistoryEvent;
 import org.baton.checker.history.SendLog;
 
-/** Checks that every request of a surviving member got a result, and that no member failed. */
+/**
+ * Checks that every request of a surviving member got a result, and that no member failed. A member
+ * that ends without a majority must have the result of each request that was delivered to it.
+ */
 final class ProgressCheck {
   private static final long LEAVE_DEADLINE_NANOS = 10 * TimeSpan.SECOND;
 
@@ -23,11 +27,14 @@ final class ProgressCheck {
   void run() {
     for (Incarnation member : timeline.getMembers()) {
       if (timeline.getSurvivors().contains(member)) {
-        checkSends(member);
-        checkSwapRequests(member);
+        checkSends(member, Long.MAX_VALUE);
+        checkSwapRequests(member, _ -> true);
         checkEnd(member);
+      } else if (timeline.endsInMinority(member)) {
+        checkSends(member, member.getHistory().getDeliveries().getLastSequence(member.getId()));
+        checkSwapRequests(member, id -> hasOutcome(member, id));
       } else if (member.terminatedWith(Termination.Cause.LEFT)) {
-        checkSends(member);
+        checkSends(member, Long.MAX_VALUE);
       } else if (member.terminatedWith(Termination.Cause.FAILED)
           && timeline.findAdmission(member).isPresent()) {
         var failure = member.getTermination().orElseThrow();
@@ -45,11 +52,14 @@ final class ProgressCheck {
     }
   }
 
-  private void checkSends(Incarnation member) {
+  private void checkSends(Incarnation member, long maxSequence) {
     SendLog sends = member.getHistory().getSends();
     LongSummaryStatistics pendingTimes = new LongSummaryStatistics();
     sends.forEachSend(
         send -> {
+          if (send.result() > maxSequence) {
+            return;
+          }
           findings.addChecked(1);
           if (send.result() == SendLog.NO_RESULT || send.result() > sends.getAcceptedSequence()) {
             pendingTimes.accept(send.timeNanos());
@@ -66,14 +76,19 @@ final class ProgressCheck {
     }
   }
 
-  private void checkSwapRequests(Incarnation member) {
+  private static boolean hasOutcome(Incarnation member, String swapId) {
+    return member.getSwapReports().stream()
+        .anyMatch(e -> e.swap().id().equals(swapId) && SwapCheck.isOutcome(e.swap().state()));
+  }
+
+  private void checkSwapRequests(Incarnation member, Predicate<String> needsResult) {
     List<String> returnedIds =
         member.getHistory().getEvents(HistoryEvent.SwapReturned.class).stream()
             .map(e -> e.swap().id())
             .collect(Collectors.toCollection(ArrayList::new));
     for (var request : member.getHistory().getEvents(HistoryEvent.SwapRequested.class)) {
       findings.addChecked(1);
-      if (!returnedIds.remove(request.swapId())) {
+      if (!returnedIds.remove(request.swapId()) && needsResult.test(request.swapId())) {
         findings.addViolation(
             member,
             "requested swap",

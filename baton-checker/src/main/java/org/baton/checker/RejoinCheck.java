@@ -110,9 +110,7 @@ final class RejoinCheck {
                     earlier ->
                         earlier.stream()
                             .allMatch(view -> view.getGeneration() < member.getGeneration()))
-                .isPresent()
-            || (member.getGeneration() != Generations.FIRST
-                && timeline.findAdmission(member).isEmpty());
+                .isPresent();
     if (firstCallback.isEmpty() || (isFounder && restores.isEmpty())) {
       return;
     }

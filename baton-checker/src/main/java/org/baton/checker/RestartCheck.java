@@ -50,11 +50,17 @@ final class RestartCheck {
   }
 
   private void checkReports(Incarnation member) {
-    List<Restarted> reports = member.getHistory().getEvents(Restarted.class);
-    if (reports.size() > 1) {
-      order.addViolation(member, "was told of", reports.size(), "restarts");
-    }
-    for (Restarted report : reports) {
+    long previousGeneration = Generations.FIRST;
+    for (Restarted report : member.getHistory().getEvents(Restarted.class)) {
+      if (report.generation() <= previousGeneration) {
+        order.addViolation(
+            member,
+            "was told of generation",
+            report.generation(),
+            "after generation",
+            previousGeneration);
+      }
+      previousGeneration = report.generation();
       long expected =
           generations.getRestarts().getOrDefault(report.generation(), report).recoveredIndex();
       long restoredIndex = member.getHistory().getDeliveries().getRestoredIndex();
@@ -85,7 +91,7 @@ final class RestartCheck {
     majority.addChecked(1);
     long firstStartNanos =
         timeline.getMembers().stream()
-            .filter(member -> member.getGeneration() == restart.generation())
+            .filter(member -> member.getGeneration() >= restart.generation())
             .mapToLong(member -> member.getHistory().getStartNanos())
             .min()
             .orElseThrow();

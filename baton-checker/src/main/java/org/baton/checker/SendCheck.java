@@ -103,13 +103,15 @@ final class SendCheck {
       return;
     }
     SendLog sends = sender.getHistory().getSends();
-    for (Incarnation survivor : timeline.getSurvivors()) {
+    for (Incarnation member : timeline.getMembers()) {
+      if (!mustHaveAccepted(member, sender)) {
+        continue;
+      }
       accepted.addChecked(sends.getAcceptedSequence());
-      long missing = getLastSequence(survivor, sender.getId()) + 1;
+      long missing = getLastSequence(member, sender.getId()) + 1;
       if (missing <= sends.getAcceptedSequence()) {
         accepted.addViolation(
-            "surviving",
-            survivor,
+            member,
             "never delivered sequence",
             missing,
             "of",
@@ -118,6 +120,15 @@ final class SendCheck {
             timeline.formatTime(sends.findAcceptanceTime(missing)));
       }
     }
+  }
+
+  private boolean mustHaveAccepted(Incarnation member, Incarnation sender) {
+    return timeline.getSurvivors().contains(member)
+        || (member.equals(sender) && timeline.endsInMinority(member))
+        || timeline
+            .findRemoval(sender)
+            .filter(removal -> removal.id() <= member.getViewIdAt(TimeSpan.NEVER))
+            .isPresent();
   }
 
   /** Every generation before the next forced one must recover the accepted messages. */

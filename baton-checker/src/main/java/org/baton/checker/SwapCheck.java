@@ -61,7 +61,7 @@ final class SwapCheck {
     return swap.state() == State.COMPLETED || swap.state() == State.ROLLED_BACK;
   }
 
-  private static boolean isOutcome(State state) {
+  static boolean isOutcome(State state) {
     return state == State.COMPLETED || state == State.VALIDATED || state == State.ABORTED;
   }
 

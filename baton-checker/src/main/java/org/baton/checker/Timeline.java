@@ -34,6 +34,7 @@ public final class Timeline {
   private static final long MIN_EVICTION_DELAY_NANOS = SECOND;
 
   private final FaultLog log;
+  private final long clockErrorNanos;
   private final Generations generations;
   private final List<Incarnation> members = new ArrayList<>();
   private final Map<Long, Incarnation> membersById = new HashMap<>();
@@ -46,9 +47,17 @@ public final class Timeline {
   private final Transitions transitions;
   private final NavigableSet<Long> stepTimes = new TreeSet<>();
   private final Set<Incarnation> survivors = new LinkedHashSet<>();
+  private final Set<Incarnation> minorityMembers = new HashSet<>();
 
+  /** Creates the timeline of a run on one clock. */
   public Timeline(List<History> histories, FaultLog log) {
+    this(histories, log, 0);
+  }
+
+  /** {@code clockErrorNanos} bounds the difference between the clocks of any two histories. */
+  public Timeline(List<History> histories, FaultLog log, long clockErrorNanos) {
     this.log = log;
+    this.clockErrorNanos = clockErrorNanos;
     generations = new Generations(histories);
     boolean hasRestarts =
         !generations.getRestarts().isEmpty()
@@ -74,7 +83,12 @@ public final class Timeline {
     connectivity = new Connectivity(log, membersById);
     transitions = new Transitions(members, admissions, removals);
     collectStepTimes();
-    members.stream().filter(this::survives).forEach(survivors::add);
+    for (Incarnation member : members) {
+      if (endsAsRunningMember(member)) {
+        (TimeSpan.anyContains(getOutages(member), log.endNanos()) ? minorityMembers : survivors)
+            .add(member);
+      }
+    }
   }
 
   private void collectViews() {
@@ -118,14 +132,23 @@ public final class Timeline {
     }
   }
 
-  private boolean survives(Incarnation member) {
+  private boolean endsAsRunningMember(Incarnation member) {
     long lastNanos = log.endNanos();
     return member.getStopNanos() > lastNanos
         && findAdmission(member).isPresent()
         && findRemoval(member).isEmpty()
         && !TimeSpan.anyContains(member.getPauses(), lastNanos)
-        && !TimeSpan.anyContains(member.getSlowSpans(), lastNanos)
-        && !TimeSpan.anyContains(getOutages(member), lastNanos);
+        && !TimeSpan.anyContains(member.getSlowSpans(), lastNanos);
+  }
+
+  long getClockErrorNanos() {
+    return clockErrorNanos;
+  }
+
+  /** Tells whether {@code member} finished its history in the view, but without a majority. */
+  boolean endsInMinority(Incarnation member) {
+    return minorityMembers.contains(member)
+        && member.getHistory().findFirst(HistoryEvent.Finished.class).isPresent();
   }
 
   Generations getGenerations() {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** Starts each test with five members that have exchanged messages for one second. */
 abstract class CheckerTestBase {
   ScriptedGroup group;
+  long clockErrorNanos;
   final Map<Long, FinalViews> finalViews = new HashMap<>();
   private final List<MemoryHistorySink> sinks = new ArrayList<>();
   private Map<Invariant, InvariantResult> results;
@@ -39,7 +40,10 @@ abstract class CheckerTestBase {
       FaultLog faultLog = group.finish();
       results =
           Checker.check(
-              new Timeline(sinks.stream().map(MemoryHistorySink::readHistory).toList(), faultLog),
+              new Timeline(
+                  sinks.stream().map(MemoryHistorySink::readHistory).toList(),
+                  faultLog,
+                  clockErrorNanos),
               finalViews);
     }
     return results;

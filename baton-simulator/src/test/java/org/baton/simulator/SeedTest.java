@@ -94,6 +94,8 @@ final class SeedTest {
                             .forEach(it -> cluster.getFaults().crash(it, true))));
     assertThat(outcome.violations()).isEmpty();
     assertThat(outcome.totals().get("runs", "majority_crashed")).isEqualTo(1);
+    assertThat(outcome.totals().get("checks", "accepted_delivered")).isPositive();
+    assertThat(outcome.totals().get("checks", "no_deadlock")).isPositive();
   }
 
   @Test

@@ -72,6 +72,8 @@ final class DeliveryRecorder {
   private final @Nullable Sender[] senderCache = new Sender[SENDER_CACHE_SIZE];
   private long lastIndex;
   private long runningHash;
+  private long generation = 1;
+  private long callbackCount;
   private int chunkStride = 1;
   private int rank;
   private int anomalyCount;
@@ -148,6 +150,15 @@ final class DeliveryRecorder {
     nextOwnIndex = message.index() + 1;
   }
 
+  /** Records a callback that is part of the group's sequence. Snapshots carry their number. */
+  void recordCallback(HistoryEvent callback) {
+    callbackCount++;
+    if (callback instanceof HistoryEvent.Restarted restart) {
+      generation = restart.generation();
+    }
+    events.accept(callback);
+  }
+
   /** Spreads the chunks that are kept in full evenly over the members of a view. */
   void assignChunks(int memberCount, int ownRank) {
     chunkStride = ownRank < 0 ? 1 : Math.max(1, memberCount / MIN_COPIES_PER_CHUNK);
@@ -156,15 +167,20 @@ final class DeliveryRecorder {
 
   /** Returns the recorder's part of an application snapshot. */
   byte[] saveState() {
-    ByteBuffer state = ByteBuffer.allocate(20 + 20 * senders.size());
-    state.putLong(lastIndex).putLong(runningHash).putInt(senders.size());
+    ByteBuffer state = ByteBuffer.allocate(36 + 20 * senders.size());
+    state.putLong(lastIndex).putLong(generation).putLong(callbackCount);
+    state.putLong(runningHash).putInt(senders.size());
     senders.values().forEach(s -> state.putLong(s.id).putLong(s.sequence).putInt(s.digest));
     return state.array();
   }
 
   void restoreState(long index, InputStream snapshot, long nowNanos) throws IOException {
     DataInputStream input = new DataInputStream(snapshot);
-    events.accept(new HistoryEvent.Restored(nowNanos, index, input.readLong()));
+    long snapshotIndex = input.readLong();
+    generation = input.readLong();
+    callbackCount = input.readLong();
+    events.accept(
+        new HistoryEvent.Restored(nowNanos, index, snapshotIndex, generation, callbackCount));
     runningHash = input.readLong();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       findSender(new Peer(input.readLong(), "", "", "")).update(input.readLong(), input.readInt());

@@ -42,7 +42,12 @@ final class EventCodec {
         switch (event) {
           case Started e -> out.putLong(1).putLong(e.memberIndex());
           case Identified e -> out.putLong(2).putLong(e.id());
-          case Restored e -> out.putLong(3).putLong(e.index()).putLong(e.snapshotIndex());
+          case Restored e ->
+              out.putLong(3)
+                  .putLong(e.index())
+                  .putLong(e.snapshotIndex())
+                  .putLong(e.generation())
+                  .putLong(e.callbackCount());
           case SnapshotTaken e -> out.putLong(4).putLong(e.index());
           case ViewInstalled e ->
               out.putLong(5)
@@ -50,7 +55,11 @@ final class EventCodec {
                   .putLong(e.viewId())
                   .putLong(e.viewIndex())
                   .putIds(e.memberIds());
-          case RolesChanged e -> out.putLong(6).putIds(e.coordinatorIds()).putIds(e.demotedIds());
+          case RolesChanged e ->
+              out.putLong(6)
+                  .putIds(e.coordinatorIds())
+                  .putIds(e.demotedIds())
+                  .putLong(e.deliveredIndex());
           case SwapRequested e -> out.putLong(7).putString(e.swapId());
           case SwapReported e -> out.putLong(8).putLong(e.deliveredIndex()).putSwap(e.swap());
           case SwapReturned e -> out.putLong(9).putSwap(e.swap());
@@ -81,10 +90,11 @@ final class EventCodec {
     return switch (code) {
       case 1 -> new Started(time, (int) in.getLong());
       case 2 -> new Identified(time, in.getLong());
-      case 3 -> new Restored(time, in.getLong(), in.getLong());
+      case 3 ->
+          new Restored(time, in.getLong(), in.getLong(), readAddedField(in), readAddedField(in));
       case 4 -> new SnapshotTaken(time, in.getLong());
       case 5 -> new ViewInstalled(time, in.getLong(), in.getLong(), in.getLong(), readIds(in));
-      case 6 -> new RolesChanged(time, readIds(in), readIds(in));
+      case 6 -> new RolesChanged(time, readIds(in), readIds(in), readAddedField(in));
       case 7 -> new SwapRequested(time, readString(in));
       case 8 -> new SwapReported(time, in.getLong(), readSwap(in));
       case 9 -> new SwapReturned(time, readSwap(in));
@@ -101,6 +111,10 @@ final class EventCodec {
               time, in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0);
       default -> throw new IllegalArgumentException("unknown history event type " + code);
     };
+  }
+
+  private static long readAddedField(ByteBuffer in) {
+    return in.hasRemaining() ? in.getLong() : HistoryEvent.NOT_RECORDED;
   }
 
   /** Returns a list backed by {@code in}, because boxed views of a large group fill the heap. */

@@ -9,14 +9,25 @@ import org.baton.api.Termination;
 
 /** An infrequent entry of a history. */
 public sealed interface HistoryEvent {
+  /** The value of a field that histories of version 0.1.0 lack. */
+  long NOT_RECORDED = -1;
+
   long timeNanos();
 
   record Started(long timeNanos, int memberIndex) implements HistoryEvent {}
 
   record Identified(long timeNanos, long id) implements HistoryEvent {}
 
-  /** {@code snapshotIndex} is the index at which the donor really took the snapshot. */
-  record Restored(long timeNanos, long index, long snapshotIndex) implements HistoryEvent {}
+  /**
+   * The member restored a snapshot as {@code index}.
+   *
+   * @param snapshotIndex the index at which the donor really took the snapshot
+   * @param generation that of the last restart which the snapshot includes, or 1
+   * @param callbackCount the number of views, roles, swaps and restarts that it includes
+   */
+  record Restored(
+      long timeNanos, long index, long snapshotIndex, long generation, long callbackCount)
+      implements HistoryEvent {}
 
   /** {@code runningHash} is the member's own, at its last index {@code deliveredIndex}. */
   record Restarted(
@@ -35,7 +46,9 @@ public sealed interface HistoryEvent {
       long timeNanos, long deliveredIndex, long viewId, long viewIndex, List<Long> memberIds)
       implements HistoryEvent {}
 
-  record RolesChanged(long timeNanos, List<Long> coordinatorIds, List<Long> demotedIds)
+  /** {@code deliveredIndex} is the member's own last index at the callback. */
+  record RolesChanged(
+      long timeNanos, List<Long> coordinatorIds, List<Long> demotedIds, long deliveredIndex)
       implements HistoryEvent {}
 
   record SwapRequested(long timeNanos, String swapId) implements HistoryEvent {}

@@ -183,7 +183,7 @@ public final class HistoryRecorder {
     @Override
     public void onView(View view) {
       List<Long> ids = listIds(view.members());
-      recordEvent(
+      deliveries.recordCallback(
           new HistoryEvent.ViewInstalled(
               clock.getAsLong(), deliveries.getLastIndex(), view.id(), view.index(), ids));
       deliveries.assignChunks(ids.size(), ids.indexOf(selfId));
@@ -192,22 +192,25 @@ public final class HistoryRecorder {
 
     @Override
     public void onSwap(SwapRecord swap) {
-      recordEvent(
+      deliveries.recordCallback(
           new HistoryEvent.SwapReported(clock.getAsLong(), deliveries.getLastIndex(), swap));
       application.onSwap(swap);
     }
 
     @Override
     public void onRoles(Roles roles) {
-      recordEvent(
+      deliveries.recordCallback(
           new HistoryEvent.RolesChanged(
-              clock.getAsLong(), listIds(roles.coordinators()), listIds(roles.demoted())));
+              clock.getAsLong(),
+              listIds(roles.coordinators()),
+              listIds(roles.demoted()),
+              deliveries.getLastIndex()));
       application.onRoles(roles);
     }
 
     @Override
     public void onRestart(Restart restart) {
-      recordEvent(
+      deliveries.recordCallback(
           new HistoryEvent.Restarted(
               clock.getAsLong(),
               deliveries.getLastIndex(),

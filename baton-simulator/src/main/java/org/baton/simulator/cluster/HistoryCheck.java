@@ -46,8 +46,17 @@ final class HistoryCheck {
 
   /** For a run that has not drained: no member counts as a survivor that must have everything. */
   void checkSafety() {
+    checkWithoutTiming(Fault.of(endNanos, Fault.Kind.PAUSE, nodes));
+  }
+
+  /** For a run that lost the majority of a view which no history shows. */
+  void checkWithoutMajority() {
+    checkWithoutTiming(Fault.ofPartition(endNanos, nodes.stream().map(List::of).toList(), false));
+  }
+
+  private void checkWithoutTiming(Fault finalFault) {
     List<Fault> faults = new ArrayList<>(cluster.getFaults().getLog());
-    faults.add(Fault.of(endNanos, Fault.Kind.PAUSE, nodes));
+    faults.add(finalFault);
     Map<Invariant, InvariantResult> results = runChecker(faults);
     results.keySet().removeAll(TIMED_INVARIANTS);
     report(results);

@@ -157,6 +157,12 @@ public final class SimulatedMember {
     }
   }
 
+  /** Closes the member during a send, which must then get a result even without a majority. */
+  void close() {
+    requests.add(member.multicast(ByteBuffer.allocate(1)));
+    member.close();
+  }
+
   void crash(boolean silent) {
     recorder.recordAcceptedSequence();
     statusAtCrash = member.getStatus();

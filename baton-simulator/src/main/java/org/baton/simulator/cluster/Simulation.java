@@ -37,7 +37,7 @@ public final class Simulation {
   private final World world;
   private final Cluster cluster;
   private long startNanos;
-  private boolean checksLiveness;
+  private Consumer<HistoryCheck> historyCheck = HistoryCheck::checkSafety;
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
   public Simulation(long seed, ClusterSettings settings, @Nullable Consumer<String> traceOutput) {
@@ -98,16 +98,14 @@ public final class Simulation {
     cluster.getTotals().add("runs", ending.name(), 1);
     cluster.listRunning().forEach(SimulatedMember::finishHistory);
     // The checker cannot foresee an eviction, so it would expect progress.
-    checksLiveness = ending != ProgressCheck.Ending.MAJORITY_CRASHED_AFTER_UNANNOUNCED_EVICTION;
+    historyCheck =
+        ending == ProgressCheck.Ending.MAJORITY_CRASHED_AFTER_UNANNOUNCED_EVICTION
+            ? HistoryCheck::checkWithoutMajority
+            : HistoryCheck::checkAll;
   }
 
   private void checkHistories() {
-    HistoryCheck check = new HistoryCheck(cluster, startNanos);
-    if (checksLiveness) {
-      check.checkAll();
-    } else {
-      check.checkSafety();
-    }
+    historyCheck.accept(new HistoryCheck(cluster, startNanos));
   }
 
   private void countActivity() {
@@ -141,7 +139,7 @@ public final class Simulation {
   /** Every incarnation must shut down, release its resources, and complete its futures. */
   private void checkShutdown() {
     cluster.getFaults().liftAll();
-    cluster.listRunning().forEach(member -> member.crash(true));
+    cluster.listRunning().forEach(SimulatedMember::close);
     List<SimulatedMember> members = cluster.getIncarnations();
     cluster.runUntil(
         () -> members.stream().allMatch(member -> member.getProcess().isShutDown()),
