@@ -13,8 +13,9 @@ public interface Message {
   long sequence();
 
   /**
-   * A read-only buffer whose remaining bytes are the payload. Its memory is reused or unmapped
-   * after the callback, so a later read may crash the JVM.
+   * A read-only buffer of exactly the payload, which starts at index 0. Each call during one
+   * callback returns the same buffer. Its memory is reused or unmapped after the callback, so a
+   * later read may crash the JVM.
    */
   ByteBuffer payload();
 

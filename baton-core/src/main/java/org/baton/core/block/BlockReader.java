@@ -42,6 +42,8 @@ public final class BlockReader implements AutoCloseable {
   /** In order of use. */
   private final List<OpenBlock> openBlocks = new ArrayList<>();
 
+  private @Nullable PayloadViews payloads;
+
   /**
    * Returns a read-only buffer whose remaining bytes are the messages of a run. It is valid until
    * the next call.
@@ -56,6 +58,17 @@ public final class BlockReader implements AutoCloseable {
         .order(ByteOrder.BIG_ENDIAN)
         .limit(block.getRunOffset(runIndex + 1))
         .position(block.getRunOffset(runIndex));
+  }
+
+  /**
+   * Returns a read-only buffer of exactly {@code length} bytes, from {@code offset} in a result of
+   * {@link #readRun}. It is valid until the next call of either method.
+   */
+  public ByteBuffer readPayload(ByteBuffer messages, int offset, int length) {
+    if (payloads == null) {
+      payloads = new PayloadViews();
+    }
+    return payloads.getView(messages, offset, length);
   }
 
   @Override

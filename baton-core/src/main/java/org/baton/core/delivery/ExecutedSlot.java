@@ -1,7 +1,6 @@
 package org.baton.core.delivery;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Application;
@@ -97,12 +96,12 @@ public final class ExecutedSlot {
     if (!runs.isEmpty()) {
       Cursor cursor = new Cursor(firstIndex, lastIndex, runs.getFirst().sender());
       for (DeliveredRun run : runs) {
-        cursor.deliverRun(run, reader.readRun(run.block(), run.runIndex()), application);
+        cursor.deliverRun(run, reader, application);
       }
     }
   }
 
-  /** Presents each message in turn, without copying or allocating. */
+  /** Presents each message in turn, without allocating. */
   private static final class Cursor implements Message {
     private static final ByteBuffer NO_PAYLOAD = ByteBuffer.allocate(0);
 
@@ -118,16 +117,16 @@ public final class ExecutedSlot {
       sender = firstSender;
     }
 
-    void deliverRun(DeliveredRun run, ByteBuffer messages, Application application) {
+    void deliverRun(DeliveredRun run, BlockReader reader, Application application) {
       Block block = run.block();
       sender = run.sender();
-      payload = messages;
+      ByteBuffer messages = reader.readRun(block, run.runIndex());
       sequence = block.getFirstSequence(run.runIndex());
       int offset = messages.position();
       for (int remaining = block.getMessageCount(run.runIndex()); remaining > 0; remaining--) {
-        int length = payload.clear().order(ByteOrder.BIG_ENDIAN).getInt(offset);
+        int length = messages.getInt(offset);
         offset += SealedRun.LENGTH_BYTES;
-        payload.limit(offset + length).position(offset);
+        payload = reader.readPayload(messages, offset, length);
         application.onMessage(this);
         offset += length;
         index++;
