@@ -30,7 +30,7 @@
       <excludes>
         <exclude>bin/build.sh</exclude>
         <exclude>bin/package</exclude>
-        <exclude>bin/verify</exclude>
+        <exclude>bin/verify*</exclude>
         <exclude>**/target/**</exclude>
         <exclude>**/__pycache__/**</exclude>
         <exclude>**/.*_cache/**</exclude>
