@@ -4,13 +4,12 @@ import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Base64;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,10 +32,10 @@ final class AccessPolicy {
     token = tokenFile.isEmpty() ? Optional.empty() : Optional.of(readToken(tokenFile.get()));
   }
 
-  Optional<Response> findRefusal(HttpExchange exchange) {
+  Optional<Response> findRefusal(HttpRequest request) {
     if (token.isEmpty()) {
       // A web site can make its own host name resolve to loopback (DNS rebinding).
-      return LOOPBACK_HOST.matcher(getHeader(exchange, "Host")).matches()
+      return LOOPBACK_HOST.matcher(request.headers().get("Host", "")).matches()
           ? Optional.empty()
           : Optional.of(
               Response.ofText(
@@ -44,18 +43,13 @@ final class AccessPolicy {
                   "without a token file, the Host header must be localhost or a loopback address"));
     }
     if (MessageDigest.isEqual(
-        parseToken(getHeader(exchange, "Authorization")).getBytes(UTF_8), token.get())) {
+        parseToken(request.headers().get("Authorization", "")).getBytes(UTF_8), token.get())) {
       return Optional.empty();
     }
-    exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Baton\"");
     return Optional.of(
         Response.ofText(
             HTTP_UNAUTHORIZED,
             "send the token as a bearer token, or as the password of any user name"));
-  }
-
-  private static String getHeader(HttpExchange exchange, String name) {
-    return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
   }
 
   /** Returns an empty string if {@code authorization} is malformed. */

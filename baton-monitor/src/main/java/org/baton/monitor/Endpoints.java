@@ -1,13 +1,13 @@
 package org.baton.monitor;
 
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
+import io.netty.handler.codec.http.HttpRequest;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -16,9 +16,12 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLConnection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -31,7 +34,7 @@ import org.baton.runtime.admin.MemberReport;
 import org.slf4j.Logger;
 
 /** Answers HTTP requests about the attached member. Each has its own thread, and may block. */
-final class Endpoints implements HttpHandler {
+final class Endpoints implements HttpServer.Handler {
   private static final Logger LOG = PlainTextLogger.getLogger(Endpoints.class);
   private static final Pattern ASSET_PATH = Pattern.compile("/[a-z-]+\\.(html|css|js|svg)");
 
@@ -69,25 +72,22 @@ final class Endpoints implements HttpHandler {
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
+  public Response handleRequest(HttpRequest request) throws IOException {
     try {
-      routeRequest(exchange).sendTo(exchange);
+      return routeRequest(request);
+    } catch (URISyntaxException e) {
+      return Response.ofText(HTTP_BAD_REQUEST, "malformed path: " + e.getReason());
     } catch (MemberUnavailableException e) {
-      Response.ofText(HTTP_UNAVAILABLE, String.valueOf(e.getMessage())).sendTo(exchange);
-    } catch (RuntimeException e) {
-      LOG.warn("The request for {} failed", exchange.getRequestURI(), e);
-    } finally {
-      exchange.close();
+      return Response.ofText(HTTP_UNAVAILABLE, String.valueOf(e.getMessage()));
     }
   }
 
-  private Response routeRequest(HttpExchange exchange)
-      throws IOException, MemberUnavailableException {
-    if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
-      exchange.getResponseHeaders().set("Allow", "GET, HEAD");
+  private Response routeRequest(HttpRequest request)
+      throws IOException, URISyntaxException, MemberUnavailableException {
+    if (!List.of("GET", "HEAD").contains(request.method().name())) {
       return Response.ofText(HTTP_BAD_METHOD, "this server is read-only");
     }
-    String path = exchange.getRequestURI().getPath();
+    String path = Objects.requireNonNullElse(new URI(request.uri()).getPath(), "");
     // Load balancers send no credential, and a probe reveals no name or address.
     if (path.equals("/livez")) {
       // A daemon that waits for a client has no member, and a restart would not help it.
@@ -102,7 +102,7 @@ final class Endpoints implements HttpHandler {
           Readiness.findUnreadyCause(collectReport(getMember(), Coverage.SELF));
       return Response.ofText(cause.isEmpty() ? HTTP_OK : HTTP_UNAVAILABLE, cause.orElse("ok"));
     }
-    Optional<Response> refusal = accessPolicy.findRefusal(exchange);
+    Optional<Response> refusal = accessPolicy.findRefusal(request);
     if (refusal.isPresent()) {
       return refusal.get();
     }

@@ -2,11 +2,9 @@ package org.baton.monitor;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.baton.api.Member;
@@ -24,14 +22,13 @@ public final class Monitor implements AutoCloseable {
 
   private final HttpServer server;
   private final TrafficHistory history = new TrafficHistory();
-  private final ExecutorService requestExecutor = Executors.newVirtualThreadPerTaskExecutor();
   private final ScheduledExecutorService sampler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("baton-monitor-sampler").daemon().factory());
   private volatile Optional<ManagedMember> attachedMember = Optional.empty();
 
-  private Monitor(HttpServer server) {
-    this.server = server;
+  private Monitor(InetSocketAddress address, AccessPolicy accessPolicy) throws IOException {
+    server = new HttpServer(address, new Endpoints(accessPolicy, () -> attachedMember, history));
   }
 
   /**
@@ -47,13 +44,12 @@ public final class Monitor implements AutoCloseable {
     try {
       monitor =
           new Monitor(
-              HttpServer.create(
-                  new InetSocketAddress(address.getHostString(), address.getPort()), 0));
+              new InetSocketAddress(address.getHostString(), address.getPort()), accessPolicy);
     } catch (IOException e) {
       throw new IOException(
           "cannot serve HTTP on " + config.bindAddress() + ": " + e.getMessage(), e);
     }
-    monitor.startThreads(accessPolicy);
+    monitor.startSampler();
     LOG.info(
         "Serving metrics and the web page on http://{}:{}/",
         config.bindAddress().replaceFirst(":\\d+$", ""),
@@ -62,10 +58,7 @@ public final class Monitor implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void startThreads(AccessPolicy accessPolicy) {
-    server.createContext("/", new Endpoints(accessPolicy, () -> attachedMember, history));
-    server.setExecutor(requestExecutor);
-    server.start();
+  private void startSampler() {
     sampler.scheduleWithFixedDelay(
         () -> attachedMember.ifPresent(history::recordSample),
         0,
@@ -90,13 +83,12 @@ public final class Monitor implements AutoCloseable {
   }
 
   public int getPort() {
-    return server.getAddress().getPort();
+    return server.getPort();
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    server.close();
     sampler.shutdownNow();
-    requestExecutor.shutdownNow();
   }
 }

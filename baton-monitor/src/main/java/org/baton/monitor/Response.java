@@ -1,9 +1,14 @@
 package org.baton.monitor;
 
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import java.io.IOException;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import org.baton.core.text.PlainText;
 
 /** An HTTP response. */
@@ -17,17 +22,25 @@ record Response(int statusCode, String contentType, byte[] body) {
         statusCode, "text/plain; charset=utf-8", (PlainText.escape(line) + "\n").getBytes(UTF_8));
   }
 
-  void sendTo(HttpExchange exchange) throws IOException {
-    var headers = exchange.getResponseHeaders();
+  /** The codec omits the body in an answer to HEAD. */
+  FullHttpResponse toHttpResponse() {
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(statusCode),
+            Unpooled.wrappedBuffer(body));
+    var headers = response.headers();
+    headers.set("Connection", "close");
+    headers.set("Content-Length", body.length);
     headers.set("Content-Type", contentType);
     headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
     headers.set("X-Content-Type-Options", "nosniff");
     headers.set("Cache-Control", "no-store");
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(statusCode, -1);
-    } else {
-      exchange.sendResponseHeaders(statusCode, body.length);
-      exchange.getResponseBody().write(body);
+    if (statusCode == HTTP_BAD_METHOD) {
+      headers.set("Allow", "GET, HEAD");
+    } else if (statusCode == HTTP_UNAUTHORIZED) {
+      headers.set("WWW-Authenticate", "Basic realm=\"Baton\"");
     }
+    return response;
   }
 }

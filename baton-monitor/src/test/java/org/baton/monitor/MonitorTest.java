@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -128,13 +129,44 @@ class MonitorTest extends MonitorTestBase {
     for (String path : List.of("/", "/state", "/metrics")) {
       for (String authorization : List.of("", "Basic !", "Bearer x" + TOKEN)) {
         assertThat(sendRequest("GET " + path, "Authorization: " + authorization))
-            .startsWith("HTTP/1.1 401");
+            .startsWith("HTTP/1.1 401")
+            .contains("WWW-Authenticate: Basic");
       }
     }
     String basic = Base64.getEncoder().encodeToString(("any:" + TOKEN).getBytes(UTF_8));
     assertThat(sendRequest("GET /", "Authorization: Basic " + basic)).startsWith("HTTP/1.1 200");
     assertThat(sendRequest("GET /", "Authorization: bearer " + TOKEN)).startsWith("HTTP/1.1 200");
     awaitResponse("/readyz", 503, "no member is attached");
+  }
+
+  @Test
+  void closesTheOldestStalledConnectionsAndAnswersProbes() throws IOException {
+    List<Socket> clients = new ArrayList<>();
+    try {
+      for (int index = 0; index < 3 * HttpServer.MAX_CONNECTIONS; index++) {
+        clients.add(new Socket(InetAddress.ofLiteral("127.0.0.1"), monitor.getPort()));
+        clients.getLast().getOutputStream().write("GET /li".repeat(index % 2).getBytes(UTF_8));
+        assertThat(sendRequest("GET /livez", "Host: localhost")).startsWith("HTTP/1.1 200");
+      }
+      for (Socket client : clients.subList(0, 2 * HttpServer.MAX_CONNECTIONS)) {
+        client.setSoTimeout(5000);
+        assertThat(client.getInputStream().read()).isEqualTo(-1);
+      }
+    } finally {
+      for (Socket client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void answersHeadWithoutABodyAndRefusesMalformedRequests() throws IOException {
+    assertThat(sendRequest("HEAD /livez?verbose", "Host: localhost"))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("\r\n\r\n");
+    for (String request : List.of("GET /%zz", "GET /" + "a".repeat(5000), "GET")) {
+      assertThat(sendRequest(request, "Host: localhost")).startsWith("HTTP/1.1 400");
+    }
   }
 
   /** Aborts the test if promtool is absent. bin/verify requires it. */
