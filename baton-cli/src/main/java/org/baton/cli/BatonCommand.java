@@ -6,7 +6,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.baton.api.Baton;
 import org.baton.cli.operator.AdminCommand;
 import org.baton.cli.operator.ArchiveCommand;
@@ -67,6 +70,14 @@ public final class BatonCommand {
   boolean versionRequested;
 
   public static void main(String[] arguments) {
+    Optional<String> undecodableInput = findUndecodableInput(arguments);
+    if (undecodableInput.isPresent()) {
+      System.err.printf(
+          "baton: %s has U+FFFD, or bytes that are invalid in the locale's encoding %s. Set LC_ALL to a"
+              + " matching locale, such as C.UTF-8. 'baton send --file' sends any bytes.%n",
+          undecodableInput.get(), System.getProperty("native.encoding"));
+      System.exit(ExitCode.USAGE);
+    }
     // The models of the other subcommands would add about 150 ms to the start.
     List<Class<?>> named =
         SUBCOMMANDS.stream()
@@ -80,6 +91,17 @@ public final class BatonCommand {
       AdminClient.preloadLibraries();
     }
     System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+  }
+
+  /** The JVM has already replaced each byte that it could not decode with U+FFFD. */
+  private static Optional<String> findUndecodableInput(String[] arguments) {
+    Map<String, String> inputs = new TreeMap<>(System.getenv());
+    inputs.keySet().removeIf(name -> !name.startsWith("BATON_"));
+    for (int index = 0; index < arguments.length; index++) {
+      inputs.put("argument " + (index + 1), arguments[index]);
+    }
+    inputs.values().removeIf(text -> !text.contains("\uFFFD"));
+    return inputs.keySet().stream().findFirst();
   }
 
   /** Returns the parser of every subcommand. */
