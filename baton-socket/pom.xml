@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>org.baton</groupId>
-      <artifactId>baton-api</artifactId>
+      <artifactId>baton-core</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -94,21 +94,9 @@ class MemberCommandTest {
   }
 
   private Process startFounder(String... options) throws IOException {
-    var builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "@" + System.getProperty("baton.home") + "/bin/jvm.options",
-            "-Djava.io.tmpdir=" + temporaryDirectory,
-            BatonCommand.class.getName(),
-            "member",
-            "--found",
-            BIND,
-            MEMORY_ONLY,
-            NO_SECURITY);
-    builder.command().addAll(List.of(options));
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    builder.environment().put("BATON_GROUP", "orders");
-    return builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    return CommandProcess.createFounder(temporaryDirectory, options)
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start();
   }
 
   private boolean hasWarmUpDirectory() throws IOException {

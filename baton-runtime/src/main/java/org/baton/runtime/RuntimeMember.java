@@ -27,6 +27,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.core.block.Compressors;
 import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.diagnostics.LatencyHistogram;
 import org.baton.core.diagnostics.MessageTap;
@@ -34,16 +35,16 @@ import org.baton.core.member.ManagedMember;
 import org.baton.core.member.StackMember;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.memory.MappedSharedMemory;
 import org.baton.transport.TcpNetwork;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A {@link StackMember} with its threads and its network. */
 final class RuntimeMember implements ManagedMember {
-  private static final Logger LOG = LoggerFactory.getLogger(RuntimeMember.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(RuntimeMember.class);
   private static final SecureRandom ID_GENERATOR = new SecureRandom();
 
   /** Leaves the watchdog time to replace a protocol thread that is stuck. */
@@ -79,6 +80,7 @@ final class RuntimeMember implements ManagedMember {
       ModuleLoader loader,
       BiFunction<Peer, Platform, StackMember> createMember) {
     BatonRuntime.checkAdvertisedAddress(config);
+    Compressors.loadLibraries();
     TcpNetwork network = TcpNetwork.bind(config);
     FileDisk disk = null;
     Optional<MappedSharedMemory> sharedMemory =

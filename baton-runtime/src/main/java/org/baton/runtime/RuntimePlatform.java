@@ -23,16 +23,16 @@ import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
 import org.baton.core.platform.SharedMemory;
 import org.baton.core.text.PlainText;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.memory.MappedSharedMemory;
 import org.baton.transport.TcpNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The real threads, clock, network and temporary files of one member. */
 final class RuntimePlatform implements Platform {
-  private static final Logger LOG = LoggerFactory.getLogger(RuntimePlatform.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(RuntimePlatform.class);
   private static final Duration DISK_CLOSE_TIMEOUT = Duration.ofSeconds(3);
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
   private static final long IDLE_DELIVERY_THREAD_TIMEOUT_SECONDS = 10;

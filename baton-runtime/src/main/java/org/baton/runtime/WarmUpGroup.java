@@ -28,12 +28,12 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The private group behind {@link Baton#warmUp}. */
 final class WarmUpGroup implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(WarmUpGroup.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(WarmUpGroup.class);
 
   /** Three coordinators, a member that shares blocks, and one that reads them. */
   private static final List<String> HOSTS = List.of("a", "b", "c", "c", "c");

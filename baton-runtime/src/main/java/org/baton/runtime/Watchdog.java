@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
+import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Starts the protocol thread, and replaces it when a supervised module has exhausted its {@link
@@ -23,7 +23,7 @@ final class Watchdog implements Runnable {
   static final Duration TICK = Duration.ofMillis(100);
 
   private static final double MIN_TICK_WEIGHT = 0.2;
-  private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(Watchdog.class);
 
   /** A handler cannot be abandoned during a call into the stack, but those calls are short. */
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(1);

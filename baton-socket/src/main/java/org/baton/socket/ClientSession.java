@@ -16,8 +16,8 @@ import org.baton.api.Restart;
 import org.baton.api.Snapshot;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One connection, as the application of exactly one incarnation of a member. The client must be
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * <p>A slow client blocks the callbacks, so the group treats it like any slow application.
  */
 public final class ClientSession implements Application {
-  private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(ClientSession.class);
   private static final int READ_BUFFER_BYTES = 64 << 10;
   private static final int RESTORE_CHUNK_BYTES = 256 << 10;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);

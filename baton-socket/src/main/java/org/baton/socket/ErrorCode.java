@@ -1,7 +1,7 @@
 package org.baton.socket;
 
+import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Why the server closes a connection. The names are part of the protocol. */
 enum ErrorCode {
@@ -11,7 +11,7 @@ enum ErrorCode {
   BUSY,
   PROTOCOL_VIOLATION;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LocalSocketServer.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(LocalSocketServer.class);
 
   /** Logs the error and returns its frame. {@code detail} must not contain the client's text. */
   FrameBuilder reportError(String detail) {

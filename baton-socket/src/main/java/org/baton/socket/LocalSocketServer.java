@@ -20,15 +20,15 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import jdk.net.ExtendedSocketOptions;
 import org.baton.api.MemberConfig;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Authenticates clients on a Unix domain socket, and admits one at a time. */
 public final class LocalSocketServer implements AutoCloseable {
   static final int PROTOCOL_VERSION = 1;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LocalSocketServer.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(LocalSocketServer.class);
   private static final int HELLO_TIMEOUT_SECONDS = 5;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 

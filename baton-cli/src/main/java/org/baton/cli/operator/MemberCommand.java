@@ -18,6 +18,7 @@ import org.baton.cli.daemon.DaemonService;
 import org.baton.cli.daemon.MemberDaemon;
 import org.baton.cli.daemon.SocketOptions;
 import org.baton.cli.daemon.SyntheticLoad;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -110,7 +111,9 @@ public final class MemberCommand implements Callable<Integer> {
                 () -> {
                   if (!exitCode.isDone()) {
                     daemon.requestStop();
-                    Runtime.getRuntime().halt(exitCode.join());
+                    int finalExitCode = exitCode.join();
+                    PlainTextLogger.flush();
+                    Runtime.getRuntime().halt(finalExitCode);
                   }
                 }));
     boolean hasFailed = true;

@@ -15,6 +15,17 @@ public final class Compressors {
 
   private Compressors() {}
 
+  /**
+   * Loads every native library, because other members choose the compression of their blocks. LZ4
+   * falls back to Java code.
+   *
+   * @throws java.io.UncheckedIOException if zstd cannot load
+   */
+  public static void loadLibraries() {
+    Zstandard.loadLibrary();
+    var _ = LZ4Factory.fastestInstance();
+  }
+
   /** Returns a capacity that holds the compressed form of any {@code byteCount} bytes. */
   public static int getMaxCompressedBytes(int byteCount) {
     return byteCount + byteCount / 128 + 128;

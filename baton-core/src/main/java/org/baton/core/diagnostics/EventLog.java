@@ -28,7 +28,7 @@ import org.slf4j.helpers.MessageFormatter;
 
 /** Logs one line for each view, departure, role change and swap phase, and retains the latest. */
 final class EventLog {
-  private static final Logger LOG = PlainTextLogger.getLogger(EventLog.class);
+  private static final Logger LOG = PlainTextLogger.getUnlimitedLogger(EventLog.class);
   private static final int MAX_EVENTS = 200;
 
   private record Line(long nanos, Kind kind, String text, Optional<SwapRecord> swap) {}

@@ -8,20 +8,46 @@ import org.slf4j.event.Level;
 import org.slf4j.helpers.LegacyAbstractLogger;
 import org.slf4j.helpers.MessageFormatter;
 
-/** A logger that applies {@link PlainText#escape} to its messages and to their exceptions. */
+/**
+ * The logger of all code that runs in a member. It never waits for its backend, and applies {@link
+ * PlainText#escape} to its messages and to their exceptions.
+ */
 public final class PlainTextLogger extends LegacyAbstractLogger {
   /** Also ends a cyclic chain of causes. */
   private static final int MAX_CAUSE_DEPTH = 16;
 
-  private final Logger delegate;
+  /** A backend that needs every line on the thread that logs it, as a simulation's trace does. */
+  public interface SynchronousBackend extends Logger {}
 
-  PlainTextLogger(Logger delegate) {
+  /** Starts the queue's thread with the first line. */
+  private static final class QueueHolder {
+    static final LogQueue QUEUE = LogQueue.start();
+  }
+
+  private final Logger delegate;
+  private final boolean limitsRepeats;
+
+  PlainTextLogger(Logger delegate, boolean limitsRepeats) {
     this.delegate = delegate;
+    this.limitsRepeats = limitsRepeats;
     name = delegate.getName();
   }
 
+  /** Returns a logger that replaces frequent lines of one pattern by their count. */
   public static Logger getLogger(Class<?> owner) {
-    return new PlainTextLogger(LoggerFactory.getLogger(owner));
+    return new PlainTextLogger(LoggerFactory.getLogger(owner), true);
+  }
+
+  /** Returns a logger for lines that each matter, and whose rate the protocol limits. */
+  public static Logger getUnlimitedLogger(Class<?> owner) {
+    return new PlainTextLogger(LoggerFactory.getLogger(owner), false);
+  }
+
+  /**
+   * Waits up to 1 s for the queued lines. An exit of the JVM does this too, but a halt does not.
+   */
+  public static void flush() {
+    QueueHolder.QUEUE.flush();
   }
 
   @Override
@@ -31,10 +57,15 @@ public final class PlainTextLogger extends LegacyAbstractLogger {
       String pattern,
       Object @Nullable [] arguments,
       @Nullable Throwable error) {
-    delegate
-        .atLevel(level)
-        .setCause(escapeError(error, MAX_CAUSE_DEPTH))
-        .log(PlainText.escape(MessageFormatter.basicArrayFormat(pattern, arguments)));
+    String text = PlainText.escape(MessageFormatter.basicArrayFormat(pattern, arguments));
+    var line = new LogQueue.Line(delegate, level, text, escapeError(error, MAX_CAUSE_DEPTH));
+    if (delegate instanceof SynchronousBackend) {
+      line.write("");
+    } else if (limitsRepeats && level.toInt() >= Level.INFO.toInt()) {
+      QueueHolder.QUEUE.addOrCountLine(line, pattern);
+    } else {
+      QueueHolder.QUEUE.addLine(line);
+    }
   }
 
   /** Returns an exception with the stack trace of {@code error} and its escaped description. */

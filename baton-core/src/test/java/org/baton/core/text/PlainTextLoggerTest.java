@@ -17,7 +17,8 @@ class PlainTextLoggerTest {
     var recorder = new EventRecordingLogger(new SubstituteLogger("test", events, false), events);
     var error = new IllegalStateException("outer", new IOException("a\rb"));
 
-    new PlainTextLogger(recorder).warn("swap {} failed", "Zürich\n\033[2J\u202e $1", error);
+    new PlainTextLogger(recorder, true).warn("swap {} failed", "Zürich\n\033[2J\u202e $1", error);
+    PlainTextLogger.flush();
 
     SubstituteLoggingEvent event = events.remove();
     assertThat(event.getMessage()).isEqualTo("swap Zürich\\u000a\\u001b[2J\\u202e $1 failed");

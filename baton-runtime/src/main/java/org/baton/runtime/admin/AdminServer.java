@@ -18,20 +18,20 @@ import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.diagnostics.MessageTap;
 import org.baton.core.member.ManagedMember;
 import org.baton.core.text.PlainText;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
 import org.baton.transport.security.LoadedCredentials;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Answers an operator's request through a {@link ManagedMember}. The transport has already
  * authenticated the operator, and gives each connection its own thread, so this class may block.
  */
 public final class AdminServer implements Consumer<AdminConnection> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(AdminServer.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
   /** Progress is also the heartbeat by which the client detects a paused member. */

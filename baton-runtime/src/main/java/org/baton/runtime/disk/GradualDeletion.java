@@ -14,8 +14,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Removes a file's name at once, and frees its space in small steps. Freeing 64 MiB in one call
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * truncated.
  */
 final class GradualDeletion {
-  private static final Logger LOG = LoggerFactory.getLogger(GradualDeletion.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(GradualDeletion.class);
   private static final long MIN_STEP_BYTES = 1 << 20;
   private static final int MAX_STEP_COUNT = 256;
   private static final long STEP_INTERVAL_MILLIS = 20;

@@ -7,15 +7,15 @@ import org.baton.api.Peer;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.GroupState;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.Roster;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Constructs a module for a group of one, in a stack that never starts. */
 public final class DetachedInstance {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DetachedInstance.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(DetachedInstance.class);
   private static final Duration LINK_TIMEOUT = Duration.ofSeconds(1);
 
   private DetachedInstance() {}

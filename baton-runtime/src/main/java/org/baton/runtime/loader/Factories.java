@@ -16,13 +16,13 @@ import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.platform.ModuleLoader.Refused;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleFactory;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The module factories of the class path or of one jar. */
 final class Factories {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Factories.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(Factories.class);
 
   private final String source;
   private final Map<ModuleDescription, ModuleFactory> factories = new LinkedHashMap<>();

@@ -14,13 +14,13 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.baton.core.platform.SharedMemory;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One member's access to the {@link Segment} files and the {@link HostIndex} of its host. */
 public final class MappedSharedMemory implements SharedMemory, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(MappedSharedMemory.class);
+  private static final Logger LOG = PlainTextLogger.getLogger(MappedSharedMemory.class);
 
   private final HostDirectory directory;
   private final HostIndex index;

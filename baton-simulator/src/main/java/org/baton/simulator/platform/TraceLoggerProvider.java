@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
@@ -50,7 +51,8 @@ public final class TraceLoggerProvider implements SLF4JServiceProvider {
   @Override
   public void initialize() {}
 
-  private static final class TraceLogger extends LegacyAbstractLogger {
+  private static final class TraceLogger extends LegacyAbstractLogger
+      implements PlainTextLogger.SynchronousBackend {
     private final boolean isLibrary;
 
     TraceLogger(String className) {

@@ -1,0 +1,44 @@
+package org.baton.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Runs the baton command in its own JVM. */
+final class CommandProcess {
+  private CommandProcess() {}
+
+  /** Returns the command of a founder of the group "orders", without a disk or security. */
+  static ProcessBuilder createFounder(Path temporaryDirectory, String... options) {
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + System.getProperty("baton.home") + "/bin/jvm.options",
+            "-Djava.io.tmpdir=" + temporaryDirectory,
+            BatonCommand.class.getName(),
+            "member",
+            "--found",
+            "--bind=127.0.0.1:0",
+            "--memory-only",
+            "--disable-security");
+    builder.command().addAll(List.of(options));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("BATON_GROUP", "orders");
+    return builder;
+  }
+
+  /** Kills a process that still runs after 30 s. Its output must fit a pipe. */
+  static CommandResult runToExit(ProcessBuilder builder) throws IOException, InterruptedException {
+    Process process = builder.start();
+    if (!process.waitFor(Duration.ofSeconds(30))) {
+      process.toHandle().destroyForcibly();
+    }
+    return new CommandResult(
+        process.waitFor(),
+        new String(process.getInputStream().readAllBytes(), UTF_8),
+        new String(process.getErrorStream().readAllBytes(), UTF_8));
+  }
+}
