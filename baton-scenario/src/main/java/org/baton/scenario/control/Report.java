@@ -50,6 +50,7 @@ public sealed interface Report {
    * Latencies are of a sample of the deliveries since the previous report.
    *
    * @param isIdle whether the load has stopped, and every send and request has its result
+   * @param archiveIndexes the archive members, as far as this member knows
    */
   record Progress(
       long timeNanos,
@@ -57,7 +58,8 @@ public sealed interface Report {
       long refusalCount,
       boolean isIdle,
       long p50Micros,
-      long p99Micros)
+      long p99Micros,
+      List<Integer> archiveIndexes)
       implements Report {}
 
   record Resources(RunRecord.ResourceSample sample) implements Report {}

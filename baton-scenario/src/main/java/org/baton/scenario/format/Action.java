@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.baton.api.ModuleKind;
 
 /** What an event does. */
@@ -23,6 +24,12 @@ public sealed interface Action {
       int concurrentRequestCount,
       List<Target> faultyTargets)
       implements Action {
+    /** Returns whether the implementation is faulty on purpose. */
+    public boolean isFaulty() {
+      return Set.of("initialization_failure", "missing_artifact", "no_progress")
+          .contains(implementation);
+    }
+
     public List<ModuleKind> getModules(int repetition) {
       return moduleCycle.get(repetition % moduleCycle.size());
     }

@@ -27,7 +27,7 @@ public record Event(
   public sealed interface Trigger {
     record At(Duration time) implements Trigger {}
 
-    /** {@code swapId} is empty only for {@link Condition#STATE_TRANSFER_STARTED}. */
+    /** {@code swapId} is empty for a condition that refers to no swap. */
     record On(Condition condition, String swapId, Duration notBefore) implements Trigger {}
   }
 
@@ -37,7 +37,12 @@ public record Event(
     SWAP_HALF_ACTIVATED,
     SWAP_COMPLETED,
     LEADER_CHANGED,
-    STATE_TRANSFER_STARTED
+    STATE_TRANSFER_STARTED,
+    MEMBERS_REMOVED;
+
+    boolean refersToSwap() {
+      return this != STATE_TRANSFER_STARTED && this != MEMBERS_REMOVED;
+    }
   }
 
   /** The union of {@code targets}. Fractions refer to the current view. */

@@ -123,7 +123,7 @@ final class EventReader {
     Condition condition = value.get("on").asEnum(Condition.class);
     return new Trigger.On(
         condition,
-        condition == Condition.STATE_TRANSFER_STARTED ? "" : value.get("swap_id").asString(),
+        condition.refersToSwap() ? value.get("swap_id").asString() : "",
         value.find("not_before_s").map(JsonValue::asSeconds).orElse(Duration.ZERO));
   }
 

@@ -1,8 +1,15 @@
 package org.baton.scenario.format;
 
+import java.util.Locale;
+
 /** Selects members when an event fires. */
 public sealed interface Target {
-  record Index(int index) implements Target {}
+  record Index(int index) implements Target {
+    @Override
+    public String toString() {
+      return Integer.toString(index);
+    }
+  }
 
   enum Role implements Target {
     RANDOM,
@@ -13,7 +20,14 @@ public sealed interface Target {
     STATE_DONOR,
     MINORITY_MEMBER,
     COORDINATORS,
+    ARCHIVE_MEMBERS,
+    ARCHIVE_MAJORITY,
     ALL,
-    ALL_REMOVED
+    ALL_REMOVED;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 }

@@ -24,6 +24,7 @@ import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
+import org.baton.api.MemberStatus;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
@@ -211,11 +212,12 @@ public final class MemberMain {
   private Report.Progress measureProgress() {
     boolean resolved =
         member.whenJoined().state() == Future.State.SUCCESS && unknownSends.resolveSends(recorder);
+    MemberStatus status = member.getStatus();
     boolean idle =
         resolved
             && pendingSwapCount.get() == 0
             && load.isIdle(recorder.recordAcceptedSequence())
-            && application.getDeliveredIndex() >= member.getStatus().orderedIndex();
+            && application.getDeliveredIndex() >= status.orderedIndex();
     Histogram latency = recorder.takeRecentLatencies();
     return new Report.Progress(
         System.nanoTime(),
@@ -223,6 +225,7 @@ public final class MemberMain {
         load.getRefusalCount(),
         idle,
         latency.getValueAtPercentile(50) / 1000,
-        latency.getValueAtPercentile(99) / 1000);
+        latency.getValueAtPercentile(99) / 1000,
+        status.archive().members().stream().map(MemberNames::parseIndex).toList());
   }
 }

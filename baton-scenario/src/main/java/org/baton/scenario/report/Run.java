@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -39,8 +38,6 @@ final class Run {
   private static final long WARM_UP_NANOS = 10 * SECOND;
   private static final double DEFAULT_RECOVERY_S = 5;
   private static final double DEFAULT_CURRENT_P99_MS = 100;
-  private static final Set<String> FAULTY_IMPLEMENTATIONS =
-      Set.of("initialization_failure", "missing_artifact", "no_progress");
 
   /** A fault or swap request of the log, with its span and the incarnations that it concerns. */
   record Episode(Fault fault, TimeSpan span, List<Incarnation> targets) {}
@@ -203,10 +200,7 @@ final class Run {
   boolean isFault(Episode episode) {
     return episode.fault().kind() != Fault.Kind.SWAP
         || findEvent(episode)
-            .filter(
-                event ->
-                    event.action() instanceof Action.Swap swap
-                        && FAULTY_IMPLEMENTATIONS.contains(swap.implementation()))
+            .filter(event -> event.action() instanceof Action.Swap swap && swap.isFaulty())
             .isPresent();
   }
 

@@ -47,7 +47,8 @@ final class Group implements Closeable {
    */
   private static final long SELECTION_LAG_NANOS = 100_000_000;
 
-  private record Membership(BitSet view, List<Integer> coordinators) {}
+  private record Membership(
+      BitSet view, List<Integer> coordinators, List<Integer> archiveMembers) {}
 
   private final MemberLauncher launcher;
   private final Deployment deployment;
@@ -67,6 +68,8 @@ final class Group implements Closeable {
   private int leaderChangeCount;
   private List<Integer> lastDonor = List.of();
   private long lastSnapshotNanos = Long.MIN_VALUE;
+  private long lastRemovalNanos = Long.MIN_VALUE;
+  private List<Integer> archiveMembers = List.of();
   // What every process must be told, however late it starts.
   private final List<Command> loadCommands = new ArrayList<>();
   private volatile boolean closed;
@@ -209,6 +212,18 @@ final class Group implements Closeable {
         .toList();
   }
 
+  /** Returns whether the member at {@code index} runs, as far as this machine knows. */
+  synchronized boolean isRunning(int index) {
+    return isLocal(index)
+        ? findProcess(index).filter(MemberProcess::isLive).isPresent()
+        : !departingIndexes.get(index);
+  }
+
+  /** Returns when a view last removed members, and left no stopped one. */
+  synchronized long getLastRemovalNanos() {
+    return lastRemovalNanos;
+  }
+
   boolean isLocal(int index) {
     return deployment.isLocal(index);
   }
@@ -228,13 +243,15 @@ final class Group implements Closeable {
 
   /** Returns whether the latest view is exactly the live members, and all have installed it. */
   synchronized boolean isViewStable() {
-    List<MemberProcess> live = listLiveProcesses();
     return listView().size() == view.cardinality()
-        && live.stream()
-            .map(process -> process.findLastReport(Report.ViewInstalled.class))
-            .allMatch(
-                last ->
-                    last.filter(v -> !newestView.isNewerThan(v) && v.containsSelf()).isPresent());
+        && listLiveProcesses().stream().allMatch(this::hasNewestView);
+  }
+
+  private boolean hasNewestView(MemberProcess process) {
+    return process
+        .findLastReport(Report.ViewInstalled.class)
+        .filter(last -> !newestView.isNewerThan(last) && last.containsSelf())
+        .isPresent();
   }
 
   /** Returns whether {@code process} has ended, or the latest view has dropped it. */
@@ -283,6 +300,7 @@ final class Group implements Closeable {
     return new TargetSelector.GroupState(
         listLiveIndexes(membership.view()),
         membership.coordinators(),
+        membership.archiveMembers(),
         listIndexes(this::isRemoved),
         isDistributed() ? List.of() : listIndexes(MemberProcess::isPaused),
         swap.stream().map(progress -> progress.initiatorIndex).toList(),
@@ -299,10 +317,17 @@ final class Group implements Closeable {
       case Report.ViewInstalled installed when installed.isNewerThan(newestView) -> {
         BitSet newView = BitSet.valueOf(installed.indexBits());
         display.printViewChange(view, newView);
+        if (!view.stream().allMatch(newView::get) && newView.stream().allMatch(this::isRunning)) {
+          lastRemovalNanos = System.nanoTime();
+        }
         newestView = installed;
         view = newView;
         departingIndexes.and(view);
-        membershipByTime.put(System.nanoTime(), new Membership(view, roles.coordinators()));
+        recordMembership();
+      }
+      case Report.Progress progress when hasNewestView(process) -> {
+        archiveMembers = progress.archiveIndexes();
+        recordMembership();
       }
       case Report.RolesChanged changed when Report.RolesChanged.ORDER.compare(changed, roles) > 0 ->
           onRoles(changed);
@@ -335,10 +360,15 @@ final class Group implements Closeable {
       leaderChangeCount++;
       display.printEvent("%s is the leader", MemberNames.formatName(leader));
     }
-    if (!changed.coordinators().equals(roles.coordinators())) {
-      membershipByTime.put(System.nanoTime(), new Membership(view, changed.coordinators()));
-    }
     roles = changed;
+    recordMembership();
+  }
+
+  private void recordMembership() {
+    var membership = new Membership(view, roles.coordinators(), archiveMembers);
+    if (membershipByTime.isEmpty() || !membership.equals(membershipByTime.lastEntry().getValue())) {
+      membershipByTime.put(System.nanoTime(), membership);
+    }
   }
 
   private void onSwap(MemberProcess process, Report.SwapReported report) {

@@ -2,8 +2,6 @@ package org.baton.scenario.run;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,6 @@ import org.baton.scenario.control.MemberNames;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.format.Action;
 import org.baton.scenario.format.Scenario;
-import org.baton.scenario.format.Target;
 import org.baton.scenario.report.RunRecord;
 import org.baton.scenario.swap.SwapPlanner;
 
@@ -61,17 +58,8 @@ final class SwapDriver {
   boolean runSwap(Occurrence occurrence, Action.Swap swap)
       throws IOException, InterruptedException {
     List<Integer> view = group.listView();
-    // Concurrent requests come from different members: the event's targets, then random ones.
-    List<Target> targets = new ArrayList<>();
-    occurrence.selectTargets().forEach(index -> targets.add(new Target.Index(index)));
-    targets.addAll(Collections.nCopies(swap.concurrentRequestCount(), Target.Role.RANDOM));
-    targets.add(Target.Role.ALL);
     List<Integer> initiators =
-        occurrence.selector().selectMembers(targets).stream().filter(view::contains).toList();
-    if (initiators.isEmpty()) {
-      display.printEvent("%s has no live member to request it", swap.id());
-      return false;
-    }
+        occurrence.selector().selectInitiators(occurrence.event().selection());
     // Registration comes first, because the initiator may be on a faster machine.
     Map<String, SwapProgress> requests = new LinkedHashMap<>();
     for (int i = 0; i < swap.concurrentRequestCount(); i++) {
@@ -82,7 +70,9 @@ final class SwapDriver {
       requests.put(id, group.registerSwap(id, swap.id(), initiators.get(i % initiators.size())));
     }
     List<Integer> faultyIndexes =
-        occurrence.selector().withNextSeed().selectMembers(swap.faultyTargets());
+        swap.isFaulty()
+            ? occurrence.selector().withNextSeed().selectMembers(swap.faultyTargets())
+            : List.of();
     submitRequests(
         occurrence,
         planner.planRequest(swap, occurrence.repetition(), view.size(), faultyIndexes),

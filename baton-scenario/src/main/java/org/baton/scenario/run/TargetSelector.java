@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.scenario.format.Action;
@@ -15,12 +16,16 @@ import org.baton.scenario.format.Scenario;
 import org.baton.scenario.format.Target;
 import org.baton.scenario.workload.Seeds;
 
-/** Resolves an event's targets and partition sides to member indexes. A pure function. */
+/**
+ * Resolves an event's targets and partition sides to member indexes. A pure function, which throws
+ * {@link UnavailableTargetException} if too few members match.
+ */
 final class TargetSelector {
   /** The group at one instant, as lists of member indexes. {@code view} holds only live members. */
   record GroupState(
       List<Integer> view,
       List<Integer> coordinators,
+      List<Integer> archiveMembers,
       List<Integer> removed,
       List<Integer> paused,
       List<Integer> swapInitiators,
@@ -32,24 +37,31 @@ final class TargetSelector {
   private final List<Integer> minority;
   private final int membersPerHost;
   private final long seed;
+  private final IntPredicate isEligible;
+  private final boolean isControlRun;
 
   /**
    * Creates a selector for one occurrence of an event.
    *
    * @param senderRanking the view, from the busiest sender on
    * @param minority the members outside the largest side of the last partition
+   * @param isEligible tells whether the action can apply to a member index
    */
   TargetSelector(
       GroupState state,
       List<Integer> senderRanking,
       List<Integer> minority,
       int membersPerHost,
-      long seed) {
+      long seed,
+      IntPredicate isEligible,
+      boolean isControlRun) {
     this.state = state;
     this.senderRanking = senderRanking;
     this.minority = minority;
     this.membersPerHost = membersPerHost;
     this.seed = seed;
+    this.isEligible = isEligible;
+    this.isControlRun = isControlRun;
   }
 
   /** Returns an upper bound on the number of member indexes, those of joiners included. */
@@ -74,7 +86,23 @@ final class TargetSelector {
 
   /** Returns a selector whose random choices are independent of this one's. */
   TargetSelector withNextSeed() {
-    return new TargetSelector(state, senderRanking, minority, membersPerHost, seed + 1);
+    return deriveSelector(seed + 1, isEligible);
+  }
+
+  private TargetSelector deriveSelector(long newSeed, IntPredicate newEligibility) {
+    return new TargetSelector(
+        state, senderRanking, minority, membersPerHost, newSeed, newEligibility, isControlRun);
+  }
+
+  /** Returns the members that submit concurrent swap requests: the targets, then all others. */
+  List<Integer> selectInitiators(Event.Selection selection) {
+    return Stream.of(
+            selectMembers(selection),
+            listCandidates(Target.Role.RANDOM, false),
+            listCandidates(Target.Role.LEADER, false))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   List<Integer> selectMembers(List<Target> targets) {
@@ -92,28 +120,35 @@ final class TargetSelector {
       if (target == Target.Role.RANDOM) {
         candidates = candidates.filter(index -> !selected.contains(index));
       }
-      selected.addAll(candidates.limit(isPlural(target) ? Long.MAX_VALUE : 1).toList());
+      List<Integer> matches = candidates.limit(getDefaultCount(target)).toList();
+      if (matches.isEmpty() && target != Target.Role.ALL_REMOVED) {
+        throw new UnavailableTargetException("no eligible member matches the target " + target);
+      }
+      if (target == Target.Role.ARCHIVE_MAJORITY) {
+        requireCount(matches, getDefaultCount(target), "archive members");
+      }
+      selected.addAll(matches);
     }
     OptionalInt count = findRequestedCount(selection, state.view().size());
     if (count.isPresent()) {
       selection.targets().forEach(target -> selected.addAll(listCandidates(target, wholeHosts)));
     }
-    Stream<Integer> members = selected.stream();
-    long countLimit = count.orElse(Integer.MAX_VALUE);
-    if (wholeHosts) {
-      // A count is of hosts, and a fraction is of members.
-      members =
-          members
-              .map(this::getHost)
-              .distinct()
-              .limit(
-                  selection.count().isPresent()
-                      ? countLimit
-                      : Math.ceilDiv(countLimit, membersPerHost))
-              .flatMap(host -> listMembersOfHost(host).stream());
-    } else {
-      members = members.limit(countLimit);
+    // A count is of hosts, and a fraction is of members.
+    List<Integer> units =
+        selected.stream().map(index -> wholeHosts ? getHost(index) : index).distinct().toList();
+    if (count.isPresent()) {
+      int unitCount =
+          wholeHosts && selection.count().isEmpty()
+              ? Math.ceilDiv(count.getAsInt(), membersPerHost)
+              : count.getAsInt();
+      requireCount(
+          units, unitCount, (wholeHosts ? "hosts of " : "members of ") + selection.targets());
+      units = units.subList(0, unitCount);
     }
+    Stream<Integer> members =
+        wholeHosts
+            ? units.stream().flatMap(host -> listMembersOfHost(host).stream())
+            : units.stream();
     return members.limit(computeLimit(selection, state.view().size())).toList();
   }
 
@@ -125,8 +160,8 @@ final class TargetSelector {
     List<Integer> free = new ArrayList<>(shuffle(state.view()));
     List<List<Integer>> result = new ArrayList<>();
     for (Action.Side side : sides) {
-      List<Integer> members = new ArrayList<>(selectMembers(side.include()));
-      members.retainAll(free);
+      List<Integer> members =
+          new ArrayList<>(deriveSelector(seed, free::contains).selectMembers(side.include()));
       free.removeAll(members);
       result.add(members);
     }
@@ -152,14 +187,33 @@ final class TargetSelector {
     return result;
   }
 
-  private static boolean isPlural(Target target) {
-    return target == Target.Role.ALL
-        || target == Target.Role.ALL_REMOVED
-        || target == Target.Role.COORDINATORS;
+  private static void requireCount(List<Integer> matches, int count, String description) {
+    if (matches.size() < count) {
+      throw new UnavailableTargetException(
+          "%d %s are required, but only %d are eligible"
+              .formatted(count, description, matches.size()));
+    }
+  }
+
+  /** Returns how many members {@code target} stands for without a count, at most. */
+  private int getDefaultCount(Target target) {
+    return switch (target) {
+      case Target.Role.ALL,
+          Target.Role.ALL_REMOVED,
+          Target.Role.COORDINATORS,
+          Target.Role.ARCHIVE_MEMBERS ->
+          Integer.MAX_VALUE;
+      case Target.Role.ARCHIVE_MAJORITY -> state.archiveMembers().size() / 2 + 1;
+      default -> 1;
+    };
+  }
+
+  private List<Integer> listCandidates(Target target, boolean wholeHosts) {
+    return listMatches(target, wholeHosts).stream().filter(isEligible::test).toList();
   }
 
   /** Returns every member that {@code target} can stand for, the best first. */
-  private List<Integer> listCandidates(Target target, boolean wholeHosts) {
+  private List<Integer> listMatches(Target target, boolean wholeHosts) {
     return switch (target) {
       case Target.Index(int index) -> List.of(index);
       case Target.Role.RANDOM -> listRandomMembers(wholeHosts);
@@ -168,13 +222,15 @@ final class TargetSelector {
       case Target.Role.STATE_DONOR -> state.stateDonors();
       case Target.Role.MINORITY_MEMBER -> shuffle(minority);
       case Target.Role.COORDINATORS -> state.coordinators();
+      case Target.Role.ARCHIVE_MEMBERS, Target.Role.ARCHIVE_MAJORITY ->
+          shuffle(state.archiveMembers());
       case Target.Role.ALL -> shuffle(state.view());
       case Target.Role.ALL_REMOVED -> state.removed();
       // A control run has no swaps, but must lose as many members as the run with them.
       case Target.Role.SWAP_INITIATOR ->
-          state.swapInitiators().isEmpty() ? listRandomMembers(wholeHosts) : state.swapInitiators();
+          isControlRun ? listRandomMembers(wholeHosts) : state.swapInitiators();
       case Target.Role.FIRST_ACTIVATED ->
-          state.swapInitiators().isEmpty() ? listRandomMembers(wholeHosts) : state.activated();
+          isControlRun ? listRandomMembers(wholeHosts) : state.activated();
     };
   }
 
@@ -193,7 +249,7 @@ final class TargetSelector {
 
   private List<Integer> listMembersOfHost(int host) {
     return Stream.concat(state.view().stream(), state.removed().stream())
-        .filter(index -> getHost(index) == host)
+        .filter(index -> getHost(index) == host && isEligible.test(index))
         .toList();
   }
 

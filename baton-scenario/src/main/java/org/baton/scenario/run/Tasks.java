@@ -49,7 +49,11 @@ final class Tasks {
   /** Sleeps until {@code timeNanos}, or throws as soon as a task fails. */
   void superviseUntil(long timeNanos) throws IOException, InterruptedException {
     if (failed.await(timeNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-      throw new IOException("an event could not be carried out: " + failure.get(), failure.get());
+      Exception cause = failure.get();
+      throw new IOException(
+          "an event could not be carried out: "
+              + (cause instanceof IOException ? cause.getMessage() : cause),
+          cause);
     }
   }
 

@@ -33,6 +33,8 @@ final class Timeline {
   // By event index, how far its serialized repetitions have fallen behind their schedule.
   private final Map<Integer, LongSupplier> shifts = new ConcurrentHashMap<>();
 
+  private volatile boolean isControlRun;
+
   Timeline(
       Workload workload,
       Group group,
@@ -53,7 +55,8 @@ final class Timeline {
   /** Starts {@code events}, and returns at the end of the scenario's duration. */
   void runEvents(List<Event> events) throws IOException, InterruptedException {
     tasks.startTask(() -> swaps.sampleResources(0));
-    events.forEach(event -> tasks.startTask(() -> runEvent(event)));
+    isControlRun = !events.equals(workload.scenario().events());
+    events.forEach(event -> startTask(event, () -> runEvent(event)));
     long durationNanos = workload.scenario().duration().toNanos();
     for (long endNanos;
         (endNanos = shiftTime(durationNanos, Integer.MAX_VALUE)) > System.nanoTime(); ) {
@@ -83,9 +86,24 @@ final class Timeline {
     return List.copyOf(firedEvents);
   }
 
+  private void startTask(Event event, Tasks.Task task) {
+    tasks.startTask(
+        () -> {
+          try {
+            task.run();
+          } catch (UnavailableTargetException e) {
+            throw new IOException("events[" + event.index() + "]: " + e.getMessage(), e);
+          }
+        });
+  }
+
   private void runEvent(Event event) throws IOException, InterruptedException {
-    // A trial selection links the code that would otherwise delay the reaction to the trigger.
-    createSelector(event, 0, startNanos).selectMembers(event.selection());
+    try {
+      // A trial selection links the code that would otherwise delay the reaction to the trigger.
+      createSelector(event, 0, startNanos).selectMembers(event.selection());
+    } catch (UnavailableTargetException tooEarly) {
+      // The target needs to exist only when the event fires.
+    }
     long firstNanos = awaitTrigger(event) + event.delay().toNanos();
     firedEvents.add(
         new Event(
@@ -107,7 +125,7 @@ final class Timeline {
       if (!(event.action() instanceof Action.Swap swap)) {
         injector.injectFault(occurrence);
       } else if (!event.repeat().serialize()) {
-        tasks.startTask(() -> swaps.runSwap(occurrence, swap));
+        startTask(event, () -> swaps.runSwap(occurrence, swap));
       } else if (!runSerializedSwap(occurrence, swap, dueNanos)) {
         return;
       }
@@ -170,6 +188,7 @@ final class Timeline {
                       && swap.activatedIndexes.containsAll(group.listLocalView()));
       case LEADER_CHANGED ->
           requests.anyMatch(swap -> group.getLeaderChangeCount() > swap.leaderChangeCountAtRequest);
+      case MEMBERS_REMOVED -> group.getLastRemovalNanos() >= notBeforeNanos;
       case STATE_TRANSFER_STARTED -> group.getLastSnapshotNanos() >= notBeforeNanos;
     };
   }
@@ -189,6 +208,10 @@ final class Timeline {
         workload.rankSenders(view, dueNanos - startNanos),
         injector.getMinority(),
         scenario.membersPerHost(),
-        seed);
+        seed,
+        event.action() instanceof Action.Restart
+            ? index -> !group.isLocal(index) || group.findProcess(index).isPresent()
+            : group::isRunning,
+        isControlRun);
   }
 }

@@ -95,6 +95,19 @@ class ScenarioRunnerTest {
   }
 
   @Test
+  void swapWhoseTargetIsGoneIsAnErrorAndRunsOnNoOtherMember() {
+    String fields =
+        """
+        'tls': false, 'archive_members': 0,
+        'events': [{'at_s': 0, 'action': 'kill', 'target': 2},
+                   {'at_s': 1, 'action': 'swap', 'module': 'total_order', 'target': 2}]""";
+    assertThatThrownBy(() -> runScenario(3, 3, fields))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("events[1]: no eligible member matches the target 2");
+    assertThat(output.toString()).doesNotContain("requests");
+  }
+
+  @Test
   void faultyModulesAreRefusedForTheirOwnReasons() throws Exception {
     String swap =
         """

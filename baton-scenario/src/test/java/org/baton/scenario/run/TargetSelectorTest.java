@@ -1,14 +1,17 @@
 package org.baton.scenario.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.scenario.TestScenarios.parseEvent;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.baton.scenario.format.Action;
 import org.baton.scenario.format.Event;
+import org.baton.scenario.format.Target;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,16 +21,21 @@ class TargetSelectorTest {
   private static final List<Integer> VIEW = IntStream.range(0, 18).boxed().toList();
 
   private static TargetSelector createSelector(long seed) {
+    return createSelector(seed, _ -> true);
+  }
+
+  private static TargetSelector createSelector(long seed, IntPredicate isEligible) {
     var state =
         new TargetSelector.GroupState(
             VIEW,
             List.of(4, 9, 12),
+            List.of(1, 10, 16),
             List.of(18, 19),
             List.of(6),
             List.of(7),
             List.of(8, 2),
             List.of(11));
-    return new TargetSelector(state, VIEW.reversed(), List.of(13), 3, seed);
+    return new TargetSelector(state, VIEW.reversed(), List.of(13), 3, seed, isEligible, false);
   }
 
   private static List<Integer> selectMembers(long seed, String fields) {
@@ -60,6 +68,44 @@ class TargetSelectorTest {
           """)
   void namedTargetsAreResolved(String target, String expected) {
     assertThat(selectMembers(1, "'target': " + target)).hasToString(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          13 | 'minority_member'                    | matches the target minority_member
+          4  | ['random', 'leader']                 | matches the target leader
+          5  | 5                                    | matches the target 5
+          9  | 'coordinators', 'count': 3           | 3 members of [coordinators] are required, but only 2
+          0  | 'random', 'scope': 'host', 'count': 6 | 6 hosts of [random] are required, but only 5
+          """)
+  void targetThatCannotBeSelectedIsAnError(int stoppedIndex, String target, String message) {
+    Event event = parseEvent("'action': 'kill', 'target': " + target);
+    TargetSelector selector = createSelector(1, index -> index != stoppedIndex);
+    assertThatThrownBy(() -> selector.selectInitiators(event.selection()))
+        .isInstanceOf(UnavailableTargetException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void sideCannotIncludeAMemberOutsideTheView() {
+    assertThatThrownBy(() -> selectSides(1, "[{'count': 2, 'include': 18}, {'remainder': true}]"))
+        .hasMessageContaining("matches the target 18");
+  }
+
+  @Test
+  void archiveTargetsSelectAllOrAMajorityOfTheArchiveMembers() {
+    assertThat(selectMembers(1, "'target': 'archive_members'"))
+        .containsExactlyInAnyOrder(1, 10, 16);
+    assertThat(selectMembers(1, "'target': 'archive_majority'")).hasSize(2).isSubsetOf(1, 10, 16);
+    assertThatThrownBy(
+            () ->
+                createSelector(1, index -> index < 10)
+                    .selectMembers(List.of(Target.Role.ARCHIVE_MAJORITY)))
+        .hasMessageContaining("2 archive members are required, but only 1");
   }
 
   @Test
