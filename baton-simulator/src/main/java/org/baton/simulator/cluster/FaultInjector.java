@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.baton.checker.Fault;
 import org.baton.checker.TimeSpan;
@@ -33,9 +34,15 @@ public final class FaultInjector {
   private final List<TimeSpan> severeSpans = new ArrayList<>();
   private final SimulatedNetwork network;
   private final List<Fault> log = new ArrayList<>();
-  private final Set<Runnable> pendingLifts = new LinkedHashSet<>();
+  private final Set<ActiveFault> activeFaults = new LinkedHashSet<>();
   private final Set<String> busyTargets = new HashSet<>();
   private final Map<Fault.Kind, Map<Integer, Integer>> spanDepths = new EnumMap<>(Fault.Kind.class);
+
+  private boolean persistent;
+
+  /** {@code nodes} is empty for a fault of the whole network. */
+  private record ActiveFault(
+      String key, List<Integer> nodes, boolean isSevere, long startNanos, Runnable lift) {}
 
   FaultInjector(Cluster cluster) {
     this.cluster = cluster;
@@ -45,7 +52,7 @@ public final class FaultInjector {
   /** A {@code silent} crash is a power loss; otherwise the member's address refuses connections. */
   public void crash(SimulatedMember member, boolean silent) {
     if (member.isRunning()) {
-      cluster.findDisk(member.getIndex()).ifPresent(disk -> disk.getFiles().cancelInterrupt());
+      cancelPendingCrash(member);
       member.crash(silent);
       count(silent ? "silent_crash" : "crash", member);
       record(Fault.Kind.KILL, List.of(member.getIndex()));
@@ -66,7 +73,10 @@ public final class FaultInjector {
             () ->
                 cluster.schedule(
                     0, () -> crash(cluster.getMembers().get(member.getIndex()), silent)));
-    pendingLifts.add(cluster.getDirectories().getFiles(member)::cancelInterrupt);
+  }
+
+  private void cancelPendingCrash(SimulatedMember member) {
+    cluster.findDisk(member.getIndex()).ifPresent(disk -> disk.getFiles().cancelInterrupt());
   }
 
   /** Starts a new incarnation at the address of a member that has crashed or shut down. */
@@ -182,6 +192,7 @@ public final class FaultInjector {
       log.add(Fault.ofPartition(cluster.getWorld().getNanos(), List.of(inside, outside), oneWay));
       scheduleLift(
           "partition",
+          inside.size() <= outside.size() ? inside : outside,
           duration,
           true,
           () -> {
@@ -272,8 +283,22 @@ public final class FaultInjector {
 
   /** Lifts every fault that has a duration, and cancels the crashes that wait for a disk. */
   public void liftAll() {
-    List.copyOf(pendingLifts).forEach(Runnable::run);
-    pendingLifts.clear();
+    persistent = false;
+    List.copyOf(activeFaults).forEach(this::liftFault);
+    cluster.getMembers().forEach(this::cancelPendingCrash);
+  }
+
+  /**
+   * Lifts the severe faults of the whole network, and keeps the others until {@link #liftAll}.
+   * Returns the nodes that those affect; of a partition, the smaller side.
+   */
+  Set<Integer> persistAll() {
+    persistent = true;
+    List.copyOf(activeFaults).stream()
+        .filter(fault -> fault.isSevere() && fault.nodes().isEmpty())
+        .forEach(this::liftFault);
+    cluster.print(Trace.SIMULATOR, "keeps " + activeFaults.stream().map(ActiveFault::key).toList());
+    return new TreeSet<>(activeFaults.stream().flatMap(fault -> fault.nodes().stream()).toList());
   }
 
   /**
@@ -333,6 +358,7 @@ public final class FaultInjector {
       record(effect.start, updateDepths(effect, affectedNodes, 1));
       scheduleLift(
           key,
+          nodes,
           duration,
           isSevere(effect),
           () -> {
@@ -366,24 +392,28 @@ public final class FaultInjector {
     return IntStream.range(0, cluster.getMembers().size() + MAX_LATER_NODES).boxed().toList();
   }
 
-  private void scheduleLift(String key, Duration duration, boolean isSevere, Runnable action) {
-    long startNanos = cluster.getWorld().getNanos();
-    Runnable lift =
-        new Runnable() {
-          @Override
-          public void run() {
-            if (pendingLifts.remove(this)) {
-              busyTargets.remove(key);
-              if (isSevere) {
-                severeSpans.add(new TimeSpan(startNanos, cluster.getWorld().getNanos()));
-              }
-              cluster.print(Trace.SIMULATOR, "lifts " + key);
-              action.run();
-            }
+  private void scheduleLift(
+      String key, List<Integer> nodes, Duration duration, boolean isSevere, Runnable action) {
+    var fault = new ActiveFault(key, nodes, isSevere, cluster.getWorld().getNanos(), action);
+    activeFaults.add(fault);
+    cluster.schedule(
+        duration.toNanos(),
+        () -> {
+          if (!persistent) {
+            liftFault(fault);
           }
-        };
-    pendingLifts.add(lift);
-    cluster.schedule(duration.toNanos(), lift);
+        });
+  }
+
+  private void liftFault(ActiveFault fault) {
+    if (activeFaults.remove(fault)) {
+      busyTargets.remove(fault.key());
+      if (fault.isSevere()) {
+        severeSpans.add(new TimeSpan(fault.startNanos(), cluster.getWorld().getNanos()));
+      }
+      cluster.print(Trace.SIMULATOR, "lifts " + fault.key());
+      fault.lift().run();
+    }
   }
 
   void count(String name, Object target) {

@@ -31,7 +31,7 @@ public final class ProgressCheck {
   /** Long enough to finish a decided view change, and then to notice a missing majority. */
   private static final Duration MAJORITY_LOSS_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int PROBE_BYTES = 16;
+  static final int PROBE_BYTES = 16;
 
   private final Cluster cluster;
 

@@ -8,11 +8,10 @@ import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
-import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.PersistentFaultCheck;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.NetworkConditions;
-import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
 import org.baton.simulator.platform.World;
 import org.baton.spi.ModuleFactory;
@@ -29,22 +28,31 @@ public final class RandomRun {
    * @param traceOutput receives the lines of the trace, or is null
    */
   public static Outcome run(long seed, int memberCount, @Nullable Consumer<String> traceOutput) {
-    RunSettings settings = RunSettings.draw(seed, memberCount);
+    return run(seed, RunSettings.draw(seed, memberCount), traceOutput);
+  }
+
+  /** Runs {@code settings}, with the delays and the faults that {@code seed} determines. */
+  public static Outcome run(
+      long seed, RunSettings settings, @Nullable Consumer<String> traceOutput) {
     return new Simulation(seed, settings.cluster(), traceOutput)
-        .run(cluster -> runSchedule(cluster, settings, new SwapSchedule(cluster, settings)));
+        .run(
+            cluster -> {
+              if (settings.cluster().archive().isPresent()) {
+                runDiskSchedule(cluster, settings);
+              } else {
+                runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
+                // A permanent pause is not mild.
+                if (settings.profile() != Profile.MILD) {
+                  PersistentFaultCheck.demandProgress(cluster);
+                }
+              }
+            });
   }
 
   /** Runs one seed with an archive. Unless the seed is mild, disks fail and power is lost too. */
   public static Outcome runWithArchive(
       long seed, int memberCount, @Nullable Consumer<String> traceOutput) {
-    RunSettings settings = RunSettings.draw(seed, memberCount);
-    SeededRandom random = new SeededRandom(seed);
-    ClusterSettings.Archive archive =
-        new ClusterSettings.Archive(
-            random.choose(List.of(1, 2, 3, 3, 3, 3, 5)),
-            (long) random.nextLogUniform(1 << 10, 1 << 20));
-    return new Simulation(seed, settings.cluster().withArchive(archive), traceOutput)
-        .run(cluster -> runDiskSchedule(cluster, settings));
+    return run(seed, RunSettings.draw(seed, memberCount).withArchive(seed), traceOutput);
   }
 
   /** Runs the faults of {@code settings}, with most swaps going to or from one module. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.simulator.CountRange;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.NetworkConditions;
@@ -35,8 +36,14 @@ public record RunSettings(
     boolean protectsMajority,
     Duration meanSwapInterval) {
 
-  private static final int MIN_MEMBERS = 3;
-  private static final int MAX_MEMBERS = 30;
+  private static final CountRange SMALL_GROUPS = new CountRange(3, 30);
+
+  /** Only a group of over 40 members has relays for the log, and these keep them after a crash. */
+  private static final CountRange GROUPS_WITH_RELAYS = new CountRange(42, 50);
+
+  /** Such a group is expensive, so only the multiples of this number draw one. */
+  private static final int RELAY_SEED_INTERVAL = 20;
+
   private static final List<FaultKind> MILD_FAULTS =
       List.of(
           FaultKind.CRASH,
@@ -60,10 +67,11 @@ public record RunSettings(
           FaultKind.BROKEN_LINKS,
           FaultKind.MUTE);
 
-  /** {@code requestedMemberCount} is 0 to draw a size from 3 to 30. */
+  /** {@code requestedMemberCount} is 0 to draw the size from the seed. */
   public static RunSettings draw(long seed, int requestedMemberCount) {
     SeededRandom random = new SeededRandom(~seed);
-    int drawnMemberCount = (int) random.nextLogUniform(MIN_MEMBERS, MAX_MEMBERS + 1);
+    int drawnMemberCount =
+        (seed % RELAY_SEED_INTERVAL == 0 ? GROUPS_WITH_RELAYS : SMALL_GROUPS).drawCount(random);
     int memberCount = requestedMemberCount > 0 ? requestedMemberCount : drawnMemberCount;
     Profile profile =
         random.choose(List.of(Profile.MILD, Profile.HARSH, Profile.HARSH, Profile.LEADER_CHURN));
@@ -82,6 +90,37 @@ public record RunSettings(
         random.choose(List.of(0.1, 0.5, isChurn ? 0.5 : 0.9)),
         isMild || random.nextBoolean(0.95),
         Duration.ofNanos(random.nextNanos(300, 5000)));
+  }
+
+  /** Adds an archive whose settings are drawn from {@code seed}. */
+  public RunSettings withArchive(long seed) {
+    SeededRandom random = new SeededRandom(seed);
+    return withCluster(
+        cluster.withArchive(
+            new ClusterSettings.Archive(
+                random.choose(List.of(1, 2, 3, 3, 3, 3, 5)),
+                (long) random.nextLogUniform(1 << 10, 1 << 20))));
+  }
+
+  /** Spreads the initial members over as few hosts as have {@code count} members at most. */
+  public RunSettings withMembersPerHost(int count) {
+    return withCluster(cluster.withHostCount(Math.ceilDiv(cluster.memberCount(), count)));
+  }
+
+  private RunSettings withCluster(ClusterSettings newCluster) {
+    return new RunSettings(
+        profile,
+        newCluster,
+        network,
+        workload,
+        maxTaskDelayNanos,
+        duration,
+        faultKinds,
+        meanFaultInterval,
+        maxFaultMillis,
+        triggerRate,
+        protectsMajority,
+        meanSwapInterval);
   }
 
   private static ClusterSettings drawCluster(SeededRandom random, int memberCount, boolean isMild) {

@@ -1,0 +1,62 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.PersistentFaultCheck;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Violation;
+import org.baton.simulator.platform.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
+
+final class PersistentFaultTest {
+  private static final Duration BRIEF = Duration.ofMillis(1);
+
+  @Test
+  void majorityProgressesWhileTheLeaderStaysPaused() {
+    Outcome outcome =
+        Scripts.assertPasses(
+            5,
+            cluster -> {
+              var leader = Scripts.getLeader(cluster);
+              cluster.getFaults().pause(leader, BRIEF);
+              PersistentFaultCheck.demandProgress(cluster);
+              assertThat(leader.getProcess().isPaused()).isTrue();
+            });
+    assertThat(outcome.totals().get("checks", "progress_during_faults")).isEqualTo(1);
+  }
+
+  @Test
+  void evenSplitNeedsNoProgress() {
+    Outcome outcome =
+        Scripts.assertPasses(
+            4,
+            cluster -> {
+              cluster
+                  .getFaults()
+                  .partition(List.copyOf(cluster.getMembers().subList(0, 2)), false, BRIEF);
+              PersistentFaultCheck.demandProgress(cluster);
+            });
+    assertThat(outcome.totals().get("checks", "progress_during_faults")).isZero();
+  }
+
+  @Test
+  void stallThatEndsWithItsFaultIsAViolation() {
+    SimulatedNetwork.LinkSet allLinks = (_, _) -> true;
+    Outcome outcome =
+        new Simulation(1, ClusterSettings.of(3), null)
+            .run(
+                cluster -> {
+                  cluster.getFaults().pause(Scripts.getLeader(cluster), BRIEF);
+                  cluster.getWorld().getNetwork().block(allLinks);
+                  PersistentFaultCheck.demandProgress(cluster);
+                  cluster.getWorld().getNetwork().unblock(allLinks);
+                });
+    assertThat(outcome.violations())
+        .map(Violation::toString)
+        .anyMatch(text -> text.startsWith("no_deadlock: with faults only on the nodes"));
+  }
+}
