@@ -1,0 +1,227 @@
+package org.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.baton.cli.ReleaseFixtures.copyFixture;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.awaitility.core.ThrowingRunnable;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.MemberStatus;
+import org.baton.api.MessageId;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Resolution;
+import org.baton.api.SendResult;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.transport.security.CredentialGenerator;
+import org.baton.transport.security.Role;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Opens copies of the data directories of release 0.1.0. The members get new addresses. */
+@Timeout(180)
+class ReleaseDataDirectoryTest {
+  private static final String GROUP = "fixture";
+
+  private record Replica(Member member, TranscriptApplication application) {}
+
+  @TempDir Path directory;
+  private final List<Replica> replicas = new ArrayList<>();
+  private Path credentials;
+  private Path fixture;
+
+  @BeforeEach
+  void issueCredentials() throws IOException {
+    credentials = copyFixture("credentials", directory);
+    for (Role role : Role.values()) {
+      CredentialGenerator.issue(credentials, role.toString(), role, GROUP, Duration.ofDays(365));
+    }
+  }
+
+  @AfterEach
+  void closeMembers() {
+    replicas.parallelStream().forEach(replica -> replica.member().close());
+    replicas.clear();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "killed, a b c, 1",
+    "active-jar, a b c, 1",
+    "shut-down, a, 19",
+    "pending-swap, a b c, 1"
+  })
+  void archiveReadPrintsEveryMessage(String name, String members, int firstIndex)
+      throws IOException {
+    fixture = copyFixture(name, directory);
+    List<String> messages = selectMessages(readExpected("transcript.txt"));
+
+    for (String member : members.split(" ", -1)) {
+      assertThat(readArchive(member)).isEqualTo(messages.subList(firstIndex - 1, messages.size()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "killed,       a b c,     COMPLETED, sequencer{}",
+    "active-jar,   a b c,     COMPLETED, chain{chain_length=2}",
+    "shut-down,    a b c,     COMPLETED, sequencer{}",
+    "pending-swap, a b c d e, ABORTED,   sequencer{}"
+  })
+  void groupRestartsAndContinues(
+      String name, String members, SwapRecord.State lastSwapState, String rollbackModule)
+      throws IOException {
+    fixture = copyFixture(name, directory);
+    List<String> transcript = readExpected("transcript.txt");
+    List<String> finishedSwaps =
+        readExpected("history.txt").stream().filter(it -> !it.contains("PREPARING")).toList();
+
+    startMembers(members);
+    assertRestored(transcript, readExpected("modules.txt"));
+    assertThat(getStatus().swaps())
+        .map(TranscriptApplication::describeSwap)
+        .containsSequence(finishedSwaps);
+    assertThat(getStatus().swaps().getLast().state()).isEqualTo(lastSwapState);
+    assertLastMessageResolves(transcript);
+    sendMessage();
+
+    startMembers("joiner");
+    sendMessage();
+    var operator = Credentials.inDirectory(credentials, "operator");
+    SwapRecord rollback = getMember().swap(operator.sign(GROUP, SwapRequest.rollback())).join();
+    assertThat(rollback.state()).as(rollback.reason()).isEqualTo(SwapRecord.State.COMPLETED);
+    ModuleSpec restored = rollback.modules().getFirst();
+    assertThat(restored.name() + restored.parameters()).isEqualTo(rollbackModule);
+    waitUntilAsserted(() -> assertThat(getStatus().modules()).contains(restored));
+    sendMessage();
+
+    List<String> continued = replicas.getLast().application().getLines();
+    List<String> modules = TranscriptApplication.describeModules(getStatus().modules());
+    closeMembers();
+    startMembers(members + " joiner");
+    assertRestored(continued, modules);
+    List<String> messages = sendMessage();
+    String archiveMember = getStatus().archive().members().getFirst().name();
+    waitUntilAsserted(
+        () -> {
+          List<String> archived = readArchive(archiveMember);
+          assertThat(archived).endsWith(messages.getLast());
+          assertThat(messages).containsSequence(archived);
+        });
+  }
+
+  private void assertRestored(List<String> transcript, List<String> modules) {
+    for (Replica replica : replicas) {
+      List<String> lines = replica.application().getLines();
+      assertThat(lines).startsWith(transcript.toArray(String[]::new));
+      assertThat(selectMessages(lines)).isEqualTo(selectMessages(transcript));
+      MemberStatus status = replica.member().getStatus();
+      assertThat(TranscriptApplication.describeModules(status.modules())).isEqualTo(modules);
+      assertThat(status.archive().restart().orElseThrow().forced()).isFalse();
+    }
+  }
+
+  private void assertLastMessageResolves(List<String> transcript) {
+    String[] words = selectMessages(transcript).getLast().split(" ", -1);
+    long senderId = Long.parseUnsignedLong(words[2], 16);
+    long sequence = Long.parseLong(words[3]);
+    assertThat(getMember().resolve(new MessageId(senderId, sequence)))
+        .isEqualTo(Resolution.DELIVERED);
+    assertThat(getMember().resolve(new MessageId(senderId, sequence + 1)))
+        .isEqualTo(Resolution.NEVER_DELIVERED);
+  }
+
+  /** Returns all messages, once every member has delivered the new one. */
+  private List<String> sendMessage() {
+    var expected = new ArrayList<>(selectMessages(replicas.getLast().application().getLines()));
+    ByteBuffer payload = ByteBuffer.allocate(2000);
+    SendResult result = getMember().multicast(payload.duplicate()).join();
+    assertThat(result).isInstanceOf(SendResult.Accepted.class);
+    MessageId id = ((SendResult.Accepted) result).id();
+    expected.add(
+        TranscriptApplication.describeMessage(
+            expected.size() + 1, id.senderId(), id.sequence(), payload));
+    for (Replica replica : replicas) {
+      waitUntilAsserted(
+          () -> assertThat(selectMessages(replica.application().getLines())).isEqualTo(expected));
+    }
+    return expected;
+  }
+
+  private void startMembers(String names) {
+    for (String name : names.split(" ", -1)) {
+      MemberConfig config =
+          MemberConfig.builder(GROUP, "127.0.0.1:0")
+              .name(name)
+              .host("host-" + name)
+              .dataDirectory(fixture.resolve(name))
+              .credentials(Credentials.inDirectory(credentials, "member"))
+              .seeds(replicas.stream().map(it -> it.member().getSelf().address()).toList())
+              .build();
+      var application = new TranscriptApplication();
+      replicas.add(new Replica(Baton.join(config, application), application));
+    }
+    for (Replica replica : replicas) {
+      assertThat(replica.member().whenJoined())
+          .as(() -> replica.member().getStatus().toString())
+          .succeedsWithin(Duration.ofMinutes(1));
+      waitUntilAsserted(
+          () -> assertThat(replica.member().getStatus().view().members()).hasSameSizeAs(replicas));
+    }
+  }
+
+  private List<String> readArchive(String member) {
+    var command = List.of("archive", "read", "--json", fixture.resolve(member).toString());
+    String output = CommandResult.execute(command).assertExitCode(0).output();
+    return output.lines().map(ReleaseDataDirectoryTest::describeJsonMessage).toList();
+  }
+
+  private static String describeJsonMessage(String line) {
+    JsonNode message = JsonMapper.shared().readTree(line);
+    return TranscriptApplication.describeMessage(
+        message.get("index").asLong(),
+        Long.parseLong(message.at("/sender/id").asString()),
+        message.get("sequence").asLong(),
+        ByteBuffer.wrap(Base64.getDecoder().decode(message.get("payload").asString())));
+  }
+
+  private List<String> readExpected(String fileName) throws IOException {
+    return Files.readAllLines(fixture.resolve(fileName));
+  }
+
+  private Member getMember() {
+    return replicas.getLast().member();
+  }
+
+  private MemberStatus getStatus() {
+    return getMember().getStatus();
+  }
+
+  private static List<String> selectMessages(List<String> transcript) {
+    return transcript.stream().filter(line -> line.startsWith("message ")).toList();
+  }
+
+  private static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .untilAsserted(assertion);
+  }
+}
