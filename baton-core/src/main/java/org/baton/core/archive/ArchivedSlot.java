@@ -1,8 +1,5 @@
 package org.baton.core.archive;
 
-import static java.util.Objects.requireNonNull;
-
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -10,12 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -31,13 +26,11 @@ import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 import org.baton.core.state.GroupState;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
-import org.baton.spi.service.BlockId;
 
 /**
  * An entry of an archive: what the application received for one slot.
  *
- * <p>Its encoding is the length of the header (4 bytes), the header, and each block that has one of
- * its runs.
+ * <p>Its encoding refers to the blocks of {@link #listBlocks} by index. They are stored separately.
  *
  * @param state the state after the slot, if a restart depends on the change
  */
@@ -62,7 +55,6 @@ public record ArchivedSlot(
   private record Header(
       List<Event> eventsBefore,
       List<Peer> senders,
-      List<Integer> blockSizes,
       List<RunReference> runs,
       List<Event> eventsAfter,
       Optional<GroupState> state) {}
@@ -77,58 +69,45 @@ public record ArchivedSlot(
 
   public static ArchivedSlot decode(ArchiveReader.Entry entry) throws IOException {
     try {
-      return decode(entry.payload());
-    } catch (MalformedMessageException e) {
+      return entry.formatVersion() == 2
+          ? V2Migration.decodeSlot(entry.payload())
+          : decode(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry.payload())), entry.blocks());
+    } catch (MalformedMessageException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new IOException("the entry of " + entry.position() + " has an unknown format", e);
     }
   }
 
-  public static ArchivedSlot decode(ByteBuffer bytes) {
+  /** Reverses {@link #encode}. Does not consume {@code blockBytes}. */
+  public static ArchivedSlot decode(byte[] bytes, List<ByteBuffer> blockBytes) {
+    Header header = CODEC.decode(bytes);
+    List<Block> blocks = blockBytes.stream().map(it -> Block.parseCopy(it.duplicate())).toList();
+    List<DeliveredRun> runs = new ArrayList<>();
     try {
-      ByteBuf input = Unpooled.wrappedBuffer(bytes);
-      Header header = CODEC.decode(ByteBufUtil.getBytes(input.readSlice(input.readInt())));
-      List<Block> blocks = new ArrayList<>();
-      for (int size : header.blockSizes()) {
-        blocks.add(Block.parseCopy(input.readSlice(size).nioBuffer()));
-      }
-      List<DeliveredRun> runs = new ArrayList<>();
       for (RunReference run : header.runs()) {
         Block block = blocks.get(run.blockIndex());
         int runIndex = Objects.checkIndex(run.runIndex(), block.getRunCount());
         runs.add(new DeliveredRun(header.senders().get(run.senderIndex()), block, runIndex));
       }
-      return new ArchivedSlot(header.eventsBefore(), runs, header.eventsAfter(), header.state());
-    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-      throw new MalformedMessageException("a slot has an invalid size or index", e);
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedMessageException("a slot refers to a missing sender, block or run", e);
     }
+    return new ArchivedSlot(header.eventsBefore(), runs, header.eventsAfter(), header.state());
   }
 
-  /** {@code blocks} are those of {@link #listBlocks}, with any compression. They are not copied. */
-  public ByteBuffer[] encode(List<Block> blocks) {
-    Map<BlockId, Integer> blockIndexes = new HashMap<>();
-    List<Integer> blockSizes = new ArrayList<>();
-    for (Block block : blocks) {
-      blockIndexes.put(block.getId(), blockSizes.size());
-      blockSizes.add(block.getByteCount());
-    }
+  /** Encodes everything but the blocks. */
+  public byte[] encode() {
+    Map<Block, Integer> blockIndexes = new HashMap<>();
     Map<Peer, Integer> senderIndexes = new LinkedHashMap<>();
     List<RunReference> references = new ArrayList<>(runs.size());
     for (DeliveredRun run : runs) {
       references.add(
           new RunReference(
               senderIndexes.computeIfAbsent(run.sender(), _ -> senderIndexes.size()),
-              requireNonNull(blockIndexes.get(run.block().getId())),
+              blockIndexes.computeIfAbsent(run.block(), _ -> blockIndexes.size()),
               run.runIndex()));
     }
     List<Peer> senders = List.copyOf(senderIndexes.keySet());
-    byte[] header =
-        CODEC.encode(new Header(eventsBefore, senders, blockSizes, references, eventsAfter, state));
-
-    List<ByteBuffer> parts = new ArrayList<>();
-    parts.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, header.length));
-    parts.add(ByteBuffer.wrap(header));
-    blocks.forEach(block -> parts.add(block.sliceBytes()));
-    return parts.toArray(ByteBuffer[]::new);
+    return CODEC.encode(new Header(eventsBefore, senders, references, eventsAfter, state));
   }
 
   boolean isEmpty() {
@@ -139,10 +118,16 @@ public record ArchivedSlot(
     return runs.stream().mapToLong(run -> run.block().getMessageCount(run.runIndex())).sum();
   }
 
+  /** Returns the blocks in the order of their first runs. */
   public List<Block> listBlocks() {
-    Set<Block> blocks = new LinkedHashSet<>();
-    runs.forEach(run -> blocks.add(run.block()));
-    return List.copyOf(blocks);
+    return List.copyOf(countRunsByBlock().keySet());
+  }
+
+  /** Returns how many runs each block contributes, in the order of {@link #listBlocks}. */
+  Map<Block, Integer> countRunsByBlock() {
+    Map<Block, Integer> runCounts = new LinkedHashMap<>();
+    runs.forEach(run -> runCounts.merge(run.block(), 1, Integer::sum));
+    return runCounts;
   }
 
   /** Repeats the callbacks. The first message has the index {@code previousIndex + 1}. */

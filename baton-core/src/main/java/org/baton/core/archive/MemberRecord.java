@@ -8,27 +8,23 @@ import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.system.VersionedCodec;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
 
 /**
  * What a data directory knows apart from its archive.
  *
- * @param formatVersion the layout of this record and of the archive's entries and snapshots
  * @param hasState whether the group's applications have state
  * @param memberIds the members that have used this directory, oldest first
  * @param promise the highest restart to which the earlier ones of them have agreed
  */
 public record MemberRecord(
-    int formatVersion,
-    String group,
-    boolean hasState,
-    List<Long> memberIds,
-    Ballot promise,
-    ViewRecord view) {
-  private static final int FORMAT_VERSION = 3;
+    String group, boolean hasState, List<Long> memberIds, Ballot promise, ViewRecord view) {
+  private static final byte FORMAT_VERSION = 4;
   private static final String FILE_NAME = "view";
-  private static final Codec<MemberRecord> CODEC = Codec.of(MemberRecord.class);
+  private static final VersionedCodec<MemberRecord> CODEC =
+      new VersionedCodec<>("member record", FORMAT_VERSION, Codec.of(MemberRecord.class));
 
   /** An identity that no view lists is kept this long, in case a restart inherits an older view. */
   private static final int RECENT_ID_COUNT = 8;
@@ -37,23 +33,22 @@ public record MemberRecord(
   public record Ballot(long generation, long founderId) {}
 
   static MemberRecord create(String group, boolean hasState, long memberId, ViewRecord view) {
-    return new MemberRecord(
-        FORMAT_VERSION, group, hasState, List.of(memberId), new Ballot(0, 0), view);
+    return new MemberRecord(group, hasState, List.of(memberId), new Ballot(0, 0), view);
   }
 
   public static Optional<MemberRecord> read(Disk disk) throws IOException {
-    Optional<MemberRecord> record;
+    Optional<byte[]> content = RecordFiles.read(disk, FILE_NAME);
     try {
-      record = RecordFiles.read(disk, FILE_NAME).map(CODEC::decode);
+      return content.map(MemberRecord::decode);
     } catch (MalformedMessageException e) {
-      throw new IOException(
-          "the file '" + FILE_NAME + "' does not have format " + FORMAT_VERSION, e);
+      throw new IOException("the file '" + FILE_NAME + "' is unreadable: " + e.getMessage(), e);
     }
-    if (record.isPresent() && record.get().formatVersion() != FORMAT_VERSION) {
-      throw new IOException(
-          "its format " + record.get().formatVersion() + " is not " + FORMAT_VERSION);
-    }
-    return record;
+  }
+
+  private static MemberRecord decode(byte[] content) {
+    return V2Migration.isMemberRecord(content)
+        ? V2Migration.decodeMemberRecord(content)
+        : CODEC.decode(content);
   }
 
   MemberRecord write(Disk disk) throws IOException {
@@ -67,7 +62,7 @@ public record MemberRecord(
   }
 
   MemberRecord withPromise(Ballot ballot) {
-    return new MemberRecord(formatVersion, group, hasState, memberIds, ballot, view);
+    return new MemberRecord(group, hasState, memberIds, ballot, view);
   }
 
   MemberRecord withView(long memberId, ViewRecord next) {
@@ -80,6 +75,6 @@ public record MemberRecord(
       listedIds.addAll(DurableView.listIds(next.listArchiveMembers()));
       ids.subList(0, ids.size() - RECENT_ID_COUNT).retainAll(listedIds);
     }
-    return new MemberRecord(formatVersion, group, hasState, List.copyOf(ids), promise, next);
+    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next);
   }
 }

@@ -17,13 +17,22 @@ import org.baton.spi.codec.Codec;
 public record SnapshotHeader(GroupState state, Map<Long, Long> senderSequences) {
   private static final Codec<SnapshotHeader> CODEC = Codec.of(SnapshotHeader.class);
 
+  /** Precedes the length. Format 2 starts with the length, which is never negative. */
+  private static final int FORMAT_MARKER = -3;
+
   void writeTo(OutputStream output) throws IOException {
     byte[] bytes = CODEC.encode(this);
-    new DataOutputStream(output).writeInt(bytes.length);
-    output.write(bytes);
+    DataOutputStream data = new DataOutputStream(output);
+    data.writeInt(FORMAT_MARKER);
+    data.writeInt(bytes.length);
+    data.write(bytes);
   }
 
   public static SnapshotHeader readFrom(InputStream input) throws IOException {
-    return CODEC.decode(input.readNBytes(new DataInputStream(input).readInt()));
+    DataInputStream data = new DataInputStream(input);
+    int markerOrLength = data.readInt();
+    return markerOrLength == FORMAT_MARKER
+        ? CODEC.decode(data.readNBytes(data.readInt()))
+        : V2Migration.decodeSnapshotHeader(data.readNBytes(markerOrLength));
   }
 }

@@ -39,6 +39,13 @@ public final class Block {
   private static final Compression[] COMPRESSIONS = Compression.values();
   private static final ByteBufAllocator HEAP_ALLOCATOR = new UnpooledByteBufAllocator(false);
 
+  /** One entry of the run table. */
+  public record RunHeader(long senderId, long firstSequence, int messageCount, int byteCount) {
+    private void writeTo(ByteBuf bytes) {
+      bytes.writeLong(senderId).writeLong(firstSequence).writeInt(messageCount).writeInt(byteCount);
+    }
+  }
+
   private final BlockId id;
   private final ByteBuf bytes;
   private final ByteBuffer view;
@@ -76,8 +83,8 @@ public final class Block {
   static Block wrap(long senderId, SealedRun run, ByteBufAllocator allocator) {
     int contentBytes = RUN_HEADER_BYTES + run.getByteCount();
     ByteBuf bytes = writeHeader(new BlockId(senderId, 0), 1, contentBytes, allocator);
-    bytes.writeLong(senderId).writeLong(run.getFirstSequence());
-    bytes.writeInt(run.getMessageCount()).writeInt(run.getByteCount());
+    new RunHeader(senderId, run.getFirstSequence(), run.getMessageCount(), run.getByteCount())
+        .writeTo(bytes);
     return seal(bytes.writeBytes(run.getMessages()));
   }
 
@@ -97,6 +104,15 @@ public final class Block {
       part.copyRange(part.getMessagesOffset(), part.getByteCount(), bytes);
     }
     return seal(bytes);
+  }
+
+  /** Creates a block on the heap from {@code messages}, which have {@code compression} already. */
+  public static Block assemble(
+      BlockId id, List<RunHeader> runs, Compression compression, ByteBuffer messages) {
+    int contentBytes = runs.size() * RUN_HEADER_BYTES + messages.remaining();
+    ByteBuf bytes = writeHeader(id, runs.size(), contentBytes, HEAP_ALLOCATOR);
+    runs.forEach(run -> run.writeTo(bytes));
+    return seal(bytes.setInt(COMPRESSION_OFFSET, compression.ordinal()).writeBytes(messages));
   }
 
   /** Reads a block's id without verifying the block. */

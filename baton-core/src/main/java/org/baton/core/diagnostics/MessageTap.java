@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.core.archive.ArchivedSlot;
 import org.baton.core.block.Block;
@@ -25,16 +24,18 @@ public final class MessageTap implements AutoCloseable {
    * The messages after {@code previousIndex}, up to {@code lastIndex}.
    *
    * @param slot an encoded {@link ArchivedSlot}, or empty if the messages were skipped
+   * @param blocks the blocks of {@code slot}
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Batch(long previousIndex, long lastIndex, byte[] slot) {
+  public record Batch(long previousIndex, long lastIndex, byte[] slot, List<byte[]> blocks) {
     public boolean isSkipped() {
       return slot.length == 0;
     }
 
     public void replayTo(Application application) {
       if (!isSkipped()) {
-        ArchivedSlot.decode(ByteBuffer.wrap(slot)).replayTo(application, previousIndex);
+        ArchivedSlot.decode(slot, blocks.stream().map(ByteBuffer::wrap).toList())
+            .replayTo(application, previousIndex);
       }
     }
   }
@@ -59,17 +60,18 @@ public final class MessageTap implements AutoCloseable {
           batches.getLast().isSkipped()
               ? batches.removeLast().previousIndex()
               : batches.getLast().lastIndex();
-      batches.add(new Batch(previousIndex, lastIndex, new byte[0]));
+      batches.add(new Batch(previousIndex, lastIndex, new byte[0], List.of()));
     }
   }
 
   private void addBatch(List<DeliveredRun> runs, long lastIndex) {
     var slot = new ArchivedSlot(List.of(), runs, List.of(), Optional.empty());
     List<Block> blocks = slot.listBlocks();
-    var bytes = Unpooled.buffer();
-    Stream.of(slot.encode(blocks)).forEach(bytes::writeBytes);
-    batches.add(
-        new Batch(lastIndex - slot.countMessages(), lastIndex, ByteBufUtil.getBytes(bytes)));
+    List<byte[]> copies =
+        blocks.stream()
+            .map(block -> ByteBufUtil.getBytes(Unpooled.wrappedBuffer(block.sliceBytes())))
+            .toList();
+    batches.add(new Batch(lastIndex - slot.countMessages(), lastIndex, slot.encode(), copies));
     bufferedBytes += blocks.stream().mapToLong(Block::getUncompressedByteCount).sum();
   }
 

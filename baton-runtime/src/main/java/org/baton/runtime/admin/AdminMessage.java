@@ -1,9 +1,7 @@
 package org.baton.runtime.admin;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
@@ -13,6 +11,7 @@ import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.diagnostics.MessageTap;
+import org.baton.core.system.VersionedCodec;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
@@ -22,7 +21,9 @@ import org.baton.transport.AdminConnection;
  * carries one request and its replies.
  */
 sealed interface AdminMessage {
-  byte VERSION = 2;
+  byte VERSION = 3;
+  VersionedCodec<AdminMessage> CODEC =
+      new VersionedCodec<>("admin protocol", VERSION, Codec.of(AdminMessage.class));
 
   /** Answered by periodic {@link Heartbeat}, and then {@link Status}. */
   record GetStatus() implements AdminMessage {}
@@ -100,8 +101,7 @@ sealed interface AdminMessage {
   record Failure(String reason) implements AdminMessage {}
 
   default void sendTo(AdminConnection connection) throws IOException {
-    byte[] body = Codec.of(AdminMessage.class).encode(this);
-    connection.send(ByteBuffer.allocate(1 + body.length).put(VERSION).put(body).array());
+    connection.send(CODEC.encode(this));
   }
 
   /**
@@ -110,12 +110,6 @@ sealed interface AdminMessage {
    * @throws MalformedMessageException if it has another version or an invalid encoding
    */
   static AdminMessage receiveFrom(AdminConnection connection, Duration timeout) throws IOException {
-    byte[] bytes = connection.receive(timeout);
-    if (bytes.length == 0 || bytes[0] != VERSION) {
-      throw new MalformedMessageException(
-          "admin protocol version %s is not supported; expected %d"
-              .formatted(bytes.length == 0 ? "none" : bytes[0], VERSION));
-    }
-    return Codec.of(AdminMessage.class).decode(Arrays.copyOfRange(bytes, 1, bytes.length));
+    return CODEC.decode(connection.receive(timeout));
   }
 }

@@ -3,10 +3,12 @@ package org.baton.runtime.loader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
@@ -22,6 +24,7 @@ record JarContents(Map<String, byte[]> files, Manifest manifest) {
   static final int MAX_EXPANDED_BYTES = 128 << 20;
   static final int MAX_ENTRY_COUNT = 20_000;
 
+  private static final int MIN_SPI_VERSION = 1;
   private static final String SPI_VERSION_ATTRIBUTE = "Baton-SPI-Version";
 
   /** The signature of the record that ends a ZIP file, and its largest distance from the end. */
@@ -47,10 +50,14 @@ record JarContents(Map<String, byte[]> files, Manifest manifest) {
           "the jar's manifest lacks the attribute '%s: %d'"
               .formatted(SPI_VERSION_ATTRIBUTE, ModuleFactory.SPI_VERSION));
     }
-    if (!version.strip().equals(Integer.toString(ModuleFactory.SPI_VERSION))) {
+    List<String> supportedVersions =
+        IntStream.rangeClosed(MIN_SPI_VERSION, ModuleFactory.SPI_VERSION)
+            .mapToObj(Integer::toString)
+            .toList();
+    if (!supportedVersions.contains(version.strip())) {
       throw new Refused(
-          "the jar's %s is '%s'; this version of Baton supports %d"
-              .formatted(SPI_VERSION_ATTRIBUTE, version, ModuleFactory.SPI_VERSION));
+          "the jar's %s is '%s'; this version of Baton supports %s"
+              .formatted(SPI_VERSION_ATTRIBUTE, version, String.join(", ", supportedVersions)));
     }
   }
 

@@ -9,34 +9,16 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
-import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader.Refused;
-import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.security.LoadedCredentials;
 import org.baton.transport.security.Role;
 
-/** Creates and verifies {@link SwapRequest#authorization()}: a version, a dot, and Base64 data. */
+/** Creates and verifies {@link SwapRequest#authorization()}. */
 final class RequestSignature {
-  private static final String VERSION_PREFIX = "1.";
-
-  /** Keeps a signature that the same key made for another purpose from being valid here. */
-  private static final String PURPOSE = "Baton swap request, version 1";
-
-  private record Statement(
-      String purpose,
-      String group,
-      String id,
-      SwapRequest.Mode mode,
-      List<ModuleSpec> modules,
-      long expiryMillis) {}
-
-  private record Authorization(long expiryMillis, byte[] certificateChain, byte[] signature) {}
-
   private RequestSignature() {}
 
   static String sign(SwapRequest request, LoadedCredentials operator, String group, Instant expiry)
@@ -47,10 +29,8 @@ final class RequestSignature {
             .getEncoded();
     Signature signature = Signature.getInstance(operator.signatureAlgorithm());
     signature.initSign(operator.privateKey());
-    addSignedData(signature, request, group, expiry.toEpochMilli(), chain);
-    var authorization = new Authorization(expiry.toEpochMilli(), chain, signature.sign());
-    return VERSION_PREFIX
-        + Base64.getEncoder().encodeToString(Codec.of(Authorization.class).encode(authorization));
+    signature.update(Authorization.encodeSignedData(request, group, expiry.toEpochMilli(), chain));
+    return new Authorization(expiry.toEpochMilli(), chain, signature.sign()).toText();
   }
 
   /** Returns the name of the operator of {@code group} who signed {@code request}. */
@@ -62,7 +42,7 @@ final class RequestSignature {
       SwapRequest request, LoadedCredentials trust, String group, boolean checksExpiry)
       throws Refused {
     try {
-      Authorization authorization = decodeAuthorization(request.authorization());
+      Authorization authorization = Authorization.parse(request.authorization());
       List<X509Certificate> chain = decodeChain(authorization.certificateChain());
       Instant now = Instant.now();
       trust.verifyChain(chain, Role.OPERATOR, group, checksExpiry ? now : getValidityStart(chain));
@@ -70,12 +50,9 @@ final class RequestSignature {
       PublicKey key = chain.getFirst().getPublicKey();
       Signature signature = Signature.getInstance(LoadedCredentials.getSignatureAlgorithm(key));
       signature.initVerify(key);
-      addSignedData(
-          signature,
-          request,
-          group,
-          authorization.expiryMillis(),
-          authorization.certificateChain());
+      signature.update(
+          Authorization.encodeSignedData(
+              request, group, authorization.expiryMillis(), authorization.certificateChain()));
       if (!signature.verify(authorization.signature())) {
         throw new Refused("the request was altered after signing, or signed for another group");
       }
@@ -124,26 +101,5 @@ final class RequestSignature {
     CertPath path =
         CertificateFactory.getInstance("X.509").generateCertPath(new ByteArrayInputStream(encoded));
     return path.getCertificates().stream().map(X509Certificate.class::cast).toList();
-  }
-
-  private static Authorization decodeAuthorization(String text) throws Refused {
-    if (text.isEmpty()) {
-      throw new Refused("the request is not signed by an operator; see Credentials.sign");
-    }
-    if (!text.startsWith(VERSION_PREFIX)) {
-      throw new Refused("the request's authorization has an unsupported format version");
-    }
-    return Codec.of(Authorization.class)
-        .decode(Base64.getDecoder().decode(text.substring(VERSION_PREFIX.length())));
-  }
-
-  private static void addSignedData(
-      Signature signature, SwapRequest request, String group, long expiryMillis, byte[] chain)
-      throws GeneralSecurityException {
-    var statement =
-        new Statement(
-            PURPOSE, group, request.id(), request.mode(), request.modules(), expiryMillis);
-    signature.update(Codec.of(Statement.class).encode(statement));
-    signature.update(chain);
   }
 }

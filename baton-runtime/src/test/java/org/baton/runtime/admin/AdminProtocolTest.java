@@ -127,8 +127,8 @@ class AdminProtocolTest {
 
     assertThat(sendBytes(server, new byte[] {9, 0}))
         .isEqualTo(
-            new AdminMessage.Failure("admin protocol version 9 is not supported; expected 2"));
-    assertThat(sendBytes(server, new byte[] {2, 0}))
+            new AdminMessage.Failure("admin protocol version 9 is not supported; expected 3"));
+    assertThat(sendBytes(server, new byte[] {3, 0}))
         .isEqualTo(new AdminMessage.Failure("tag 0 is no AdminMessage"));
   }
 

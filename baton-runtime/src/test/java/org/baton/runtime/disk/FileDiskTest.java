@@ -9,6 +9,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -17,8 +18,10 @@ import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.archive.storage.ArchiveWriter;
+import org.baton.core.archive.storage.EntryBlock;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
+import org.baton.spi.service.BlockId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,24 +50,28 @@ class FileDiskTest {
     byte[] payload = new byte[300_000];
     new Random(1).nextBytes(payload);
     // More buffers than one writev call takes.
-    ByteBuffer[] parts =
+    List<ByteBuffer> parts =
         IntStream.range(0, 3000)
             .mapToObj(index -> ByteBuffer.wrap(payload, index * 100, 100))
-            .toArray(ByteBuffer[]::new);
+            .toList();
+    List<EntryBlock> blocks =
+        IntStream.range(0, parts.size())
+            .mapToObj(index -> new EntryBlock(new BlockId(1, index), 2, 1, () -> parts.get(index)))
+            .toList();
     Path nested = directory.resolve("missing/data");
 
     try (FileDisk disk = FileDisk.open(nested);
         ArchiveWriter writer = new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN, 1)) {
-      writer.append(new ArchivePosition(1, 5), parts);
-      writer.append(new ArchivePosition(2, 9), parts);
+      writer.append(new ArchivePosition(1, 5), blocks, ByteBuffer.allocate(0));
+      writer.append(new ArchivePosition(2, 9), blocks, ByteBuffer.allocate(0));
       writer.sync();
       RecordFiles.write(disk, "view", new byte[] {1});
       RecordFiles.write(disk, "view", payload);
 
       FileDisk readOnly = FileDisk.openReadOnly(nested);
       try (ArchiveReader reader = new Archive(readOnly, "g1").readFromIndex(1)) {
-        assertThat(reader.readNext().payload()).isEqualTo(ByteBuffer.wrap(payload));
-        assertThat(reader.readNext().payload()).isEqualTo(ByteBuffer.wrap(payload));
+        assertThat(reader.readNext().blocks()).isEqualTo(parts);
+        assertThat(reader.readNext().blocks()).isEqualTo(parts);
         assertThat(reader.readNext()).isNull();
       }
       assertThat(RecordFiles.read(readOnly, "view")).contains(payload);

@@ -40,6 +40,16 @@ class ArchiveCorruptionTest {
   }
 
   @Test
+  void changeToAnotherSupportedVersionIsReported() throws IOException {
+    for (String name : original.disk.listFiles()) {
+      var fixture = new ArchiveFixture(original.disk.copy());
+      fixture.disk.setContent(
+          name, ByteBuffer.wrap(fixture.disk.getContent(name)).putInt(4, 2).array());
+      assertThat(fixture.recoverArchive().damage().orElse("")).contains(name);
+    }
+  }
+
+  @Test
   void everyMissingFileIsReported() throws IOException {
     for (String name : original.disk.listFiles()) {
       var fixture = new ArchiveFixture(original.disk.copy());
@@ -116,7 +126,10 @@ class ArchiveCorruptionTest {
     var fixture = new ArchiveFixture(new SimulatedDisk());
     String name = original.disk.listFiles().getFirst();
     try (ArchiveWriter writer = fixture.startArchive()) {
-      writer.append(ArchiveFixture.getPosition(1), ByteBuffer.wrap(original.disk.getContent(name)));
+      writer.append(
+          ArchiveFixture.getPosition(1),
+          List.of(),
+          ByteBuffer.wrap(original.disk.getContent(name)));
     }
     byte[] content = fixture.disk.getContent(name);
     fixture.disk.setContent(name, Arrays.copyOf(content, content.length - 1));
@@ -140,7 +153,7 @@ class ArchiveCorruptionTest {
       }
     }
     assertThatThrownBy(() -> RecordFiles.read(copyWithFlippedByte("view", 7).disk, "view"))
-        .hasMessage("view: it has format version 0, and this release reads version 2");
+        .hasMessage("view: it has format version 1, and this release reads versions 2 to 3");
   }
 
   private String findNewestSnapshot() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Random;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -12,6 +13,8 @@ import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.archive.storage.ArchiveState;
 import org.baton.core.archive.storage.ArchiveWriter;
 import org.baton.core.archive.storage.AtomicOutputStream;
+import org.baton.core.archive.storage.EntryBlock;
+import org.baton.spi.service.BlockId;
 
 /** An archive on a simulated disk, whose entries and snapshots are functions of their slot. */
 final class ArchiveFixture {
@@ -57,9 +60,13 @@ final class ArchiveFixture {
   }
 
   static void appendSlot(ArchiveWriter writer, long slot) throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(createContent(slot));
-    int half = content.limit() / 2;
-    writer.append(getPosition(slot), content.slice(0, half), content.position(half));
+    var block = new EntryBlock(new BlockId(1, slot / 3), 3, 1, () -> createBlock(slot));
+    writer.append(getPosition(slot), List.of(block), ByteBuffer.wrap(createContent(slot)));
+  }
+
+  /** Three consecutive slots share one block. */
+  private static ByteBuffer createBlock(long slot) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(0, ~(slot / 3));
   }
 
   void writeSnapshot(long slot) throws IOException {
@@ -94,6 +101,10 @@ final class ArchiveFixture {
 
   static ArchiveReader.Entry createEntry(long slot) {
     return new ArchiveReader.Entry(
-        getPosition(slot - 1), getPosition(slot), ByteBuffer.wrap(createContent(slot)));
+        getPosition(slot - 1),
+        getPosition(slot),
+        3,
+        List.of(createBlock(slot)),
+        ByteBuffer.wrap(createContent(slot)));
   }
 }

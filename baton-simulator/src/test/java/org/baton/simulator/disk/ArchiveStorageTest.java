@@ -99,7 +99,7 @@ class ArchiveStorageTest {
       appendSlot(writer, 1);
       writer.sync();
       disk.setCapacityBytes(disk.getUsedBytes() + 50);
-      assertThatThrownBy(() -> writer.append(getPosition(2), ByteBuffer.allocate(100)))
+      assertThatThrownBy(() -> writer.append(getPosition(2), List.of(), ByteBuffer.allocate(100)))
           .hasMessage("cannot write archive g1: No space left on device");
 
       disk.setCapacityBytes(Long.MAX_VALUE);

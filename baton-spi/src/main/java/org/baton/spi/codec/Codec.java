@@ -8,23 +8,20 @@ import static java.util.Objects.requireNonNull;
  * <p>A type is a record, or a sealed interface of records. A component is one of those, a {@code
  * boolean}, {@code int}, {@code long}, {@code double}, {@code String}, {@code byte[]} or enum, or a
  * {@code List}, {@code Map} or {@code Optional} of supported types. Types cannot be recursive.
+ *
+ * <p>A record can gain components at its end. A reader skips the components that it does not know,
+ * and gives those that the writer did not know their default: zero, false, empty, the first enum
+ * constant, or a record of defaults. A sealed interface has no default. An enum can gain constants
+ * at its end, and a sealed interface can gain records; a reader rejects a message with one that it
+ * does not know.
  */
 public final class Codec<T> {
-  /** A ClassValue does not pin the class loader of a retired module. */
-  private static final ClassValue<Layout> LAYOUTS =
-      new ClassValue<>() {
-        @Override
-        protected Layout computeValue(Class<?> type) {
-          return Layouts.derive(type);
-        }
-      };
-
   private final Class<T> type;
   private final Layout layout;
 
-  private Codec(Class<T> type) {
+  private Codec(Class<T> type, Layouts layouts) {
     this.type = type;
-    this.layout = getLayout(type);
+    this.layout = layouts.get(type);
   }
 
   /**
@@ -33,11 +30,15 @@ public final class Codec<T> {
    * @throws IllegalArgumentException if the type is not supported
    */
   public static <T> Codec<T> of(Class<T> type) {
-    return new Codec<>(type);
+    return new Codec<>(type, Layouts.EXTENSIBLE);
   }
 
-  static Layout getLayout(Class<?> type) {
-    return LAYOUTS.get(type);
+  /**
+   * Returns a codec that omits the length of each record, so {@code type} can never change. It is
+   * for frozen formats, such as signed data.
+   */
+  public static <T> Codec<T> ofFixedLayout(Class<T> type) {
+    return new Codec<>(type, Layouts.FIXED);
   }
 
   public byte[] encode(T value) {

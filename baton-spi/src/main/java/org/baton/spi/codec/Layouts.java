@@ -14,8 +14,14 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** Derives layouts from type declarations. */
-final class Layouts {
+/**
+ * Derives layouts from type declarations. As a ClassValue, it caches them without pinning the class
+ * loader of a retired module.
+ */
+final class Layouts extends ClassValue<Layout> {
+  static final Layouts EXTENSIBLE = new Layouts(true);
+  static final Layouts FIXED = new Layouts(false);
+
   private static final Layout BOOLEAN =
       createLayout((out, value) -> out.write((boolean) value), WireReader::readBoolean);
   private static final Layout INT =
@@ -43,11 +49,16 @@ final class Layouts {
           byte[].class, BYTES,
           String.class, STRING);
 
-  private Layouts() {}
+  private final boolean extensible;
 
-  static Layout derive(Class<?> type) {
+  private Layouts(boolean extensible) {
+    this.extensible = extensible;
+  }
+
+  @Override
+  protected Layout computeValue(Class<?> type) {
     if (type.isRecord()) {
-      return RecordLayoutGenerator.generateLayout(type);
+      return RecordLayoutGenerator.generateLayout(type, this);
     }
     if (type.isEnum()) {
       Object[] constants = type.getEnumConstants();
@@ -61,10 +72,15 @@ final class Layouts {
     throw new IllegalArgumentException("a message cannot contain " + type.getTypeName());
   }
 
-  static Layout deriveComponent(Type type) {
+  /** Tells whether each record starts with its length in bytes. */
+  boolean isExtensible() {
+    return extensible;
+  }
+
+  Layout deriveComponent(Type type) {
     if (type instanceof Class<?> plain) {
       Layout scalar = SCALARS.get(plain);
-      return scalar != null ? scalar : Codec.getLayout(plain);
+      return scalar != null ? scalar : get(plain);
     }
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
@@ -130,7 +146,7 @@ final class Layouts {
   }
 
   /** The tag is a hash of the subtype's simple name, so adding a subtype changes no other tag. */
-  private static Layout deriveSealed(Class<?> type) {
+  private Layout deriveSealed(Class<?> type) {
     Class<?>[] subtypes = type.getPermittedSubclasses();
     int[] tags = new int[subtypes.length];
     Layout[] layouts = new Layout[subtypes.length];
@@ -142,7 +158,7 @@ final class Layouts {
         throw new IllegalArgumentException(
             subtype.getName() + " is not a record, or its name hashes like another subtype's");
       }
-      layouts[index] = Codec.getLayout(subtype);
+      layouts[index] = get(subtype);
     }
     return createLayout(
         (out, value) -> {

@@ -3,6 +3,7 @@ package org.baton.spi.codec;
 import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -27,12 +28,17 @@ import java.util.List;
  *
  * <pre>{@code
  * void write(WireWriter out, Object value) {
+ *   int start = out.beginRecord();
  *   out.write(((Vote) value).index());
  *   ROUND_LAYOUT.write(out, ((Vote) value).round());
+ *   out.endRecord(start);
  * }
  *
  * Object read(WireReader in) {
- *   return new Vote(in.readLong(), (Round) ROUND_LAYOUT.read(in));
+ *   int outerLimit = in.beginRecord();
+ *   var vote = new Vote(in.selectField().readLong(), (Round) ROUND_LAYOUT.read(in.selectField()));
+ *   in.endRecord(outerLimit);
+ *   return vote;
  * }
  * }</pre>
  *
@@ -52,8 +58,11 @@ final class RecordLayoutGenerator {
   private final List<Component> components = new ArrayList<>();
   private final List<Object> constants = new ArrayList<>();
   private final MethodHandle constructor;
+  private final boolean extensible;
 
-  private RecordLayoutGenerator(Class<?> type) throws ReflectiveOperationException {
+  private RecordLayoutGenerator(Class<?> type, Layouts layouts)
+      throws ReflectiveOperationException {
+    extensible = layouts.isExtensible();
     MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
     MethodType constructorType = MethodType.methodType(void.class);
     for (RecordComponent component : type.getRecordComponents()) {
@@ -61,15 +70,15 @@ final class RecordLayoutGenerator {
           new Component(
               component.getType(),
               eraseTypes(lookup.unreflect(component.getAccessor())),
-              Layouts.deriveComponent(component.getGenericType())));
+              layouts.deriveComponent(component.getGenericType())));
       constructorType = constructorType.appendParameterTypes(component.getType());
     }
     constructor = eraseTypes(lookup.findConstructor(type, constructorType).asFixedArity());
   }
 
-  static Layout generateLayout(Class<?> type) {
+  static Layout generateLayout(Class<?> type, Layouts layouts) {
     try {
-      var generator = new RecordLayoutGenerator(type);
+      var generator = new RecordLayoutGenerator(type, layouts);
       byte[] classFile =
           ClassFile.of().build(LAYOUT.nested(type.getSimpleName()), generator::addMembers);
       return MethodHandles.lookup()
@@ -96,6 +105,7 @@ final class RecordLayoutGenerator {
   }
 
   private void emitWrite(CodeBuilder code) {
+    emitBeginRecord(code, WRITER);
     for (Component component : components) {
       if (component.type().isPrimitive()) {
         MethodTypeDesc overload = MethodTypeDesc.of(CD_void, describeClass(component.type()));
@@ -105,7 +115,7 @@ final class RecordLayoutGenerator {
         loadWriterAndValue(code, component).invokevirtual(LAYOUT, "write", WRITE);
       }
     }
-    code.return_();
+    emitEndRecord(code, WRITER).return_();
   }
 
   private CodeBuilder loadWriterAndValue(CodeBuilder code, Component component) {
@@ -114,19 +124,38 @@ final class RecordLayoutGenerator {
   }
 
   private void emitRead(CodeBuilder code) {
+    emitBeginRecord(code, READER);
     loadConstant(code, constructor, CD_MethodHandle);
     for (Component component : components) {
       if (component.type().isPrimitive()) {
         String name = component.type().getName();
         String method = "read" + Character.toUpperCase(name.charAt(0)) + name.substring(1);
-        code.aload(1)
+        loadFieldReader(code)
             .invokevirtual(READER, method, MethodTypeDesc.of(describeClass(component.type())));
       } else {
         loadConstant(code, component.layout(), LAYOUT);
-        code.aload(1).invokevirtual(LAYOUT, "read", READ);
+        loadFieldReader(code).invokevirtual(LAYOUT, "read", READ);
       }
     }
-    emitInvokeExact(code, constructor).areturn();
+    emitEndRecord(emitInvokeExact(code, constructor), READER).areturn();
+  }
+
+  private CodeBuilder loadFieldReader(CodeBuilder code) {
+    code.aload(1);
+    return extensible ? code.invokevirtual(READER, "selectField", MethodTypeDesc.of(READER)) : code;
+  }
+
+  private void emitBeginRecord(CodeBuilder code, ClassDesc stream) {
+    if (extensible) {
+      code.aload(1).invokevirtual(stream, "beginRecord", MethodTypeDesc.of(CD_int)).istore(3);
+    }
+  }
+
+  private CodeBuilder emitEndRecord(CodeBuilder code, ClassDesc stream) {
+    if (extensible) {
+      code.aload(1).iload(3).invokevirtual(stream, "endRecord", MethodTypeDesc.of(CD_void, CD_int));
+    }
+    return code;
   }
 
   private void loadConstant(CodeBuilder code, Object value, ClassDesc type) {

@@ -5,23 +5,42 @@ import java.util.Arrays;
 
 /** Reads what {@link WireWriter} wrote, and never allocates more than the input justifies. */
 final class WireReader {
+  /** One zero byte is the encoding of every type's default. */
+  private static final byte[] DEFAULT_FIELD = {0};
+
   private final byte[] bytes;
   private int position;
 
+  /** The end of the record that is being read. */
+  private int limit;
+
   WireReader(byte[] bytes) {
     this.bytes = bytes;
+    this.limit = bytes.length;
+  }
+
+  /** Confines this reader to the next record, and returns the limit for {@link #endRecord}. */
+  int beginRecord() {
+    int outerLimit = limit;
+    int byteCount = checkCount(readVarint());
+    limit = position + byteCount;
+    return outerLimit;
+  }
+
+  /** Returns the reader of the next field, which yields its default if the record has ended. */
+  WireReader selectField() {
+    return position < limit ? this : new WireReader(DEFAULT_FIELD);
+  }
+
+  /** Skips the record's unknown fields. */
+  void endRecord(int outerLimit) {
+    position = limit;
+    limit = outerLimit;
   }
 
   long readLong() {
-    long zigzag = 0;
-    for (int shift = 0; shift < Long.SIZE && position < bytes.length; shift += 7) {
-      byte next = bytes[position++];
-      zigzag |= (next & 0x7FL) << shift;
-      if (next >= 0) {
-        return (zigzag >>> 1) ^ -(zigzag & 1);
-      }
-    }
-    throw new MalformedMessageException("unterminated integer at offset " + position);
+    long zigzag = readVarint();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   boolean readBoolean() {
@@ -47,12 +66,7 @@ final class WireReader {
 
   /** Reads a number of elements, each of which occupies at least one byte. */
   int readCount() {
-    int count = readInt(0, Integer.MAX_VALUE);
-    if (count > getRemainingBytes()) {
-      throw new MalformedMessageException(
-          "count " + count + " exceeds the remaining " + getRemainingBytes() + " bytes");
-    }
-    return count;
+    return checkCount(readLong());
   }
 
   byte[] readBytes() {
@@ -68,6 +82,26 @@ final class WireReader {
   }
 
   int getRemainingBytes() {
-    return bytes.length - position;
+    return limit - position;
+  }
+
+  private int checkCount(long count) {
+    if (count < 0 || count > getRemainingBytes()) {
+      throw new MalformedMessageException(
+          "count " + count + " does not fit the remaining " + getRemainingBytes() + " bytes");
+    }
+    return (int) count;
+  }
+
+  private long readVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE && position < limit; shift += 7) {
+      byte next = bytes[position++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedMessageException("unterminated integer at offset " + position);
   }
 }

@@ -9,15 +9,10 @@ final class WireWriter {
   private byte[] bytes = new byte[128];
   private int length;
 
-  /** Writes a zigzag varint: 7 bits a byte, least significant first. */
+  /** Writes a zigzag varint. */
   void write(long value) {
     reserve(MAX_VARINT_BYTES);
-    long remaining = (value << 1) ^ (value >> 63);
-    while ((remaining & ~0x7FL) != 0) {
-      bytes[length++] = (byte) (remaining | 0x80);
-      remaining >>>= 7;
-    }
-    bytes[length++] = (byte) remaining;
+    length = putVarint(length, (value << 1) ^ (value >> 63));
   }
 
   void write(int value) {
@@ -39,8 +34,38 @@ final class WireWriter {
     length += value.length;
   }
 
+  /** Reserves one byte for a record's length, and returns the offset of its first field. */
+  int beginRecord() {
+    reserve(1);
+    return ++length;
+  }
+
+  /** Writes the record's length as a varint, and moves the fields if that needs further bytes. */
+  void endRecord(int start) {
+    int byteCount = length - start;
+    if (byteCount > 0x7F) {
+      int extraBytes = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(byteCount)) / 7;
+      reserve(extraBytes);
+      System.arraycopy(bytes, start, bytes, start + extraBytes, byteCount);
+      length += extraBytes;
+    }
+    putVarint(start - 1, byteCount);
+  }
+
   byte[] toByteArray() {
     return Arrays.copyOf(bytes, length);
+  }
+
+  /** Stores 7 bits a byte, least significant first, and returns the offset after the last byte. */
+  private int putVarint(int start, long value) {
+    int offset = start;
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      bytes[offset++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    bytes[offset] = (byte) remaining;
+    return offset + 1;
   }
 
   private void reserve(int byteCount) {

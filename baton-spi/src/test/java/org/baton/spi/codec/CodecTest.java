@@ -76,12 +76,13 @@ class CodecTest {
 
   @Test
   void encodingIsStable() {
-    byte[] bytes =
-        CODEC.encode(new Containers(List.of(1L, -1L), Map.of("a", 64), Optional.empty()));
-
-    assertThat(HexFormat.of().formatHex(bytes))
-        .endsWith("040201" + "0202618001" + "00")
-        .hasSize(24);
+    Message message = new Containers(List.of(1L, -1L), Map.of("a", 64), Optional.of(new Empty()));
+    String tag = "e48051";
+    String fields = "040201" + "0202618001" + "02";
+    assertThat(HexFormat.of().formatHex(CODEC.encode(message)))
+        .isEqualTo(tag + "0a" + fields + "00");
+    assertThat(HexFormat.of().formatHex(Codec.ofFixedLayout(Message.class).encode(message)))
+        .isEqualTo(tag + fields);
   }
 
   @Test

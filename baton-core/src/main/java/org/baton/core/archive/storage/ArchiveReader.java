@@ -4,7 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.baton.core.archive.storage.RecordHeader.RecordKind;
 import org.baton.core.archive.storage.RecordReader.FileRecord;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveReader implements Closeable {
   private final Archive archive;
   private final Predicate<ArchivePosition> isSkipped;
+
+  /** The block records since the last entry, by offset. */
+  private final Map<Long, ByteBuffer> recentBlocks = new HashMap<>();
 
   /** The start positions of the segments that follow the current one. */
   private List<ArchivePosition> laterSegments;
@@ -27,8 +32,14 @@ public final class ArchiveReader implements Closeable {
    * One slot.
    *
    * @param previous the position before it, so its first message has {@code previous.lastIndex + 1}
+   * @param formatVersion that of its segment. In version 2 the blocks are part of {@code payload}
    */
-  public record Entry(ArchivePosition previous, ArchivePosition position, ByteBuffer payload) {}
+  public record Entry(
+      ArchivePosition previous,
+      ArchivePosition position,
+      int formatVersion,
+      List<ByteBuffer> blocks,
+      ByteBuffer payload) {}
 
   /** {@code segments} starts with the first segment to read. */
   ArchiveReader(
@@ -51,6 +62,8 @@ public final class ArchiveReader implements Closeable {
       FileRecord next = segmentEnded ? null : segment.readRecord();
       if (next == null) {
         leaveSegment();
+      } else if (next.kind() == RecordKind.BLOCK) {
+        recentBlocks.put(next.offset(), next.payload());
       } else if (next.kind() == RecordKind.DATA) {
         Entry entry = acceptEntry(next);
         if (!isSkipped.test(entry.position())) {
@@ -65,11 +78,15 @@ public final class ArchiveReader implements Closeable {
     return null;
   }
 
-  private Entry acceptEntry(FileRecord data) throws CorruptFileException {
+  private Entry acceptEntry(FileRecord data) throws IOException {
     if (!data.position().isAfter(position) || data.position().lastIndex() < position.lastIndex()) {
       throw segment.createError(data.position() + " does not follow " + position);
     }
-    Entry entry = new Entry(position, data.position(), data.payload());
+    int version = segment.getFormatVersion();
+    List<ByteBuffer> blocks =
+        version == 2 ? List.of() : SegmentBlocks.readBlocks(segment, data.payload(), recentBlocks);
+    recentBlocks.clear();
+    Entry entry = new Entry(position, data.position(), version, blocks, data.payload().slice());
     position = data.position();
     return entry;
   }

@@ -3,6 +3,7 @@ package org.baton.core.archive.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.baton.core.archive.storage.RecordHeader.RecordKind;
 
 /**
@@ -14,6 +15,7 @@ public final class ArchiveWriter implements Closeable {
   private final long segmentBytes;
   private final WriteGuard guard;
   private RecordWriter segment;
+  private SegmentBlocks segmentBlocks = new SegmentBlocks();
   private ArchivePosition segmentStart;
   private ArchivePosition end;
   private ArchivePosition syncedEnd;
@@ -29,10 +31,11 @@ public final class ArchiveWriter implements Closeable {
   }
 
   /**
-   * Appends the remaining bytes of {@code parts} as one entry, which a power loss keeps whole or
-   * not at all. Does not consume {@code parts}, and keeps no reference to them.
+   * Appends {@code payload} and {@code blocks} as one entry, which a power loss keeps whole or not
+   * at all. Consumes no buffer, and does not use any after the call.
    */
-  public void append(ArchivePosition position, ByteBuffer... parts) throws IOException {
+  public void append(ArchivePosition position, List<EntryBlock> blocks, ByteBuffer payload)
+      throws IOException {
     if (!position.isAfter(end) || position.lastIndex() < end.lastIndex()) {
       throw new IllegalArgumentException(position + " does not follow " + end);
     }
@@ -41,7 +44,8 @@ public final class ArchiveWriter implements Closeable {
           if (segment.getSize() >= segmentBytes && end.isAfter(segmentStart)) {
             startNextSegment();
           }
-          segment.appendRecord(RecordKind.DATA, position, parts);
+          ByteBuffer table = segmentBlocks.queueBlocks(segment, position, blocks);
+          segment.appendRecord(RecordKind.DATA, position, table, payload);
           end = position;
         });
   }
@@ -66,6 +70,7 @@ public final class ArchiveWriter implements Closeable {
     RecordWriter next = archive.createSegment(end);
     try (RecordWriter previous = segment) {
       segment = next;
+      segmentBlocks = new SegmentBlocks();
       segmentStart = end;
       previous.appendRecord(RecordKind.END, end);
     }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *      8     8  slot index
  *     16     8  last message index
  *     24     4  CRC32C of the payload
- *     28     4  CRC32C of the bytes above, the record's 8-byte offset and the file's name
+ *     28     4  CRC32C of the bytes above, the record's 8-byte offset, the file's name and, from
+ *               version 3 on, the 4-byte format version
  * </pre>
  *
  * The offset and the name make a record invalid anywhere else, such as inside a payload or in
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 record RecordHeader(
     RecordKind kind, int payloadLength, ArchivePosition position, int payloadChecksum) {
   static final int MAGIC = 0x4241_5441; // "BATA"
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
+  static final int MIN_FORMAT_VERSION = 2;
   static final int PREAMBLE_BYTES = 8;
   static final int BYTES = 32;
   static final int MAX_PAYLOAD_BYTES = 1 << 30;
@@ -46,7 +48,9 @@ record RecordHeader(
     /** Written once everything before it has been synced. */
     SYNCED,
     /** The last record of a complete file. In a segment, it implies that the next one exists. */
-    END
+    END,
+    /** A block of the entries that follow it in its segment. See {@link SegmentBlocks}. */
+    BLOCK
   }
 
   /** Returns the checksum of the remaining bytes of {@code parts}, without consuming them. */
@@ -62,17 +66,19 @@ record RecordHeader(
     ByteBuffer bytes = ByteBuffer.allocate(BYTES);
     bytes.putInt(FIRST_KIND_CODE + kind.ordinal()).putInt(payloadLength);
     bytes.putLong(position.slotIndex()).putLong(position.lastIndex()).putInt(payloadChecksum);
-    return bytes.putInt(computeHeaderChecksum(bytes, 0, fileName, fileOffset)).flip();
+    return bytes
+        .putInt(computeHeaderChecksum(bytes, 0, fileName, fileOffset, FORMAT_VERSION))
+        .flip();
   }
 
   /** Returns null unless a header for this file and offset starts at {@code index}. */
   static @Nullable RecordHeader decode(
-      ByteBuffer bytes, int index, String fileName, long fileOffset) {
+      ByteBuffer bytes, int index, String fileName, long fileOffset, int formatVersion) {
     int kindIndex = bytes.getInt(index) - FIRST_KIND_CODE;
     if (kindIndex < 0
         || kindIndex >= KINDS.length
         || bytes.getInt(index + CHECKSUM_OFFSET)
-            != computeHeaderChecksum(bytes, index, fileName, fileOffset)) {
+            != computeHeaderChecksum(bytes, index, fileName, fileOffset, formatVersion)) {
       return null;
     }
     int length = bytes.getInt(index + 4);
@@ -86,10 +92,13 @@ record RecordHeader(
   }
 
   private static int computeHeaderChecksum(
-      ByteBuffer bytes, int index, String fileName, long fileOffset) {
+      ByteBuffer bytes, int index, String fileName, long fileOffset, int formatVersion) {
     return computeChecksum(
         bytes.slice(index, CHECKSUM_OFFSET),
         ByteBuffer.allocate(Long.BYTES).putLong(0, fileOffset),
-        ByteBuffer.wrap(fileName.getBytes(UTF_8)));
+        ByteBuffer.wrap(fileName.getBytes(UTF_8)),
+        formatVersion == 2
+            ? ByteBuffer.allocate(0)
+            : ByteBuffer.allocate(Integer.BYTES).putInt(0, formatVersion));
   }
 }

@@ -1,5 +1,8 @@
 package org.baton.core.archive.storage;
 
+import static org.baton.core.archive.storage.RecordHeader.FORMAT_VERSION;
+import static org.baton.core.archive.storage.RecordHeader.MIN_FORMAT_VERSION;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,9 +17,10 @@ final class RecordReader implements Closeable {
   private final String name;
   private final Disk.File file;
   private long size;
+  private int formatVersion;
   private long offset = RecordHeader.PREAMBLE_BYTES;
 
-  record FileRecord(RecordKind kind, ArchivePosition position, ByteBuffer payload) {}
+  record FileRecord(long offset, RecordKind kind, ArchivePosition position, ByteBuffer payload) {}
 
   private RecordReader(String name, Disk.File file) {
     this.name = name;
@@ -42,12 +46,11 @@ final class RecordReader implements Closeable {
         || readBytes(0, Integer.BYTES).getInt() != RecordHeader.MAGIC) {
       throw new CorruptFileException(name, "it does not start like a Baton data file");
     }
-    int version = readBytes(Integer.BYTES, Integer.BYTES).getInt();
-    if (version != RecordHeader.FORMAT_VERSION) {
-      throw new CorruptFileException(
-          name,
-          "it has format version %d, and this release reads version %d"
-              .formatted(version, RecordHeader.FORMAT_VERSION));
+    formatVersion = readBytes(Integer.BYTES, Integer.BYTES).getInt();
+    if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
+      throw createError(
+          "it has format version %d, and this release reads versions %d to %d"
+              .formatted(formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
     FileRecord first = readRecord();
     if (first == null || first.kind() != RecordKind.START) {
@@ -57,12 +60,29 @@ final class RecordReader implements Closeable {
 
   /** Returns null, and keeps its offset, if no complete and valid record follows. */
   @Nullable FileRecord readRecord() throws IOException {
-    long payloadOffset = offset + RecordHeader.BYTES;
+    FileRecord next = readRecordAt(offset);
+    if (next != null) {
+      offset += RecordHeader.BYTES + next.payload().remaining();
+    }
+    return next;
+  }
+
+  /** Reads and verifies again the block record at {@code blockOffset}, which this reader passed. */
+  ByteBuffer readBlock(long blockOffset) throws IOException {
+    FileRecord block = blockOffset > 0 && blockOffset < offset ? readRecordAt(blockOffset) : null;
+    if (block == null || block.kind() != RecordKind.BLOCK) {
+      throw createError("the block at offset " + blockOffset + " is corrupt or missing");
+    }
+    return block.payload();
+  }
+
+  private @Nullable FileRecord readRecordAt(long start) throws IOException {
+    long payloadOffset = start + RecordHeader.BYTES;
     if (payloadOffset > size) {
       return null;
     }
     RecordHeader header =
-        RecordHeader.decode(readBytes(offset, RecordHeader.BYTES), 0, name, offset);
+        RecordHeader.decode(readBytes(start, RecordHeader.BYTES), 0, name, start, formatVersion);
     if (header == null || header.payloadLength() > size - payloadOffset) {
       return null;
     }
@@ -70,8 +90,11 @@ final class RecordReader implements Closeable {
     if (RecordHeader.computeChecksum(payload) != header.payloadChecksum()) {
       return null;
     }
-    offset = payloadOffset + header.payloadLength();
-    return new FileRecord(header.kind(), header.position(), payload);
+    return new FileRecord(start, header.kind(), header.position(), payload);
+  }
+
+  int getFormatVersion() {
+    return formatVersion;
   }
 
   long getRemainingBytes() {
@@ -87,7 +110,7 @@ final class RecordReader implements Closeable {
       int length = (int) Math.min(size - start, SCAN_BYTES + RecordHeader.BYTES - 1);
       ByteBuffer bytes = readBytes(start, length);
       for (int index = 0; index + RecordHeader.BYTES <= length; index++) {
-        RecordHeader header = RecordHeader.decode(bytes, index, name, start + index);
+        RecordHeader header = RecordHeader.decode(bytes, index, name, start + index, formatVersion);
         if (header != null
             && (header.kind() == RecordKind.SYNCED || header.kind() == RecordKind.END)) {
           return true;

@@ -3,6 +3,8 @@ package org.baton.core.archive.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.baton.core.archive.storage.RecordHeader.RecordKind;
 import org.baton.core.platform.Disk;
 
@@ -13,6 +15,7 @@ final class RecordWriter implements Closeable {
   private final Disk disk;
   private final String name;
   private final Disk.File file;
+  private final List<ByteBuffer> queuedBuffers = new ArrayList<>();
   private long size;
   private boolean published;
 
@@ -39,26 +42,36 @@ final class RecordWriter implements Closeable {
     }
   }
 
+  /** Includes the queued records. */
   long getSize() {
     return size;
   }
 
-  /** Does not consume {@code parts}. */
+  /** Writes the queued records and this one with one call. Does not consume {@code parts}. */
   void appendRecord(RecordKind kind, ArchivePosition position, ByteBuffer... parts)
       throws IOException {
-    ByteBuffer[] buffers = new ByteBuffer[parts.length + 1];
+    queueRecord(kind, position, parts);
+    ByteBuffer[] buffers = queuedBuffers.toArray(ByteBuffer[]::new);
+    queuedBuffers.clear();
+    file.append(buffers);
+  }
+
+  /** Adds a record to the next {@link #appendRecord}, until which {@code parts} must stay valid. */
+  void queueRecord(RecordKind kind, ArchivePosition position, ByteBuffer... parts)
+      throws IOException {
     long length = 0;
-    for (int index = 0; index < parts.length; index++) {
-      buffers[index + 1] = parts[index].duplicate();
-      length += parts[index].remaining();
+    for (ByteBuffer part : parts) {
+      length += part.remaining();
     }
     if (length > RecordHeader.MAX_PAYLOAD_BYTES) {
       throw new IOException(
           "an entry of " + length + " bytes exceeds " + RecordHeader.MAX_PAYLOAD_BYTES);
     }
     int checksum = RecordHeader.computeChecksum(parts);
-    buffers[0] = new RecordHeader(kind, (int) length, position, checksum).encode(name, size);
-    file.append(buffers);
+    queuedBuffers.add(new RecordHeader(kind, (int) length, position, checksum).encode(name, size));
+    for (ByteBuffer part : parts) {
+      queuedBuffers.add(part.duplicate());
+    }
     size += RecordHeader.BYTES + length;
   }
 

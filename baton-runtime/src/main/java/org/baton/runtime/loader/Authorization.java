@@ -1,0 +1,82 @@
+package org.baton.runtime.loader;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader.Refused;
+import org.baton.spi.codec.Codec;
+
+/**
+ * The content of {@link SwapRequest#authorization()}, whose text is a version, a dot, and Base64
+ * data.
+ *
+ * <p>A group retains the request that installed a jar, and verifies it again in later releases, so
+ * the layouts of version 1 never change. To sign a further field, add a version with a statement
+ * and a purpose of its own, and accept version 1 only for requests that leave the field unset.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Authorization(long expiryMillis, byte[] certificateChain, byte[] signature) {
+  private static final String VERSION_PREFIX = "1.";
+
+  /** Keeps a signature that the same key made for another purpose from being valid here. */
+  private static final String PURPOSE = "Baton swap request, version 1";
+
+  private record Statement(
+      String purpose,
+      String group,
+      String id,
+      int mode,
+      List<SignedModule> modules,
+      long expiryMillis) {}
+
+  private record SignedModule(
+      int kind, String name, Map<String, String> parameters, String artifactHash) {}
+
+  static Authorization parse(String text) throws Refused {
+    if (text.isEmpty()) {
+      throw new Refused("the request is not signed by an operator; see Credentials.sign");
+    }
+    if (!text.startsWith(VERSION_PREFIX)) {
+      throw new Refused("the request's authorization has an unsupported format version");
+    }
+    return Codec.ofFixedLayout(Authorization.class)
+        .decode(Base64.getDecoder().decode(text.substring(VERSION_PREFIX.length())));
+  }
+
+  String toText() {
+    byte[] bytes = Codec.ofFixedLayout(Authorization.class).encode(this);
+    return VERSION_PREFIX + Base64.getEncoder().encodeToString(bytes);
+  }
+
+  /** Returns the bytes that the signature covers. */
+  static byte[] encodeSignedData(
+      SwapRequest request, String group, long expiryMillis, byte[] certificateChain) {
+    int mode =
+        switch (request.mode()) {
+          case SWAP -> 0;
+          case DRY_RUN -> 1;
+          case ROLLBACK -> 2;
+        };
+    var modules = request.modules().stream().map(Authorization::toSignedModule).toList();
+    byte[] statement =
+        Codec.ofFixedLayout(Statement.class)
+            .encode(new Statement(PURPOSE, group, request.id(), mode, modules, expiryMillis));
+    ByteBuffer data = ByteBuffer.allocate(statement.length + certificateChain.length);
+    return data.put(statement).put(certificateChain).array();
+  }
+
+  private static SignedModule toSignedModule(ModuleSpec spec) {
+    int kind =
+        switch (spec.kind()) {
+          case FAILURE_DETECTOR -> 0;
+          case RELIABLE_MULTICAST -> 1;
+          case TOTAL_ORDER -> 2;
+        };
+    return new SignedModule(
+        kind, spec.name(), new TreeMap<>(spec.parameters()), spec.artifactHash());
+  }
+}
