@@ -3,21 +3,25 @@ package org.baton.runtime.memory;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.util.AbstractReferenceCounted;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.baton.core.platform.SharedMemory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A mapped file to which one member at a time appends. It is unmapped with its last reference.
@@ -38,23 +42,35 @@ final class Segment extends AbstractReferenceCounted {
   private static final VarHandle INTS =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
+  private final Path path;
   private final int number;
   private final int version;
   private final Arena arena = Arena.ofShared();
   private final ByteBuffer memory;
 
-  /** Maps an existing file. */
-  @SuppressWarnings("restricted")
+  /** Only {@link #clear} and {@link #append} use it, so no payload has a writable address. */
+  private @Nullable ByteBuffer writableMemory;
+
+  /** Maps an existing file read-only. */
   Segment(Path path, int number, int version) throws IOException {
+    this.path = path;
     this.number = number;
     this.version = version;
-    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
-      // In the shared arena's own scope, each checksum of a payload would cost two atomic updates.
-      memory =
-          file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, arena)
-              .reinterpret(Arena.global(), null)
-              .asByteBuffer()
-              .order(ByteOrder.nativeOrder());
+    memory = mapFile(FileChannel.MapMode.READ_ONLY, READ);
+  }
+
+  /**
+   * The buffer has the global scope: in the arena's, each checksum of a payload would cost two
+   * atomic updates. Only the kernel enforces {@code mode}, because Netty does not wrap a read-only
+   * buffer.
+   */
+  @SuppressWarnings("restricted")
+  private ByteBuffer mapFile(FileChannel.MapMode mode, OpenOption... options) throws IOException {
+    try (FileChannel file = FileChannel.open(path, options)) {
+      return MemorySegment.ofAddress(file.map(mode, 0, FILE_BYTES, arena).address())
+          .reinterpret(FILE_BYTES)
+          .asByteBuffer()
+          .order(ByteOrder.nativeOrder());
     }
   }
 
@@ -76,8 +92,12 @@ final class Segment extends AbstractReferenceCounted {
     return version;
   }
 
-  void clear() {
-    INTS.setVolatile(memory, 0, 0);
+  /** Removes all entries, and prepares for {@link #append}. The caller has claimed the segment. */
+  void clear() throws IOException {
+    if (writableMemory == null) {
+      writableMemory = mapFile(FileChannel.MapMode.READ_WRITE, READ, WRITE);
+    }
+    INTS.setVolatile(writableMemory, 0, 0);
   }
 
   boolean hasSpace(int byteCount) {
@@ -88,15 +108,16 @@ final class Segment extends AbstractReferenceCounted {
   int append(SharedMemory.Key key, int byteCount, Consumer<ByteBuffer> writer) {
     int entryIndex = getEntryCount();
     int start = getEnd();
-    writer.accept(memory.slice(start, byteCount));
+    ByteBuffer output = requireNonNull(writableMemory);
+    writer.accept(output.slice(start, byteCount));
     int offset = getEntryOffset(entryIndex);
-    memory
+    output
         .putLong(offset, key.namespace())
         .putLong(offset + 8, key.block().writerId())
         .putLong(offset + 16, key.block().sequence())
         .putInt(offset + 24, start)
         .putInt(offset + 28, start + byteCount);
-    INTS.setVolatile(memory, 0, entryIndex + 1);
+    INTS.setVolatile(output, 0, entryIndex + 1);
     return entryIndex;
   }
 

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 import org.baton.core.platform.SharedMemory;
 import org.baton.spi.service.BlockId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class MappedSharedMemoryTest {
@@ -36,6 +38,23 @@ class MappedSharedMemoryTest {
       assertThat(reader.find(createKey(2))).isNull();
       assertThat(reader.find(new SharedMemory.Key(4, createKey(1).block()))).isNull();
       assertThat(otherHost.find(createKey(1))).isNull();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void readerHasNoWritableMappingOfASegment() throws IOException {
+    try (var reader = open("a")) {
+      try (var writer = open("a")) {
+        publish(writer, 1).release();
+      }
+      verifyAndRelease(reader.find(createKey(1)), 1);
+
+      assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+          .filteredOn(line -> line.contains("segment-" + Long.toHexString(reader.getId())))
+          .singleElement()
+          .asString()
+          .contains(" r--s ");
     }
   }
 
