@@ -2,6 +2,12 @@
 groups:
   - name: baton
     rules:
+      - alert: BatonGroupDown
+        expr: absent(up{job="baton"} == 1)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No member of the job baton answers."
       - alert: BatonNoMajority
         expr: max by (group) (baton_has_majority) == 0
         for: 15s

@@ -64,3 +64,14 @@ tests:
           - { labels: '{alertname="BatonMemberEvicted", group="faulty"}', value: 1 }
           - { labels: '{alertname="BatonBackpressure", group="faulty"}', value: 1 }
           - { labels: '{alertname="BatonHighLatency", group="faulty"}', value: 1 }
+  - interval: 15s
+    input_series:
+      - series: up{job="baton", instance="first"}
+        values: 1 0+0x8
+      - series: up{job="baton", instance="second"}
+        values: 1 0+0x8
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="BatonGroupDown"}', value: 1 }
