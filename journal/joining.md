@@ -26,10 +26,23 @@ or the time to evict a voter that is silent.
 
 ## Founding
 
-`found` with an empty directory started a second group next to its running seeds. A founder now probes them.
+See [founding.md](founding.md).
 
-A silent seed is the hard case. Founding after a timeout is convenient when the other machines are still off, but
-gives a second group in a partition. We chose the error. A seed that waits for a restart from disk counts as a group.
+## A joiner that advertises another member's address
 
-Two founders each listen before they probe, so the later one always reaches the earlier. The one with the higher
-address gives up before it answers.
+It was admitted and evicted four times a second, because every connection to it reached the other member.
+
+| Option | Result |
+| --- | --- |
+| The leader refuses an address that is in the view | Refuses a member that restarts before its predecessor is evicted |
+| The leader refuses it if it has heard the holder since | Needs a margin for frames in transit, and misses `localhost` against `127.0.0.1` |
+| The joiner sends a frame to its own advertised address, and fails if another member answers | Chosen. It needs no timing, and covers aliases and founders |
+
+The first two were only reasoned. The joiner waits at most one retry interval for the result, because a member behind
+address translation may not reach itself. A later answer still terminates it.
+
+## A seed of another group with the same name
+
+The group id was compared after the admission, when the member could only fail, and the error advised emptying the
+directory. The request now carries the directory's group id. A seed of another group counts like one that refuses the
+handshake: it is skipped, and named if no seed is left.

@@ -15,8 +15,8 @@ public final class Baton {
   /**
    * Starts the first member of a new group. Call this once in the life of a group; every other
    * member calls {@link #join}. With a data directory that has been used, it is the same as {@code
-   * join}, and never founds a second group. Give it the other members as seeds: it then joins
-   * instead if one of them knows the group.
+   * join}, and never founds a second group. Give it the other members as seeds: it then waits until
+   * all of them run, and joins instead if one of them knows the group.
    *
    * @throws java.io.UncheckedIOException if the bind address or the data directory is unavailable
    */

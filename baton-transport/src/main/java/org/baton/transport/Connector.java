@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.transport.Handshake.Hello;
@@ -49,28 +50,43 @@ final class Connector {
 
   /** Must be called on the event loop. */
   void connect(String address, Hello hello, Listener listener) {
+    resolveAddress(
+        address,
+        targets -> new Attempt(targets, hello, listener).tryNextAddress(),
+        listener::onConnectFailure);
+  }
+
+  /** Calls one of the callbacks on the event loop, and at once unless a lookup is needed. */
+  void resolveAddress(
+      String address, Consumer<List<InetSocketAddress>> onResolved, Consumer<Throwable> onFailure) {
     InetSocketAddress target;
     try {
       target = Addresses.parse(address);
     } catch (IllegalArgumentException e) {
-      listener.onConnectFailure(e);
+      onFailure.accept(e);
       return;
     }
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.getHostString());
     if (literal != null) {
-      new Attempt(List.of(literal), target.getPort(), hello, listener).tryNextAddress();
+      onResolved.accept(List.of(new InetSocketAddress(literal, target.getPort())));
     } else {
-      Workers.BLOCKING.execute(() -> resolveAndConnect(target, hello, listener));
+      Workers.BLOCKING.execute(() -> lookUpHost(target, onResolved, onFailure));
     }
   }
 
-  private void resolveAndConnect(InetSocketAddress target, Hello hello, Listener listener) {
+  private void lookUpHost(
+      InetSocketAddress target,
+      Consumer<List<InetSocketAddress>> onResolved,
+      Consumer<Throwable> onFailure) {
     Runnable continuation;
     try {
-      List<InetAddress> hosts = setup.settings.resolver().resolveHost(target.getHostString());
-      continuation = new Attempt(hosts, target.getPort(), hello, listener)::tryNextAddress;
+      List<InetSocketAddress> targets =
+          setup.settings.resolver().resolveHost(target.getHostString()).stream()
+              .map(host -> new InetSocketAddress(host, target.getPort()))
+              .toList();
+      continuation = () -> onResolved.accept(targets);
     } catch (UnknownHostException e) {
-      continuation = () -> listener.onConnectFailure(e);
+      continuation = () -> onFailure.accept(e);
     }
     try {
       loop.execute(continuation);
@@ -87,15 +103,13 @@ final class Connector {
   }
 
   private final class Attempt {
-    private final Iterator<InetAddress> hosts;
-    private final int port;
+    private final Iterator<InetSocketAddress> targets;
     private final Hello hello;
     private final Listener listener;
     private @Nullable Throwable failure;
 
-    Attempt(List<InetAddress> hosts, int port, Hello hello, Listener listener) {
-      this.hosts = hosts.iterator();
-      this.port = port;
+    Attempt(List<InetSocketAddress> targets, Hello hello, Listener listener) {
+      this.targets = targets.iterator();
       this.hello = hello;
       this.listener = listener;
     }
@@ -110,7 +124,7 @@ final class Connector {
               .disableResolver()
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) connectTimeout.toMillis())
               .handler(setup.createInitializer(() -> handshake))
-              .connect(new InetSocketAddress(hosts.next(), port));
+              .connect(targets.next());
       connected.addListener(
           result -> {
             if (!result.isSuccess()) {
@@ -127,7 +141,7 @@ final class Connector {
         failure =
             isConnectionRefused(cause) ? new PeerAbsentException("connection refused") : cause;
       }
-      if (hosts.hasNext() && !loop.isShuttingDown()) {
+      if (targets.hasNext() && !loop.isShuttingDown()) {
         tryNextAddress();
       } else {
         listener.onConnectFailure(failure);

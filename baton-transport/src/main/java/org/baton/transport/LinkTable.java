@@ -1,6 +1,7 @@
 package org.baton.transport;
 
 import io.netty.channel.Channel;
+import io.netty.util.NetUtil;
 import io.netty.util.collection.LongObjectHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -114,6 +115,16 @@ final class LinkTable {
 
   private PriorityClass getPriorityClass(Priority priority) {
     return priority == Priority.CONTROL ? control : bulk;
+  }
+
+  void resolveAddress(String address, Consumer<List<String>> callback) {
+    connector.resolveAddress(
+        address,
+        targets ->
+            notifyReceiver(
+                _ ->
+                    callback.accept(targets.stream().map(NetUtil::toSocketAddressString).toList())),
+        _ -> notifyReceiver(_ -> callback.accept(List.of())));
   }
 
   void addPendingFlush(Link link) {

@@ -196,6 +196,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public void resolveAddress(String address, Consumer<List<String>> callback) {
+    getLinks().resolveAddress(address, callback);
+  }
+
+  @Override
   public void disconnect(Peer peer) {
     getLinks().disconnect(peer);
   }

@@ -22,13 +22,12 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.cli.daemon.DaemonService.Client;
-import org.baton.core.text.PlainText;
+import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs one member after another on the same address, until a stop is requested or one fails. */
 public final class MemberDaemon implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MemberDaemon.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(MemberDaemon.class);
 
   private final MemberConfig initialConfig;
   private final double rate;
@@ -105,11 +104,9 @@ public final class MemberDaemon implements AutoCloseable {
         return Optional.of(end.detail());
       }
       if (end != null && end.cause() == Termination.Cause.JOIN_TIMED_OUT) {
-        LOGGER.warn(
-            "Retrying the join: {}. If the group has never run, start one member with --found",
-            PlainText.escape(end.detail()));
+        LOGGER.warn("Retrying the join: {}", end.detail());
       } else if (end != null && end.shouldRejoin()) {
-        LOGGER.warn("Rejoining as a new member: {}", PlainText.escape(end.detail()));
+        LOGGER.warn("Rejoining as a new member: {}", end.detail());
       } else {
         LOGGER.info("The member has stopped, because its client has disconnected");
       }
@@ -155,7 +152,7 @@ public final class MemberDaemon implements AutoCloseable {
     try {
       member.leave().orTimeout(leaveTimeout.toMillis(), MILLISECONDS).join();
     } catch (CompletionException e) {
-      LOGGER.warn("Stopping without a graceful leave: {}", PlainText.escape(e.getCause()));
+      LOGGER.warn("Stopping without a graceful leave: {}", e.getCause());
     }
   }
 }

@@ -14,6 +14,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.Group;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.LocalMember;
@@ -84,19 +85,31 @@ public final class Admission {
   private void onMessage(Peer source, AdmissionMessage message) {
     if (membership == null) {
       joinClient.onMessage(source, message);
-    } else if (message instanceof AdmissionMessage.Apply apply && apply.hasState() != hasState) {
-      channel.send(
-          source, new AdmissionMessage.Refuse(false, LocalMember.describeStateMismatch(hasState)));
-    } else if (message instanceof AdmissionMessage.Apply) {
-      answer(source, membership);
-    } else if (message instanceof AdmissionMessage.Probe) {
-      sendRedirect(source, membership);
+      return;
+    }
+    switch (message) {
+      case AdmissionMessage.Apply apply -> answerJoiner(source, apply, membership);
+      case AdmissionMessage.FoundingRequest _ -> sendRedirect(source, membership);
+      case AdmissionMessage.CheckAddress _, AdmissionMessage.AddressInUse _ ->
+          joinClient.onMessage(source, message);
+      default -> {}
     }
   }
 
-  private void answer(Peer joiner, Membership current) {
+  private Optional<Long> findGroupId() {
+    GroupState state = group.getEpochStart().orElseThrow().state();
+    return state.durability().map(durability -> durability.record().groupId());
+  }
+
+  private void answerJoiner(Peer joiner, AdmissionMessage.Apply apply, Membership current) {
     Optional<Departure> departure = current.findDeparture(joiner.id());
-    if (current.learners().contains(joiner)) {
+    if (apply.groupId().isPresent() && !apply.groupId().equals(findGroupId())) {
+      channel.send(joiner, new AdmissionMessage.OtherGroup(apply.address()));
+    } else if (apply.hasState() != hasState) {
+      String reason =
+          "refused by " + apply.address() + ": " + LocalMember.describeStateMismatch(hasState);
+      channel.send(joiner, new AdmissionMessage.Refuse(false, reason));
+    } else if (current.learners().contains(joiner)) {
       welcome(joiner);
     } else if (departure.isPresent()) {
       channel.send(joiner, new AdmissionMessage.Refuse(true, departure.get().reason()));

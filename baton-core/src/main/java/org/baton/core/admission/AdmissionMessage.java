@@ -1,16 +1,17 @@
 package org.baton.core.admission;
 
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.Peer;
 
-/** A joiner's request, and the answers that do not admit it. */
+/**
+ * The requests of joiners and founders, and the answers that do not admit them. An {@code address}
+ * is the one to which the request was sent.
+ */
 sealed interface AdmissionMessage {
-  record Apply(boolean hasState) implements AdmissionMessage {}
-
-  /**
-   * The sender founds a group unless a seed knows of one. {@code seed} is its name for this one.
-   */
-  record Probe(String seed) implements AdmissionMessage {}
+  /** {@code groupId} is the group of the sender's data directory. */
+  record Apply(String address, boolean hasState, Optional<Long> groupId)
+      implements AdmissionMessage {}
 
   /** {@code voters} are further members to ask, in case the leader and the seeds depart. */
   record Redirect(Peer leader, List<Peer> voters) implements AdmissionMessage {}
@@ -18,8 +19,21 @@ sealed interface AdmissionMessage {
   /** A group exists, running or on disk, but the sender is not a member of it yet. */
   record Defer() implements AdmissionMessage {}
 
-  /** The sender is a joiner that knows of no group, and will not found one. */
-  record NoGroup(String seed) implements AdmissionMessage {}
+  /** The sender's group has the joiner's group name, but not its {@code groupId}. */
+  record OtherGroup(String address) implements AdmissionMessage {}
 
   record Refuse(boolean evicted, String reason) implements AdmissionMessage {}
+
+  /** Sent to the sender's own advertised address. */
+  record CheckAddress() implements AdmissionMessage {}
+
+  /** The sender has received another member's {@link CheckAddress}. */
+  record AddressInUse() implements AdmissionMessage {}
+
+  /** Asks for a promise of {@code ballot}, and to record {@code founder} if that is present. */
+  record FoundingRequest(String address, FoundingRecord.Ballot ballot, Optional<Peer> founder)
+      implements AdmissionMessage {}
+
+  /** The sender knows of no history, and has synced {@code record}. */
+  record FoundingReply(String address, FoundingRecord record) implements AdmissionMessage {}
 }

@@ -4,7 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
@@ -27,19 +33,23 @@ public final class JoinClient {
   private static final long TIMEOUT_SECONDS = 30;
   private static final int RETRIES_PER_WARNING = 50;
 
+  private final LocalMember local;
   private final Peer self;
-  private final AdmissionMessage.Apply request;
   private final Clock clock;
   private final Channel<AdmissionMessage> channel;
   private final Timer retryTimer;
   private final Consumer<Termination> terminator;
-  private final List<String> seeds;
-  private final Set<String> refusingSeeds = new HashSet<>();
-  private final Set<String> seedsWithoutGroup = new HashSet<>();
+  private final SeedAddresses seeds;
+  private final FoundingAcceptor acceptor;
+  private final SequencedSet<String> untriedAddresses = new LinkedHashSet<>();
+  private final Set<String> skippedAddresses = new HashSet<>();
+  private final Map<String, String> refusalsByAddress = new LinkedHashMap<>();
+  private Optional<Long> groupId = Optional.empty();
   private AdmissionMessage.@Nullable Redirect redirect;
-  private @Nullable Runnable foundGroup;
+  private @Nullable Founder founder;
   private long lastAnswerNanos;
   private int retryCount;
+  private int seedIndex;
   private boolean applying;
   private boolean knowsOfGroup;
   private boolean hasUsedDirectory;
@@ -49,52 +59,75 @@ public final class JoinClient {
       LocalMember local,
       Channel<AdmissionMessage> channel,
       Consumer<Termination> terminator) {
+    this.local = local;
     this.self = local.self();
-    this.request = new AdmissionMessage.Apply(local.hasState());
     this.clock = context.require(Clock.SERVICE);
     this.channel = channel;
     this.retryTimer = new Timer(context, this::retry);
     this.terminator = terminator;
-    this.seeds =
-        local.config().seeds().stream()
-            .distinct()
-            .filter(it -> !it.equals(self.address()))
-            .toList();
+    this.seeds = new SeedAddresses(local);
+    this.acceptor = new FoundingAcceptor(local, clock, channel, this::failJoin);
   }
 
   /** Asks for admission, and terminates this member if no member answers for 30 s. */
   public void join() {
-    if (seeds.isEmpty()) {
-      terminate(
-          Termination.Cause.FAILED,
-          "joining needs a seed other than this member's own address " + self.address());
+    if (seeds.getSeeds().isEmpty()) {
+      failJoin("joining needs a seed other than this member's advertisedAddress " + self.address());
     } else {
       startApplying();
     }
   }
 
-  /** Runs {@code onNoGroup} once every seed has shown that it is in no group. Otherwise joins. */
-  public void joinOrFound(Runnable onNoGroup) {
-    foundGroup = onNoGroup;
+  /**
+   * Runs {@code foundGroup} once every seed has consented, however long that takes. Joins instead
+   * if a seed knows of a group or of another founder.
+   */
+  public void joinOrFound(Runnable foundGroup) {
+    if (local.config().seeds().isEmpty()) {
+      foundGroup.run();
+      return;
+    }
+    Runnable onConsent =
+        () -> {
+          stopApplying();
+          foundGroup.run();
+        };
+    founder = new Founder(local, seeds, channel, onConsent, this::yieldToOtherFounder);
     startApplying();
-    foundIfNoGroupExists();
   }
 
-  /** Asks for admission without a timeout, because a restart from disk may need this member. */
-  public void joinFromUsedDirectory() {
+  /**
+   * Asks for admission without a timeout, because a restart from disk may need this member.
+   *
+   * @param directoryGroupId empty if the directory is too damaged to name its group
+   */
+  public void joinFromUsedDirectory(OptionalLong directoryGroupId) {
     hasUsedDirectory = true;
+    groupId = directoryGroupId.stream().boxed().findFirst();
     startApplying();
   }
 
   /** Also asks {@code member}, once. */
   public void applyTo(Peer member) {
-    channel.send(member, request);
+    channel.send(member, new AdmissionMessage.Apply(member.address(), local.hasState(), groupId));
   }
 
   /** Ignores any admission from now on. */
   public void stopApplying() {
     applying = false;
-    foundGroup = null;
+    founder = null;
+  }
+
+  public void onPeerDown(Peer peer) {
+    if (peer.id() == Network.ANY_ID) {
+      skipAddress(peer.address());
+    }
+  }
+
+  public void onHandshakeRefused(Peer peer, String reason) {
+    if (peer.id() == Network.ANY_ID) {
+      recordRefusal(peer.address(), "refused the connection: " + reason);
+    }
   }
 
   boolean isApplying() {
@@ -102,13 +135,18 @@ public final class JoinClient {
   }
 
   void onMessage(Peer source, AdmissionMessage message) {
+    if (source.equals(self)) {
+      // The next connection to the same address may reach another member.
+      local.platform().getNetwork().disconnect(self);
+    }
     switch (message) {
-      case AdmissionMessage.Apply _ -> {
-        if (hasUsedDirectory) {
+      case AdmissionMessage.Apply apply -> {
+        if (source.equals(self)) {
+          skipAddress(apply.address());
+        } else if (hasUsedDirectory) {
           channel.send(source, new AdmissionMessage.Defer());
         }
       }
-      case AdmissionMessage.Probe(String seed) -> answerFounder(source, seed);
       case AdmissionMessage.Redirect next -> {
         recordAnswer();
         if (redirect == null || !redirect.leader().equals(next.leader())) {
@@ -117,33 +155,40 @@ public final class JoinClient {
         redirect = next;
       }
       case AdmissionMessage.Defer _ -> recordAnswer();
-      case AdmissionMessage.NoGroup(String seed) -> recordSeedWithoutGroup(seed);
+      case AdmissionMessage.OtherGroup(String address) ->
+          recordRefusal(
+              address,
+              "is in a group of the same name that was founded separately; keep this member's"
+                  + " data directory, which holds the history of its own group");
       case AdmissionMessage.Refuse(boolean evicted, String reason) ->
           terminate(evicted ? Termination.Cause.EVICTED : Termination.Cause.FAILED, reason);
-    }
-  }
-
-  public void onPeerDown(Peer peer) {
-    if (peer.id() == Network.ANY_ID) {
-      recordSeedWithoutGroup(peer.address());
-    }
-  }
-
-  public void onHandshakeRefused(Peer peer, String reason) {
-    if (applying && peer.id() == Network.ANY_ID && seeds.contains(peer.address())) {
-      refusingSeeds.add(peer.address());
-      if (foundGroup != null || refusingSeeds.containsAll(seeds)) {
-        terminate(
-            Termination.Cause.FAILED,
-            "the seed " + peer.address() + " refused the connection: " + reason);
+      case AdmissionMessage.CheckAddress _ -> {
+        if (source.equals(self)) {
+          skipAddress(self.address());
+        } else {
+          channel.send(source, new AdmissionMessage.AddressInUse());
+        }
+      }
+      case AdmissionMessage.AddressInUse _ ->
+          failJoin(
+              "advertisedAddress (--advertise) %s leads to %s; set an address that leads to this member"
+                  .formatted(self.address(), source));
+      case AdmissionMessage.FoundingRequest request -> answerFounder(source, request);
+      case AdmissionMessage.FoundingReply reply -> {
+        if (founder != null) {
+          founder.onReply(source, reply);
+        }
       }
     }
   }
 
+  /** The address check gets one retry interval, because not every member can reach itself. */
   private void startApplying() {
     applying = true;
     lastAnswerNanos = clock.getNanos();
-    retry();
+    channel.send(
+        SeedAddresses.createDestination(self.address()), new AdmissionMessage.CheckAddress());
+    retryTimer.schedule(RETRY_NANOS);
   }
 
   private void retry() {
@@ -151,15 +196,14 @@ public final class JoinClient {
       return;
     }
     long unansweredNanos = clock.getNanos() - lastAnswerNanos;
-    if (!hasUsedDirectory && unansweredNanos > SECONDS.toNanos(TIMEOUT_SECONDS)) {
+    if (founder == null
+        && !hasUsedDirectory
+        && unansweredNanos > SECONDS.toNanos(TIMEOUT_SECONDS)) {
       terminateAfterTimeout();
       return;
     }
-    if (foundGroup != null) {
-      seeds.forEach(this::applyToSeed);
-    } else if (!seeds.isEmpty()) {
-      applyToSeed(seeds.get(retryCount % seeds.size()));
-    }
+    retryTimer.schedule(RETRY_NANOS);
+    applyToNextSeed();
     if (redirect != null) {
       applyTo(redirect.leader());
       if (unansweredNanos > SEARCH_DELAY_NANOS && !redirect.voters().isEmpty()) {
@@ -167,67 +211,115 @@ public final class JoinClient {
       }
     }
     if (++retryCount % RETRIES_PER_WARNING == 0) {
-      LOG.warn("{} is still waiting for admission through {}", self, seeds);
+      logDelay();
     }
-    retryTimer.schedule(RETRY_NANOS);
+    if (founder != null) {
+      founder.runRound();
+    }
   }
 
-  private void applyToSeed(String seed) {
-    channel.send(
-        new Peer(Network.ANY_ID, seed, seed, seed),
-        foundGroup != null ? new AdmissionMessage.Probe(seed) : request);
+  private void logDelay() {
+    if (founder == null) {
+      LOG.warn("{} is still waiting for admission through {}", self, seeds.getSeeds());
+    } else {
+      LOG.warn(
+          "{} founds a group only once every seed runs and reports no history; waiting for {}",
+          self,
+          founder.listMissingSeeds());
+    }
   }
 
-  /** Of two founders that ask each other, the one with the lower address founds the group. */
-  private void answerFounder(Peer founder, String seed) {
-    boolean hasPriority = foundGroup != null && self.address().compareTo(founder.address()) < 0;
+  /** Asks one address, so that a name for all members does not connect each to every other. */
+  private void applyToNextSeed() {
+    List<String> names = seeds.getSeeds();
+    if (!untriedAddresses.isEmpty() || names.isEmpty()) {
+      applyToUntriedAddress();
+      return;
+    }
+    String seed = names.get(seedIndex++ % names.size());
+    seeds.resolveSeed(
+        seed,
+        () -> {
+          untriedAddresses.addAll(seeds.listAddresses(seed));
+          applyToUntriedAddress();
+        });
+  }
+
+  private void applyToUntriedAddress() {
+    if (applying && !untriedAddresses.isEmpty()) {
+      applyTo(SeedAddresses.createDestination(untriedAddresses.removeFirst()));
+    }
+  }
+
+  /** Moves on at once when {@code address} first turns out to be of no use. */
+  private void skipAddress(String address) {
+    if (applying && skippedAddresses.add(address)) {
+      retryTimer.schedule(0);
+    }
+  }
+
+  /** A founder needs every seed, and a joiner only one. */
+  private void recordRefusal(String address, String reason) {
+    if (!applying || !seeds.listAddresses().contains(address)) {
+      return;
+    }
+    String refusal = "the seed " + seeds.describeAddress(address) + " " + reason;
+    if (refusalsByAddress.put(address, refusal) == null) {
+      LOG.warn("{}: {}", self, refusal);
+    }
+    boolean haveAllRefused =
+        seeds.listUnresolved().isEmpty()
+            && refusalsByAddress.keySet().containsAll(seeds.listAddresses());
+    if (founder != null || haveAllRefused) {
+      failJoin(refusal);
+    } else {
+      skipAddress(address);
+    }
+  }
+
+  private void answerFounder(Peer source, AdmissionMessage.FoundingRequest request) {
     if (hasUsedDirectory || knowsOfGroup) {
-      channel.send(founder, new AdmissionMessage.Defer());
-    } else if (applying && !hasPriority) {
-      if (!founder.equals(self)) {
-        foundGroup = null;
+      channel.send(source, new AdmissionMessage.Defer());
+    } else if (applying) {
+      // A record in memory ends with the timeout, in case its founder has crashed.
+      if (!acceptor.hasRecordedFounder()) {
+        lastAnswerNanos = clock.getNanos();
       }
-      channel.send(founder, new AdmissionMessage.NoGroup(seed));
+      if (request.founder().isPresent() && !source.equals(self)) {
+        redirect = new AdmissionMessage.Redirect(source, List.of());
+      }
+      acceptor.answerFounder(source, request);
     }
+  }
+
+  private void yieldToOtherFounder(String reason) {
+    LOG.info("{} joins instead of founding a group: {}", self, reason);
+    refusalsByAddress.put(self.address(), reason);
+    lastAnswerNanos = clock.getNanos();
+    founder = null;
   }
 
   private void recordAnswer() {
     lastAnswerNanos = clock.getNanos();
     knowsOfGroup = true;
-    foundGroup = null;
-  }
-
-  private void recordSeedWithoutGroup(String seed) {
-    if (applying && seeds.contains(seed) && seedsWithoutGroup.add(seed)) {
-      foundIfNoGroupExists();
-      retryTimer.schedule(0);
-    }
-  }
-
-  private void foundIfNoGroupExists() {
-    Runnable action = foundGroup;
-    if (action != null && seedsWithoutGroup.containsAll(seeds)) {
-      stopApplying();
-      action.run();
-    }
+    founder = null;
   }
 
   private void terminateAfterTimeout() {
-    if (foundGroup == null) {
-      terminate(
-          Termination.Cause.JOIN_TIMED_OUT,
-          "no member has answered for " + TIMEOUT_SECONDS + " s through the seeds " + seeds);
-    } else {
-      terminate(
-          Termination.Cause.FAILED,
-          "cannot found a group, because the seeds %s have not answered for %d s and may be in one"
-              .formatted(
-                  seeds.stream().filter(seed -> !seedsWithoutGroup.contains(seed)).toList(),
-                  TIMEOUT_SECONDS));
-    }
+    StringBuilder detail =
+        new StringBuilder(
+            "no member has answered for %d s through the seeds %s"
+                .formatted(TIMEOUT_SECONDS, seeds.getSeeds()));
+    refusalsByAddress.values().forEach(refusal -> detail.append("; ").append(refusal));
+    terminate(Termination.Cause.JOIN_TIMED_OUT, detail.toString());
+  }
+
+  private void failJoin(String detail) {
+    terminate(Termination.Cause.FAILED, detail);
   }
 
   private void terminate(Termination.Cause cause, String detail) {
+    stopApplying();
     terminator.accept(new Termination(cause, detail));
   }
 }

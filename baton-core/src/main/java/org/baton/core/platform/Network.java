@@ -3,6 +3,7 @@ package org.baton.core.platform;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,14 @@ public interface Network {
    * name this member too. This member is ignored in {@code peers}.
    */
   default void setStandbyPeers(List<Peer> peers) {}
+
+  /**
+   * Passes every address of the host in {@code address} to {@code callback}, or none if the lookup
+   * fails. The callback runs on the protocol thread, possibly during this call.
+   */
+  default void resolveAddress(String address, Consumer<List<String>> callback) {
+    callback.accept(List.of(address));
+  }
 
   /** Closes the connections to a peer and drops its queued frames. A later send reconnects. */
   void disconnect(Peer peer);

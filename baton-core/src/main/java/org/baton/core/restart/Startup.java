@@ -3,6 +3,7 @@ package org.baton.core.restart;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
@@ -68,7 +69,10 @@ public final class Startup {
             startAfresh(founder);
           } else {
             onUsedDirectory.accept(contents);
-            membership.getJoinClient().joinFromUsedDirectory();
+            membership
+                .getJoinClient()
+                .joinFromUsedDirectory(
+                    OptionalLong.of(contents.record().orElseThrow().view().groupId()));
           }
         },
         cause -> {

@@ -1,0 +1,88 @@
+package org.baton.core.admission;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.core.platform.Network;
+import org.baton.core.system.LocalMember;
+
+/** The addresses behind a member's seeds, other than its own. One name can have many. */
+public final class SeedAddresses {
+  private final Network network;
+  private final String ownAddress;
+  private final List<String> seeds;
+  private final Map<String, List<String>> resolvedAddresses = new HashMap<>();
+  private final Set<String> pendingLookups = new HashSet<>();
+
+  public SeedAddresses(LocalMember local) {
+    this.network = local.platform().getNetwork();
+    this.ownAddress = local.self().address();
+    this.seeds =
+        local.config().seeds().stream().distinct().filter(it -> !it.equals(ownAddress)).toList();
+  }
+
+  /** Returns the destination that stands for whichever member listens at {@code address}. */
+  public static Peer createDestination(String address) {
+    return new Peer(Network.ANY_ID, address, address, address);
+  }
+
+  /** Starts a lookup of every seed. */
+  public void resolveAll() {
+    seeds.forEach(seed -> resolveSeed(seed, () -> {}));
+  }
+
+  /** Returns the addresses of all seeds, as of their latest lookups. */
+  public List<String> listAddresses() {
+    return seeds.stream().flatMap(seed -> listAddresses(seed).stream()).distinct().toList();
+  }
+
+  List<String> listAddresses(String seed) {
+    List<String> ownAddresses = getResolved(ownAddress);
+    return getResolved(seed).stream().filter(it -> !ownAddresses.contains(it)).toList();
+  }
+
+  /** Returns the seeds that have had no lookup yet, or whose latest lookup failed. */
+  public List<String> listUnresolved() {
+    return seeds.stream().filter(seed -> getResolved(seed).isEmpty()).toList();
+  }
+
+  List<String> getSeeds() {
+    return seeds;
+  }
+
+  /** Does nothing while an earlier lookup of {@code seed} is pending. */
+  void resolveSeed(String seed, Runnable onResolved) {
+    if (getResolved(ownAddress).isEmpty()) {
+      startLookup(ownAddress, () -> {});
+    }
+    startLookup(seed, onResolved);
+  }
+
+  /** Names {@code address} along with the seed that it belongs to. */
+  String describeAddress(String address) {
+    return seeds.stream()
+        .filter(seed -> !seed.equals(address) && getResolved(seed).contains(address))
+        .findFirst()
+        .map(seed -> seed + " at " + address)
+        .orElse(address);
+  }
+
+  private void startLookup(String name, Runnable onResolved) {
+    if (pendingLookups.add(name)) {
+      network.resolveAddress(
+          name,
+          addresses -> {
+            pendingLookups.remove(name);
+            resolvedAddresses.put(name, addresses);
+            onResolved.run();
+          });
+    }
+  }
+
+  private List<String> getResolved(String name) {
+    return resolvedAddresses.getOrDefault(name, List.of());
+  }
+}
