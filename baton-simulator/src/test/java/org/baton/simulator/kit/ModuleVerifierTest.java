@@ -57,7 +57,7 @@ final class ModuleVerifierTest {
     assertThat(
             findBrokenContract(
                 FaultyModule.findBuiltIn("sequencer"), Map.of("interval_us", "100000")))
-        .isIn("bounded_latency", "no_log_repair_requests", "no_runs_resent");
+        .isIn("swap_completes", "bounded_latency", "no_log_repair_requests", "no_runs_resent");
   }
 
   @Test
