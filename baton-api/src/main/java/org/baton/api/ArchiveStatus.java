@@ -11,15 +11,17 @@ import java.util.Optional;
  * @param durableIndex the messages up to this index are synced at a majority of {@code members}
  * @param restart how this generation began, unless it is the first
  * @param pendingRestart present while this member has started from disk and finds no running group
+ * @param memberStates the state of each of {@code members}
  */
 public record ArchiveStatus(
     long generation,
     List<Peer> members,
     long durableIndex,
     Optional<Restart> restart,
-    Optional<PendingRestart> pendingRestart) {
+    Optional<PendingRestart> pendingRestart,
+    List<ArchiveMember> memberStates) {
 
   /** The status of a member that is not admitted yet. */
   public static final ArchiveStatus NONE =
-      new ArchiveStatus(0, List.of(), 0, Optional.empty(), Optional.empty());
+      new ArchiveStatus(0, List.of(), 0, Optional.empty(), Optional.empty(), List.of());
 }

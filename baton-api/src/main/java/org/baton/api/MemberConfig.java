@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param sendBufferBytes the limit on bytes sent but not yet accepted
  * @param retentionBytes the limit on bytes retained for a lagging member before it is evicted
  * @param dataDirectory where this member keeps its views and its archive; empty if memory-only
- * @param archiveMembers how many members of a new group archive; a joiner adopts the group's number
+ * @param archiveMembers how many members of a new group archive, or {@link
+ *     #AUTOMATIC_ARCHIVE_MEMBERS}; a joiner adopts the group's number
  * @param snapshotIntervalBytes the archived bytes after which an archive member takes a snapshot
  * @param compression how this member compresses the blocks that it writes
  * @param sharedMemoryDirectory where members of one host share blocks; empty if this one does not
@@ -48,6 +49,9 @@ public record MemberConfig(
     Compression compression,
     Optional<Path> sharedMemoryDirectory,
     Duration batchInterval) {
+  /** One archive member per host, but at least 3 and at most 7. */
+  public static final int AUTOMATIC_ARCHIVE_MEMBERS = 0;
+
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(100);
 
   public MemberConfig {
@@ -71,7 +75,7 @@ public record MemberConfig(
             + " ms is outside 0 to "
             + MAX_BATCH_INTERVAL.toMillis()
             + " ms");
-    require(archiveMembers > 0, "archiveMembers " + archiveMembers + " is not positive");
+    require(archiveMembers >= 0, "archiveMembers " + archiveMembers + " is negative");
     require(
         snapshotIntervalBytes > 0,
         "snapshotIntervalBytes " + snapshotIntervalBytes + " is not positive");
@@ -145,7 +149,7 @@ public record MemberConfig(
     private long retentionBytes = 2L << 30;
     private @Nullable Path dataDirectory;
     private boolean memoryOnly;
-    private int archiveMembers = 3;
+    private int archiveMembers = AUTOMATIC_ARCHIVE_MEMBERS;
     private long snapshotIntervalBytes = 256 << 20;
     private Duration batchInterval = Duration.ZERO;
     private Compression compression = Compression.ZSTD;
@@ -232,8 +236,9 @@ public record MemberConfig(
       return this;
     }
 
-    /** Default: 3. */
+    /** Default: one per host, but at least 3 and at most 7. */
     public Builder archiveMembers(int value) {
+      require(value > 0, "archiveMembers " + value + " is not positive");
       archiveMembers = value;
       return this;
     }

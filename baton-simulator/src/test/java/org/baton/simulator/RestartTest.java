@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.api.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -42,19 +43,20 @@ final class RestartTest {
   }
 
   @Test
-  void deliveryContinuesButAcceptanceWaitsWhileTwoDisksHang() {
+  void deliveryAndAcceptanceWaitWhileTwoOfThreeDisksHang() {
     runScript(
         3,
         cluster -> {
           List<SimulatedMember> members = listArchiving(cluster);
           members.subList(1, 3).forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
           SimulatedMember sender = members.getFirst();
-          long deliveredIndex = sender.getApplication().getLastIndex();
+          cluster.runFor(Duration.ofMillis(100));
+long deliveredIndex = sender.getApplication().getLastIndex();
           long sequence = sender.send(new byte[16]);
 
           cluster.runFor(Duration.ofSeconds(15));
 
-          assertThat(sender.getApplication().getLastIndex()).isGreaterThan(deliveredIndex + 500);
+          assertThat(sender.getApplication().getLastIndex()).isEqualTo(deliveredIndex);
           assertThat(sender.getAcceptedSequence()).isLessThan(sequence);
         });
   }
@@ -173,32 +175,16 @@ final class RestartTest {
   }
 
   @Test
-  void restartKnowsAMemberThatJoinedAndDepartedAfterTheEndOfTheArchive() {
-    runScript(
-        9,
-        cluster -> {
-          listArchiving(cluster)
-              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(2005)));
-          SimulatedMember joiner = cluster.getFaults().join();
-          cluster.runFor(Duration.ofSeconds(1));
-          assertThat(joiner.send(new byte[16])).isPositive();
-          cluster.getFaults().crash(joiner, false);
-          cluster.runFor(Duration.ofSeconds(1));
-          assertThat(Scripts.isRemoved(cluster, joiner)).isTrue();
-          List<SimulatedMember> members = cluster.listRunning();
-          losePower(cluster, members);
+  void joinerCannotSendBeforeTheArchivesKnowIt() {
+runScript(9, cluster -> {
+listArchiving(cluster).forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(905)));
+SimulatedMember joiner = cluster.getFaults().join();
+cluster.runFor(Duration.ofMillis(900));
+assertThat(joiner.send(new byte[16])).isEqualTo(Refusal.NOT_JOINED.code());
+});
+}
 
-          SimulatedMember restarted = restart(cluster, members).getFirst();
-
-          awaitCondition(cluster, restarted::isActive, TIMEOUT);
-          assertThat(restarted.getStatus().departures())
-              .filteredOn(departure -> departure.member().equals(joiner.getSelf()))
-              .singleElement()
-              .satisfies(departure -> assertThat(departure.lastSequence()).isZero());
-        });
-  }
-
-  @Test
+@Test
   void viewDoesNotChangeWhileAMajorityCannotRecordIt() {
     runScript(
         5,

@@ -16,9 +16,8 @@ import org.baton.core.platform.Disk;
 /**
  * The archives and jars in a data directory. Every method blocks.
  *
- * <p>A member starts a new archive whenever it starts to archive. The older ones are deleted after
- * the new one has a snapshot, and before it is first reported. What a directory can restore
- * therefore never shrinks.
+ * <p>A member starts a new archive whenever it starts to archive. An archive counts before it has a
+ * snapshot, so the others are deleted only once it has one, and reaches as far as they did.
  */
 public record ArchiveCatalog(Disk disk) {
   private static final Pattern ARCHIVE_NAME = Pattern.compile("g(\\d{12})_(\\d{9})");
@@ -54,14 +53,12 @@ public record ArchiveCatalog(Disk disk) {
     return parseName(archive, 1);
   }
 
-  /** Names a new archive, and deletes the abandoned ones that never got a snapshot. */
+  /** Names a new archive. */
   Archive createArchive(long generation) throws IOException {
     long serial = 0;
     for (Archive archive : listArchives()) {
       serial = Math.max(serial, parseName(archive, 2));
-      if (archive.listSnapshots().isEmpty()) {
-        archive.delete();
-      }
+      archive.deleteTemporaryFiles();
     }
     return new Archive(disk, String.format(Locale.ROOT, "g%012d_%09d", generation, serial + 1));
   }

@@ -17,11 +17,12 @@ import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
  * The blocking side of one archive that is being written. One thread at a time commits batches,
- * while another may write a snapshot.
+ * while another may write a snapshot, and a third may audit the files.
  */
 final class ArchiveFiles {
   private static final Logger LOG = PlainTextLogger.getLogger(ArchiveFiles.class);
@@ -44,16 +45,31 @@ final class ArchiveFiles {
     }
   }
 
+  /**
+   * The entries up to {@code end} are synced, and the last batch of them had {@code entryBytes}.
+   */
+  record Commit(ArchivePosition end, long entryBytes) {}
+
+  record PendingSnapshot(ArchivePosition position, SnapshotHeader header, Snapshot snapshot) {}
+
+  private final AuditedDisk disk;
   private final ArchiveCatalog catalog;
   private final Archive archive;
   private final ArchiveWriter writer;
   private final CompressionPolicy compression;
+  private volatile @Nullable CountingOutputStream snapshotOutput;
+  private volatile long usableBytes;
+  private volatile boolean supersedesOthers;
+  private volatile boolean onlyArchive;
+  private volatile boolean spareSnapshot;
 
   /** Creates an empty archive that starts at {@code start}. */
-  ArchiveFiles(Disk disk, long generation, ArchivePosition start, LocalMember local)
+  ArchiveFiles(Disk directory, long generation, ArchivePosition start, LocalMember local)
       throws IOException {
+    disk = new AuditedDisk(directory);
     catalog = new ArchiveCatalog(disk);
     archive = catalog.createArchive(generation);
+    usableBytes = disk.getUsableBytes();
     writer =
         archive.createWriter(
             start, Math.min(local.config().snapshotIntervalBytes(), MAX_SEGMENT_BYTES));
@@ -62,14 +78,14 @@ final class ArchiveFiles {
             local.config().compression(), local.platform().getNetwork().getAllocator());
   }
 
-  /** Returns the position up to which the entries are now synced. */
-  ArchivePosition commit(Batch batch) throws IOException {
+  Commit commit(Batch batch) throws IOException {
     for (Callable<Artifact> source : batch.jars()) {
       Optional<Artifact> jar = readJar(source);
       if (jar.isPresent()) {
         catalog.writeJar(jar.get());
       }
     }
+    long earlierBytes = disk.getSegmentBytes();
     List<PendingEntry> entries = batch.takeEntries();
     try {
       for (PendingEntry entry : entries) {
@@ -82,23 +98,77 @@ final class ArchiveFiles {
     if (batch.retainedHashes().isPresent()) {
       catalog.deleteJarsExcept(batch.retainedHashes().get());
     }
-    return end;
+    measureSpace();
+    return new Commit(end, disk.getSegmentBytes() - earlierBytes);
   }
 
   /** Returns the size of the snapshot, and deletes the files that it makes obsolete. */
-  long writeSnapshot(
-      ArchivePosition position, SnapshotHeader header, Snapshot snapshot, Runnable onProgress)
-      throws IOException {
+  long writeSnapshot(PendingSnapshot pending, Runnable onProgress) throws IOException {
     CountingOutputStream counted;
-    try (AtomicOutputStream output = archive.createSnapshot(position)) {
+    try (AtomicOutputStream output = archive.createSnapshot(pending.position())) {
       counted = new CountingOutputStream(output, onProgress);
-      header.writeTo(counted);
-      snapshot.writeTo(counted);
+      snapshotOutput = counted;
+      pending.header().writeTo(counted);
+      pending.snapshot().writeTo(counted);
       output.commit();
+    } finally {
+      snapshotOutput = null;
     }
-    catalog.deleteArchivesBefore(archive);
-    archive.deleteObsoleteFiles();
+    deleteObsoleteFiles(false);
+    measureSpace();
     return counted.byteCount;
+  }
+
+  /**
+   * Throws if a file is missing or truncated, and blocks if the disk hangs, also in an idle group.
+   *
+   * @param freesSpace deletes the spare snapshot, and the segments that only it needs
+   */
+  ArchiveFiles audit(boolean freesSpace) throws IOException {
+    disk.syncDirectory();
+    disk.verifyFiles();
+    if (freesSpace || (supersedesOthers && !onlyArchive)) {
+      deleteObsoleteFiles(freesSpace);
+    }
+    measureSpace();
+    return this;
+  }
+
+  /** Does not block. */
+  void supersedeOtherArchives() {
+    supersedesOthers = true;
+  }
+
+  boolean isOnlyArchive() {
+    return onlyArchive;
+  }
+
+  boolean hasSpareSnapshot() {
+    return spareSnapshot;
+  }
+
+  /** Returns the free space after the last task, plus what an incomplete snapshot occupies. */
+  long getUsableBytes() {
+    return usableBytes;
+  }
+
+  private void measureSpace() throws IOException {
+    CountingOutputStream incomplete = snapshotOutput;
+    long snapshotBytes = incomplete == null ? 0 : incomplete.byteCount;
+    usableBytes = Math.min(disk.getUsableBytes(), Long.MAX_VALUE - snapshotBytes) + snapshotBytes;
+  }
+
+  private synchronized void deleteObsoleteFiles(boolean includesSpareSnapshot) throws IOException {
+    if (supersedesOthers && !onlyArchive && !archive.listSnapshots().isEmpty()) {
+      catalog.deleteArchivesBefore(archive);
+      onlyArchive = true;
+    }
+    if (includesSpareSnapshot) {
+      archive.deleteObsoleteFiles(1);
+    } else {
+      archive.deleteObsoleteFiles();
+    }
+    spareSnapshot = archive.listSnapshots().size() > 1;
   }
 
   ArchiveFiles close() throws IOException {
@@ -122,7 +192,7 @@ final class ArchiveFiles {
 
     private final OutputStream output;
     private final Runnable onProgress;
-    private long byteCount;
+    private volatile long byteCount;
 
     CountingOutputStream(OutputStream output, Runnable onProgress) {
       this.onProgress = onProgress;
@@ -142,10 +212,11 @@ final class ArchiveFiles {
     }
 
     private void count(int length) {
+      long endOffset = byteCount + length;
       if (byteCount % PROGRESS_BYTES + length >= PROGRESS_BYTES) {
         onProgress.run();
       }
-      byteCount += length;
+      byteCount = endOffset;
     }
   }
 }

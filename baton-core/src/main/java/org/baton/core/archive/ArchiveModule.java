@@ -1,19 +1,22 @@
 package org.baton.core.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.baton.api.Departure;
+import java.util.function.Predicate;
+import org.baton.api.ArchiveMember;
 import org.baton.api.Termination;
+import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
-import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.SyncPoint;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.transfer.JarLibrary;
@@ -24,17 +27,26 @@ import org.baton.spi.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings this member's disk in line with the replicated {@link Durability}, and decides when its
- * messages are accepted. In a memory-only group, that is as soon as they are ordered.
+ * Brings this member's disk in line with the replicated {@link Durability}, and passes slots to the
+ * application once they are durable. In a memory-only group, that is as soon as they are executed.
  */
-public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Events {
+public final class ArchiveModule implements ProtocolModule, LocalDisk, Archives, Group.Events {
   private final LocalMember local;
   private final ApplicationPort application;
   private final Consumer<Termination> terminator;
-  private final Group group;
+
   private final RecordKeeper records;
   private final Archiver archiver;
-  private final Acceptance acceptance;
+  private final SyncReports reports = new SyncReports();
+  private final SyncReporter reporter;
+  private final Archives.Events events;
+  private @Nullable DurabilityGate gate;
+  private @Nullable Roster roster;
+
+  /** The state after the last slot that was added to the gate. */
+  private @Nullable GroupState previousState;
+
+  private long epochBoundarySlot;
   private @Nullable GroupState state;
 
   /** Null in a memory-only group, and in a group that this member's directory does not suit. */
@@ -51,11 +63,23 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
     this.local = local;
     this.application = application;
     this.terminator = terminator;
-    this.group = context.require(Group.SERVICE);
+
     Runnable onChange = context.getNotifier(LocalDisk.SERVICE)::onDiskStatusChanged;
     this.records = new RecordKeeper(context, local, protocolExecutor, onChange);
-    this.archiver = new Archiver(context, local, protocolExecutor, snapshots, library, onChange);
-    this.acceptance = new Acceptance(application::onAccepted, application::onDeparturesFinal);
+    this.reporter = new SyncReporter(context, local.self().id(), reports);
+    SnapshotScheduler scheduler =
+        new SnapshotScheduler(context, local, protocolExecutor, snapshots, reports);
+    this.archiver =
+        new Archiver(
+            context,
+            local,
+            protocolExecutor,
+            library,
+            scheduler,
+            reporter,
+            this::reconcileArchiver);
+    this.events = context.getNotifier(Archives.SERVICE);
+    context.provide(Archives.SERVICE, this);
     context.provide(LocalDisk.SERVICE, this);
     context.subscribe(Group.SERVICE, this);
   }
@@ -70,20 +94,53 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
   }
 
   public long getDurableIndex() {
-    return Math.max(acceptance.getDurablePoint().index(), 0);
+    return getDurablePoint().position().lastIndex();
+  }
+
+  public List<ArchiveMember> describeArchiveMembers() {
+    return durability == null || roster == null
+        ? List.of()
+        : reports.describe(durability.getArchiveMembers(), roster.getVoters().size());
   }
 
   /** Tells whether a restart would run the current modules, or there can be no restart. */
   public boolean areModulesDurable() {
-    return state == null
-        || durability == null
-        || acceptance.getDurablePoint().installationId()
-            >= state.deployment().getLastInstallationId();
+    return gate == null || gate.isStateDurable();
   }
 
-  /** Returns what this member has archived since it was admitted. */
-  public SyncPoint getReportedPoint() {
-    return archiver.getReportedPoint();
+  @Override
+  public DurablePoint getDurablePoint() {
+    return new DurablePoint(
+        durability == null ? 0 : durability.getGeneration(),
+        gate == null ? ArchivePosition.ORIGIN : gate.getPosition());
+  }
+
+  @Override
+  public void learnDurablePoint(DurablePoint point) {
+    if (gate != null && point.generation() == getDurablePoint().generation()) {
+      gate.release(point.position().slotIndex());
+    }
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return gate != null && gate.getHeldBytes() > archiver.getBacklogLimitBytes() / 4;
+  }
+
+  @Override
+  public boolean isRebuilding() {
+    return reports.isRebuilding();
+  }
+
+  @Override
+  public Set<Long> listMemberIds(Predicate<ArchiveMember.State> condition) {
+    return reports.listMemberIds(id -> condition.test(reports.getState(id)));
+  }
+
+  @Override
+  public Set<Long> listCaughtUpIds() {
+    ArchivePosition durable = requireNonNull(gate).getArchivedPosition();
+    return reports.listMemberIds(id -> !durable.isAfter(reports.getPosition(id)));
   }
 
   @Override
@@ -94,65 +151,88 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
     return new DiskStatus(
         records.getSyncedRevision(),
         durability.established() ? List.of() : records.listFormerIds(durability.getGeneration()),
-        archiver.getArchivedPoint(),
-        records.hasFailed() || archiver.hasFailed(),
-        archiver.isBacklogged());
+        records.hasFailed() || archiver.hasFailed());
   }
 
   @Override
   public void onEpoch(EpochStart start) {
-    List<Departure> departures = start.state().membership().departures();
-    if (start.state().durability().isPresent()) {
-      acceptance.addDepartures(start.orderedIndex(), departures);
-      archiver.repeatReport();
-    } else {
-      application.onDeparturesFinal(departures);
+    epochBoundarySlot = start.slotIndex();
+    if (gate == null) {
+      gate = new DurabilityGate(local.self(), application, start);
+      previousState = start.state();
     }
   }
 
   @Override
-  public void onState(GroupState newState, Roster roster) {
+  public void onState(GroupState newState, Roster newRoster) {
     Optional<Termination> conflict = findConflict(newState.durability());
     if (conflict.isPresent()) {
       terminator.accept(conflict.get());
       return;
     }
     state = newState;
-    Durability next = newState.durability().orElse(null);
-    if (next == null || next.equals(durability)) {
+    if (roster != newRoster) {
+      // A new leader may have lost the last report, and a joiner has not seen it.
+      reporter.invalidate();
+    }
+    roster = newRoster;
+    Durability previous = durability;
+    durability = newState.durability().orElse(null);
+    if (durability == null) {
       return;
     }
-    durability = next;
-    if (!next.record().views().isEmpty()) {
-      records.recordView(next.record());
+    reports.update(durability, newRoster);
+    if (!durability.equals(previous) && !durability.record().views().isEmpty()) {
+      records.recordView(durability.record());
     }
-    acceptance.retainReports(next, roster);
-    acceptance.update(next);
   }
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
-    if (state == null || durability == null) {
-      return;
+    if (state != null) {
+      addSlot(slot, state);
+      reconcileArchiver();
     }
-    for (Command command : slot.getCommands()) {
-      if (command instanceof Command.ReportSync report) {
-        acceptance.recordReport(report);
-        acceptance.update(durability);
-        if (report.memberId() == local.self().id()) {
-          archiver.onReportOrdered(report.point());
-        }
-      }
-    }
-    archiver.onExecuted(slot, state, durability);
   }
 
   @Override
-  public void onOrdered(long sequence) {
-    if (local.platform().getDisk().isPresent()) {
-      acceptance.addSequence(group.getOrderedIndex(), sequence);
+  public void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {
+    archiver.closeSession();
+    if (state != null) {
+      requireNonNull(gate).add(new LogEntry(finalSlot, finalState, true));
+      gate.release(0);
+    }
+    roster = null;
+  }
+
+  private void addSlot(ExecutedSlot slot, GroupState current) {
+    // Roles and swap approvals change often, and mean nothing after a restart. The first slot of an
+    // epoch shows a joiner when the state at its admission is durable.
+    boolean archivesState =
+        slot.getSlotIndex() - epochBoundarySlot <= 1
+            || !requireNonNull(previousState)
+                .deployment()
+                .history()
+                .equals(current.deployment().history());
+    previousState = current;
+    LogEntry entry = new LogEntry(slot, current, archivesState);
+    requireNonNull(gate).add(entry);
+    archiver.append(entry);
+    reports.recordEntry(entry);
+    long releasedSlot = gate.getPosition().slotIndex();
+    gate.release(durability == null ? 0 : reports.getSyncedSlot(durability));
+    if (releasedSlot <= epochBoundarySlot && gate.getPosition().slotIndex() > epochBoundarySlot) {
+      events.onEpochDurable(current.getEpoch());
+    }
+  }
+
+  private void reconcileArchiver() {
+    if (durability != null && roster != null && reports.isArchiving(local.self().id())) {
+      boolean isGenerationRecorded =
+          durability.established() && records.getSyncedRevision() == durability.getRevision();
+      archiver.reconcile(durability, requireNonNull(gate), isGenerationRecorded);
     } else {
-      application.onAccepted(sequence);
+      archiver.closeSession();
     }
   }
 
@@ -167,11 +247,6 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Group.Eve
     ViewRecord own = records.getLatest().map(MemberRecord::view).orElse(null);
     if (own == null || groupDurability.isEmpty()) {
       return Optional.empty();
-    }
-    if (own.groupId() != groupDurability.get().record().groupId()) {
-      return createFailure(
-          "the data directory belongs to a group of the same name that was founded separately;"
-              + " start with an empty directory to join this one");
     }
     long generation = groupDurability.get().getGeneration();
     if (own.version().generation() > generation) {

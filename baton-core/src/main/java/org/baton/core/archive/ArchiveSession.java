@@ -1,6 +1,7 @@
 package org.baton.core.archive;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,14 +10,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.baton.api.Artifact;
-import org.baton.api.Snapshot;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.block.Block;
 import org.baton.core.platform.Disk;
-import org.baton.core.state.SyncPoint;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
-import org.baton.core.transfer.SnapshotPort;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,72 +29,78 @@ final class ArchiveSession {
   /** An application may need a while before its first bytes. */
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
-  private record PendingSnapshot(
-      ArchivePosition position, SnapshotHeader header, Snapshot snapshot) {}
+  /** An estimate of what an entry adds to its blocks. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  private record QueuedEntry(PendingEntry entry, long byteCount) {}
 
   private final LocalMember local;
-  private final Executor protocolExecutor;
-  private final SnapshotPort application;
+  private final Clock clock;
+  private final SpaceReserve reserve;
   private final Runnable onProgress;
   private final DiskQueue entryQueue;
   private final DiskQueue snapshotQueue;
-  private final List<PendingEntry> entries = new ArrayList<>();
+  private final DiskQueue auditQueue;
+  private final ArrayDeque<QueuedEntry> entries = new ArrayDeque<>();
   private final List<Callable<Artifact>> jars = new ArrayList<>();
   private @Nullable Set<String> retainedHashes;
+
   private @Nullable ArchiveFiles files;
   private ArchiveFiles.@Nullable Batch lastBatch;
-  private @Nullable PendingSnapshot pendingSnapshot;
+  private ArchiveFiles.@Nullable PendingSnapshot pendingSnapshot;
   private @Nullable String failure;
-  private SyncPoint appendedPoint = SyncPoint.NONE;
-  private SyncPoint syncedPoint = SyncPoint.NONE;
+  private @Nullable ArchivePosition syncedPosition;
   private int unsyncedJarCount;
   private long backlogBytes;
   private long bytesUntilSnapshot;
+  private long nextSnapshotNanos = Long.MIN_VALUE;
+  private long nextAuditNanos;
+  private long roomNanos;
   private boolean takingSnapshot;
   private boolean hasSnapshot;
   private boolean closed;
 
-  /** {@code onProgress} runs after each sync, and after a failure. */
+  /** {@code onProgress} runs after each task, and must call {@link #startTasks}. */
   ArchiveSession(
       LocalMember local,
       Clock clock,
       Executor protocolExecutor,
-      SnapshotPort application,
+      SpaceReserve reserve,
       Runnable onProgress) {
     this.local = local;
-    this.protocolExecutor = protocolExecutor;
-    this.application = application;
+    this.clock = clock;
+    this.reserve = reserve;
     this.onProgress = onProgress;
     this.entryQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
     this.snapshotQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    this.auditQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    this.roomNanos = clock.getNanos();
+    this.nextAuditNanos = roomNanos + AuditedDisk.INTERVAL_NANOS;
   }
 
-  void open(long generation, ArchivePosition start, SyncPoint point) {
+  void open(long generation, ArchivePosition start) {
     Disk disk = local.platform().getDisk().orElseThrow();
-    appendedPoint = point;
-    syncedPoint = point;
     entryQueue.run(
         () -> new ArchiveFiles(disk, generation, start, local),
         created -> {
           files = created;
-          startTasks();
+          syncedPosition = start;
+          continueWork();
         },
         this::fail);
   }
 
-  void append(ArchivePosition position, SyncPoint point, ArchivedSlot slot) {
-    appendedPoint = point;
+  void append(ArchivePosition position, ArchivedSlot slot) {
     PendingEntry entry = new PendingEntry(position, slot);
-    entries.add(entry);
-    backlogBytes += entry.sumBlocks(Block::getByteCount);
+    long byteCount = ENTRY_OVERHEAD_BYTES + entry.sumBlocks(Block::getByteCount);
+    entries.add(new QueuedEntry(entry, byteCount));
+    backlogBytes += byteCount;
     bytesUntilSnapshot -= entry.sumBlocks(Block::getUncompressedByteCount);
-    startTasks();
   }
 
   void addJar(Callable<Artifact> source) {
     jars.add(source);
     unsyncedJarCount++;
-    startTasks();
   }
 
   /** Deletes the other jars, once no archive on the disk ends in a state that needs them. */
@@ -104,43 +108,62 @@ final class ArchiveSession {
     retainedHashes = hashes;
   }
 
-  boolean isSnapshotDue() {
-    return !takingSnapshot && (!hasSnapshot || bytesUntilSnapshot <= 0);
+  /** Allows the deletion of the directory's other archives, once this one has a snapshot. */
+  void supersedeOtherArchives() {
+    if (files != null) {
+      files.supersedeOtherArchives();
+    }
   }
 
-  /** The application must not have received the slot at {@code position} yet. */
-  void takeSnapshot(ArchivePosition position, SnapshotHeader header) {
+  boolean isSnapshotDue() {
+    return !takingSnapshot
+        && clock.getNanos() >= nextSnapshotNanos
+        && (!hasSnapshot || bytesUntilSnapshot <= 0 || (isFull() && reserve.hasLaterEntries()));
+  }
+
+  /** {@link #writeSnapshot} or {@link #abortSnapshot} follows. */
+  void beginSnapshot() {
     takingSnapshot = true;
     bytesUntilSnapshot = local.config().snapshotIntervalBytes();
-    application.runBetweenSlots(
-        position.slotIndex(),
-        (state, actual) -> {
-          try {
-            if (actual.slotIndex() != position.slotIndex()) {
-              throw new IllegalStateException(
-                  "the application is at " + actual + ", not at " + position);
-            }
-            PendingSnapshot taken =
-                new PendingSnapshot(position, header, local.takeSnapshot(state));
-            protocolExecutor.execute(() -> onSnapshotTaken(taken));
-          } catch (RuntimeException cause) {
-            protocolExecutor.execute(() -> onSnapshotFailed(cause));
-          }
-        });
+    reserve.beginSnapshot();
   }
 
-  /** Returns what this archive can restore. */
-  SyncPoint getArchivedPoint() {
-    return hasSnapshot ? syncedPoint : SyncPoint.NONE;
+  void writeSnapshot(ArchiveFiles.PendingSnapshot snapshot) {
+    pendingSnapshot = snapshot;
+    continueWork();
+  }
+
+  /** The archive continues without the snapshot, for as long as its segments have room. */
+  void abortSnapshot(Throwable cause) {
+    LOG.error("{} cannot archive a snapshot: {}", local.self(), cause.toString());
+    takingSnapshot = false;
+    bytesUntilSnapshot = 0;
+    nextSnapshotNanos = clock.getNanos() + Archiver.RETRY_DELAY_NANOS;
+    local.counters().register("archive_snapshot_failures").increment();
+    continueWork();
+  }
+
+  boolean hasSnapshot() {
+    return hasSnapshot;
+  }
+
+  /** Returns null until the archive exists on the disk. */
+  @Nullable ArchivePosition getSyncedPosition() {
+    return syncedPosition;
   }
 
   long getBacklogBytes() {
     return backlogBytes;
   }
 
+  /** Tells whether entries have long waited for room, with no snapshot being written to free it. */
+  boolean isOutOfSpace() {
+    return clock.getNanos() - roomNanos > DiskQueue.WRITE_TIMEOUT.toNanos() && isFull();
+  }
+
   /** Returns why this session cannot continue, or null. */
   @Nullable String getFailure() {
-    if (entryQueue.isHung(DiskQueue.WRITE_TIMEOUT)) {
+    if (entryQueue.isHung(DiskQueue.WRITE_TIMEOUT) || auditQueue.isHung(DiskQueue.WRITE_TIMEOUT)) {
       return "a write has not returned for " + DiskQueue.WRITE_TIMEOUT.toSeconds() + " s";
     }
     if (snapshotQueue.isHung(SNAPSHOT_TIMEOUT)) {
@@ -154,9 +177,9 @@ final class ArchiveSession {
     closed = true;
     if (lastBatch != null) {
       // Its task may have failed early, or may never run.
-      entries.addAll(lastBatch.takeEntries());
+      lastBatch.takeEntries().forEach(PendingEntry::close);
     }
-    entries.forEach(PendingEntry::close);
+    entries.forEach(queued -> queued.entry().close());
     entries.clear();
     jars.clear();
     startTasks();
@@ -164,76 +187,95 @@ final class ArchiveSession {
 
   /** Tells whether a closed session has stopped using the disk. */
   boolean isIdle() {
-    return !entryQueue.isBusy() && !snapshotQueue.isBusy();
+    return !entryQueue.isBusy() && !snapshotQueue.isBusy() && !auditQueue.isBusy();
   }
 
-  private void startTasks() {
+  void startTasks() {
     ArchiveFiles open = files;
     if (open == null) {
       return;
     }
     if (closed) {
+      pendingSnapshot = null;
       if (!entryQueue.isBusy()) {
         files = null;
-        entryQueue.run(open::close, _ -> {}, cause -> LOG.debug("cannot close the archive", cause));
+        entryQueue.run(
+            open::close,
+            _ -> onProgress.run(),
+            cause -> LOG.debug("cannot close the archive", cause));
       }
     } else if (failure == null) {
+      if (!isFull() || snapshotQueue.isBusy()) {
+        roomNanos = clock.getNanos();
+      }
       startCommit(open);
       startSnapshot(open);
+      startAudit(open);
     }
   }
 
+  private void continueWork() {
+    if (closed) {
+      startTasks();
+    } else {
+      onProgress.run();
+    }
+  }
+
+  private boolean isFull() {
+    return files != null
+        && !entries.isEmpty()
+        && entries.element().byteCount() > reserve.getAvailableBytes(files.getUsableBytes());
+  }
+
   private void startCommit(ArchiveFiles open) {
-    if (entryQueue.isBusy() || (entries.isEmpty() && jars.isEmpty())) {
+    if (entryQueue.isBusy() || (jars.isEmpty() && (entries.isEmpty() || isFull()))) {
       return;
     }
+    long availableBytes = reserve.getAvailableBytes(open.getUsableBytes());
+    List<PendingEntry> batchEntries = new ArrayList<>();
+    long byteCount = 0;
+    while (!entries.isEmpty() && byteCount + entries.element().byteCount() <= availableBytes) {
+      byteCount += entries.element().byteCount();
+      batchEntries.add(entries.remove().entry());
+    }
     Optional<Set<String>> retained = Optional.empty();
-    if (hasSnapshot) {
+    if (entries.isEmpty() && open.isOnlyArchive()) {
       retained = Optional.ofNullable(retainedHashes);
       retainedHashes = null;
     }
     ArchiveFiles.Batch batch =
-        new ArchiveFiles.Batch(
-            List.copyOf(jars), new AtomicReference<>(List.copyOf(entries)), retained);
+        new ArchiveFiles.Batch(List.copyOf(jars), new AtomicReference<>(batchEntries), retained);
     lastBatch = batch;
-    long batchBytes = backlogBytes;
-    int jarCount = jars.size();
-    SyncPoint point = appendedPoint;
     jars.clear();
-    entries.clear();
+    long estimatedBytes = byteCount;
     entryQueue.run(
-        () -> open.commit(batch), _ -> onCommitted(point, batchBytes, jarCount), this::fail);
+        () -> open.commit(batch),
+        commit -> onCommitted(commit, estimatedBytes, batch.jars().size()),
+        this::fail);
   }
 
-  private void onCommitted(SyncPoint point, long batchBytes, int jarCount) {
+  private void onCommitted(ArchiveFiles.Commit commit, long estimatedBytes, int jarCount) {
     unsyncedJarCount -= jarCount;
-    syncedPoint = point;
-    backlogBytes -= batchBytes;
+    syncedPosition = commit.end();
+    backlogBytes -= estimatedBytes;
+    // Views and states count towards the next snapshot too.
+    bytesUntilSnapshot -= Math.max(commit.entryBytes() - estimatedBytes, 0);
+    reserve.recordEntries(commit.entryBytes());
     local.counters().register("archive_syncs").increment();
-    local.counters().register("archive_bytes").add(batchBytes);
-    startTasks();
-    onProgress.run();
+    local.counters().register("archive_bytes").add(commit.entryBytes());
+    continueWork();
   }
 
-  private void onSnapshotTaken(PendingSnapshot taken) {
-    pendingSnapshot = taken;
-    startTasks();
-  }
-
-  /** A snapshot makes the archive usable for a restart, so the jars must be on disk first. */
+  /** A snapshot makes the archive sufficient for a restart, so the jars must be on disk first. */
   private void startSnapshot(ArchiveFiles open) {
-    PendingSnapshot pending = pendingSnapshot;
+    ArchiveFiles.PendingSnapshot pending = pendingSnapshot;
     if (pending != null && unsyncedJarCount == 0) {
       pendingSnapshot = null;
       snapshotQueue.run(
-          () ->
-              open.writeSnapshot(
-                  pending.position(),
-                  pending.header(),
-                  pending.snapshot(),
-                  snapshotQueue::recordProgress),
+          () -> open.writeSnapshot(pending, snapshotQueue::recordProgress),
           this::onSnapshotWritten,
-          this::onSnapshotFailed);
+          this::abortSnapshot);
     }
   }
 
@@ -242,23 +284,21 @@ final class ArchiveSession {
     takingSnapshot = false;
     hasSnapshot = true;
     bytesUntilSnapshot += Math.max(byteCount - local.config().snapshotIntervalBytes(), 0);
+    reserve.commitSnapshot(byteCount);
     local.counters().register("archive_snapshots").increment();
-    onProgress.run();
+    continueWork();
   }
 
-  /** After the first snapshot, a failure only postpones the deletion of old segments. */
-  private void onSnapshotFailed(Throwable cause) {
-    if (hasSnapshot) {
-      takingSnapshot = false;
-      LOG.error("{} cannot archive a snapshot: {}", local.self(), cause.toString());
-    } else {
-      fail(cause);
+  private void startAudit(ArchiveFiles open) {
+    boolean freesSpace = isFull() && open.hasSpareSnapshot();
+    if (!auditQueue.isBusy() && (freesSpace || clock.getNanos() >= nextAuditNanos)) {
+      nextAuditNanos = clock.getNanos() + AuditedDisk.INTERVAL_NANOS;
+      auditQueue.run(() -> open.audit(freesSpace), _ -> continueWork(), this::fail);
     }
   }
 
   private void fail(Throwable cause) {
     failure = cause.toString();
-    startTasks();
-    onProgress.run();
+    continueWork();
   }
 }

@@ -1,32 +1,22 @@
 package org.baton.core.archive;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import org.baton.api.ArchiveMember.State;
 import org.baton.api.Artifact;
-import org.baton.api.Peer;
 import org.baton.core.archive.storage.ArchivePosition;
-import org.baton.core.delivery.ExecutedSlot;
-import org.baton.core.delivery.Group;
-import org.baton.core.log.GroupLog;
-import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.SyncPoint;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.JarLibrary;
-import org.baton.core.transfer.SnapshotPort;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
@@ -35,102 +25,112 @@ import org.slf4j.Logger;
 /**
  * Archives the executed slots for as long as the group's state says that this member should, and
  * reports each sync. After a failure it starts a new archive, unless it has been replaced by then.
+ *
+ * <p>Every archive starts at a durable position. A majority that reports a slot therefore holds all
+ * slots between the durable one and that one, with or without a snapshot.
  */
 final class Archiver {
+  static final long RETRY_DELAY_NANOS = SECONDS.toNanos(3);
+
   private static final Logger LOG = PlainTextLogger.getLogger(Archiver.class);
-  private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(3);
-  private static final long REPORT_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
   private static final long MIN_BACKLOG_LIMIT_BYTES = 16 << 20;
   private static final long MAX_BACKLOG_LIMIT_BYTES = 256 << 20;
 
   private final LocalMember local;
   private final Executor protocolExecutor;
-  private final SnapshotPort application;
   private final JarLibrary library;
-  private final Runnable onChange;
+  private final SnapshotScheduler snapshots;
+  private final SyncReporter reporter;
+  private final Runnable onProgress;
   private final Clock clock;
-  private final Group group;
-  private final GroupLog log;
+  private final LocalDisk.Events diskEvents;
   private final Counters.Counter failureCount;
+  private final SpaceReserve reserve = new SpaceReserve();
   private final long backlogLimitBytes;
   private final Set<String> missingHashes = new LinkedHashSet<>();
   private Set<String> retainedHashes = Set.of();
+
   private @Nullable ArchiveSession session;
   private @Nullable ArchiveSession closedSession;
-  private @Nullable GroupState archivedState;
-  private long retryNanos = Long.MIN_VALUE;
-  private SyncPoint reportedPoint = SyncPoint.NONE;
-  private SyncPoint earlierSessionsPoint = SyncPoint.NONE;
-  private long reportNanos;
-  private SyncPoint confirmedPoint = SyncPoint.NONE;
+  private long highestReportedSlot;
+  private long nextOpenNanos = Long.MIN_VALUE;
+  private long failureEndNanos = Long.MIN_VALUE;
 
-  /** {@code onChange} runs when an archive becomes complete, and when it fails. */
+  /** {@code onProgress} must call {@link #reconcile}. */
   Archiver(
       ModuleContext context,
       LocalMember local,
       Executor protocolExecutor,
-      SnapshotPort application,
       JarLibrary library,
-      Runnable onChange) {
+      SnapshotScheduler snapshots,
+      SyncReporter reporter,
+      Runnable onProgress) {
     this.local = local;
     this.protocolExecutor = protocolExecutor;
-    this.application = application;
     this.library = library;
-    this.onChange = onChange;
+    this.snapshots = snapshots;
+    this.reporter = reporter;
+    this.onProgress = onProgress;
     this.clock = context.require(Clock.SERVICE);
-    this.group = context.require(Group.SERVICE);
-    this.log = context.require(GroupLog.SERVICE);
+    this.diskEvents = context.getNotifier(LocalDisk.SERVICE);
     this.failureCount = local.counters().register("archive_failures");
     this.backlogLimitBytes =
         Math.clamp(
             local.config().retentionBytes() / 8, MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES);
   }
 
-  /** {@code state} is the one after {@code slot}. Checkpoints make this run regularly. */
-  void onExecuted(ExecutedSlot slot, GroupState state, Durability durability) {
-    if (!durability.shouldArchive(local.self())) {
-      closeSession();
+  /** Does nothing unless this member archives. */
+  void append(LogEntry entry) {
+    if (session != null && entry.isArchived()) {
+      if (entry.archivesState()) {
+        retainJars(session, entry.state());
+      }
+      session.append(entry.getPosition(), entry.toArchivedSlot());
+    }
+  }
+
+  /**
+   * Starts or continues archiving. Checkpoints make this run regularly.
+   *
+   * @param isGenerationRecorded this directory's record says that the generation is established
+   */
+  void reconcile(Durability durability, DurabilityGate gate, boolean isGenerationRecorded) {
+    if (session != null) {
+      closeIfFailed(session, gate);
+    }
+    if (session == null
+        && clock.getNanos() >= nextOpenNanos
+        && (closedSession == null || closedSession.isIdle())) {
+      openSession(gate, durability.getGeneration());
+    }
+    ArchivePosition synced = session == null ? null : session.getSyncedPosition();
+    if (session == null || synced == null) {
+      reporter.report(
+          ArchivePosition.ORIGIN, hasFailed() ? State.FAILED : State.NO_SNAPSHOT, false);
       return;
     }
-    ArchivePosition position = new ArchivePosition(slot.getSlotIndex(), slot.getLastIndex());
-    // The senders' sequences are known only for the last slot that was executed.
-    boolean isLatest = slot.getSlotIndex() == group.getExecutedSlot();
-    if (session != null) {
-      append(session, position, slot, state);
-    } else if (isLatest && !hasFailed() && (closedSession == null || closedSession.isIdle())) {
-      openSession(position, state, durability.getGeneration());
+    if (isGenerationRecorded && synced.slotIndex() >= highestReportedSlot) {
+      session.supersedeOtherArchives();
     }
-    if (session != null && isLatest && session.isSnapshotDue()) {
-      session.takeSnapshot(position, createHeader(state));
-    }
-    reconcile();
+    highestReportedSlot = Math.max(highestReportedSlot, synced.slotIndex());
+    reserve.setRecordedMemberCount(gate.getState().membership().voters().size());
+    addMissingJars(session);
+    snapshots.reconcile(session, gate, durability);
+    session.startTasks();
+    reporter.report(
+        synced,
+        session.hasSnapshot() ? State.SYNCED : State.NO_SNAPSHOT,
+        snapshots.needsTurn(session));
   }
 
-  void onReportOrdered(SyncPoint point) {
-    confirmedPoint = confirmedPoint.max(point);
-  }
-
-  /** A joiner knows only the reports that follow its admission. */
-  void repeatReport() {
-    confirmedPoint = SyncPoint.NONE;
-  }
-
-  SyncPoint getArchivedPoint() {
-    return session == null ? SyncPoint.NONE : session.getArchivedPoint();
-  }
-
-  /** Outlives a session, as its files do. */
-  SyncPoint getReportedPoint() {
-    return reportedPoint.max(earlierSessionsPoint);
+  long getBacklogLimitBytes() {
+    return backlogLimitBytes;
   }
 
   boolean hasFailed() {
-    return clock.getNanos() < retryNanos
+    return clock.getNanos() < failureEndNanos
+        || (session != null && session.isOutOfSpace())
         || (closedSession != null && closedSession.getFailure() != null && !closedSession.isIdle());
-  }
-
-  boolean isBacklogged() {
-    return session != null && session.getBacklogBytes() > backlogLimitBytes / 4;
   }
 
   void closeSession() {
@@ -138,46 +138,43 @@ final class Archiver {
       session.close();
       closedSession = session;
       session = null;
+      reporter.invalidate();
     }
   }
 
-  private void openSession(ArchivePosition start, GroupState state, long generation) {
-    LOG.info("{} starts to archive after {}", local.self(), start);
-    session = new ArchiveSession(local, clock, protocolExecutor, application, this::reconcile);
-    session.open(generation, start, SyncPoint.of(start.lastIndex(), state));
-    earlierSessionsPoint = getReportedPoint();
-    reportedPoint = SyncPoint.NONE;
+  private void openSession(DurabilityGate gate, long generation) {
+    LOG.info("{} starts to archive after {}", local.self(), gate.getArchivedPosition());
+    nextOpenNanos = clock.getNanos() + RETRY_DELAY_NANOS;
+    session = new ArchiveSession(local, clock, protocolExecutor, reserve, onProgress);
+    session.open(generation, gate.getArchivedPosition());
     retainedHashes = Set.of();
-    adoptState(session, state);
-    addMissingJars(session);
+    retainJars(session, gate.getState());
+    gate.getHeldEntries().forEach(this::append);
   }
 
-  private void append(
-      ArchiveSession open, ArchivePosition position, ExecutedSlot slot, GroupState state) {
-    boolean changed = isRelevantChange(requireNonNull(archivedState), state);
-    if (changed) {
-      adoptState(open, state);
+  /** An archive that delivery waits for does not lag, however long its backlog is. */
+  private void closeIfFailed(ArchiveSession open, DurabilityGate gate) {
+    long lagBytes = open.getBacklogBytes() - gate.getHeldBytes();
+    String failure =
+        lagBytes > backlogLimitBytes
+            ? "the disk lags by " + lagBytes + " bytes"
+            : open.getFailure();
+    if (failure != null) {
+      LOG.error("{} stops archiving: {}", local.self(), failure);
+      failureCount.increment();
+      failureEndNanos = clock.getNanos() + RETRY_DELAY_NANOS;
+      closeSession();
+      diskEvents.onDiskStatusChanged();
     }
-    ArchivedSlot entry = ArchivedSlot.of(slot, changed ? Optional.of(state) : Optional.empty());
-    addMissingJars(open);
-    if (!entry.isEmpty()) {
-      open.append(position, SyncPoint.of(position.lastIndex(), state), entry);
-    }
   }
 
-  /** Roles and swap approvals change often, and mean nothing after a restart. */
-  private static boolean isRelevantChange(GroupState archived, GroupState state) {
-    return archived.getEpoch() != state.getEpoch()
-        || !archived.deployment().history().equals(state.deployment().history());
-  }
-
-  private void adoptState(ArchiveSession open, GroupState state) {
-    archivedState = state;
+  private void retainJars(ArchiveSession open, GroupState state) {
     Set<String> hashes = state.deployment().getRetainedJarHashes();
     hashes.stream().filter(hash -> !retainedHashes.contains(hash)).forEach(missingHashes::add);
     missingHashes.retainAll(hashes);
     retainedHashes = hashes;
     open.retainJars(hashes);
+    addMissingJars(open);
   }
 
   private void addMissingJars(ArchiveSession open) {
@@ -187,46 +184,6 @@ final class Archiver {
         missingHashes.remove(hash);
         open.addJar(source.get());
       }
-    }
-  }
-
-  private SnapshotHeader createHeader(GroupState state) {
-    Map<Long, Long> sequences = new LinkedHashMap<>();
-    for (Peer voter : state.membership().voters()) {
-      sequences.put(voter.id(), group.getLastSequence(voter.id()));
-    }
-    return new SnapshotHeader(state, sequences);
-  }
-
-  private void reconcile() {
-    if (session == null) {
-      return;
-    }
-    String failure =
-        session.getBacklogBytes() > backlogLimitBytes
-            ? "the disk lags by " + session.getBacklogBytes() + " bytes"
-            : session.getFailure();
-    if (failure == null) {
-      reportSync(session.getArchivedPoint());
-      return;
-    }
-    LOG.error("{} stops archiving: {}", local.self(), failure);
-    failureCount.increment();
-    retryNanos = clock.getNanos() + RETRY_DELAY_NANOS;
-    closeSession();
-    onChange.run();
-  }
-
-  private void reportSync(SyncPoint point) {
-    boolean isOverdue =
-        !confirmedPoint.includes(point) && clock.getNanos() - reportNanos > REPORT_TIMEOUT_NANOS;
-    if (!reportedPoint.includes(point) || isOverdue) {
-      if (reportedPoint.equals(SyncPoint.NONE)) {
-        onChange.run();
-      }
-      reportedPoint = point;
-      reportNanos = clock.getNanos();
-      log.submit(new Command.ReportSync(local.self().id(), point));
     }
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import org.baton.core.platform.Disk;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -15,14 +14,20 @@ import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Keeps the {@link MemberRecord} on disk equal to the latest one, and repeats a failed write. */
+/**
+ * Keeps the {@link MemberRecord} on disk equal to the latest one, also after a failed write or a
+ * deletion.
+ */
 public final class RecordKeeper {
   private static final Logger LOG = PlainTextLogger.getLogger(RecordKeeper.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   private final LocalMember local;
   private final DiskQueue queue;
+  private final DiskQueue auditQueue;
   private final Timer retryTimer;
+  private final Timer auditTimer;
+  private final Optional<AuditedDisk> disk;
   private final Runnable onChange;
   private @Nullable MemberRecord latest;
   private @Nullable MemberRecord synced;
@@ -32,7 +37,11 @@ public final class RecordKeeper {
       ModuleContext context, LocalMember local, Executor protocolExecutor, Runnable onChange) {
     this.local = local;
     this.queue = new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
+    this.auditQueue =
+        new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.retryTimer = new Timer(context, this::writeIfChanged);
+    this.auditTimer = new Timer(context, this::auditFile);
+    this.disk = local.platform().getDisk().map(AuditedDisk::new);
     this.onChange = onChange;
   }
 
@@ -91,13 +100,20 @@ public final class RecordKeeper {
 
   private void writeIfChanged() {
     MemberRecord record = latest;
-    if (record != null && !record.equals(synced) && !queue.isBusy()) {
-      Disk disk = local.platform().getDisk().orElseThrow();
-      queue.run(() -> record.write(disk), this::onWritten, this::onWriteFailed);
+    if (record != null && (failed || !record.equals(synced)) && !queue.isBusy()) {
+      queue.run(() -> record.write(disk.orElseThrow()), this::onWritten, this::onWriteFailed);
+    }
+  }
+
+  private void auditFile() {
+    auditTimer.schedule(AuditedDisk.INTERVAL_NANOS);
+    if (!auditQueue.isBusy()) {
+      auditQueue.run(() -> disk.orElseThrow().verifyFiles(), _ -> {}, this::onWriteFailed);
     }
   }
 
   private void onWritten(MemberRecord record) {
+    auditTimer.scheduleIfIdle(AuditedDisk.INTERVAL_NANOS);
     synced = record;
     failed = false;
     onChange.run();

@@ -29,7 +29,6 @@ import org.baton.core.state.Installation;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.SwapProposal;
-import org.baton.core.state.SyncPoint;
 import org.baton.core.state.ViewRecord;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.service.BlockId;
@@ -185,7 +184,7 @@ final class V2Migration {
         old.restart().map(V2Migration::toRestart),
         old.established(),
         toViewRecord(old.record()),
-        old.preparedPoint().map(point -> new SyncPoint(point.index(), point.installationId())),
+        old.preparedPoint().isPresent(),
         old.nomineeIds());
   }
 
@@ -199,12 +198,13 @@ final class V2Migration {
         old.groupId(),
         new ViewRecord.Version(old.generation(), old.revision()),
         old.epoch(),
-        mapList(old.views(), V2Migration::toDurableView),
-        toPeers(old.departed()));
+        mapList(old.views(), view -> toDurableView(view, old.generation())),
+        toPeers(old.departed()),
+        List.of());
   }
 
-  private static DurableView toDurableView(V2.DurableView old) {
-    return new DurableView(toPeers(old.voters()), toPeers(old.archiveMembers()));
+  private static DurableView toDurableView(V2.DurableView old, long generation) {
+    return new DurableView(toPeers(old.voters()), toPeers(old.archiveMembers()), generation, 0);
   }
 
   private static List<Peer> toPeers(List<V2.Peer> old) {

@@ -54,7 +54,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private @Nullable Current current;
   private long executedSlot;
   private long stableSlot;
-  private boolean removed;
+
+  /** The state that has removed this member. */
+  private @Nullable GroupState finalState;
 
   public DeliveryModule(ModuleContext context, LocalMember local, ApplicationPort application) {
     this.self = local.self();
@@ -107,7 +109,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
 
   private void executeDecidedSlots() {
     long previousSequence = filter.getLastSequence(self.id());
-    while (!removed && current != null) {
+    while (finalState == null && current != null) {
       Slot slot = log.findExecutableSlot(executedSlot + 1).orElse(null);
       // The slots that follow the end of an epoch are void, even if they were decided.
       if (slot == null || slot.round().epoch() != current.state().getEpoch()) {
@@ -139,8 +141,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
             runs,
             slot.commands(),
             eventsAfter);
-    application.deliver(executed);
-    if (!removed) {
+    if (finalState != null) {
+      events.onRemoved(finalState, executed);
+    } else {
       log.markExecuted(slot.index(), requireNonNull(current).roster());
       events.onExecuted(executed);
     }
@@ -211,8 +214,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private void endEpoch(Slot slot, Current before, GroupState state) {
     Membership membership = state.membership();
     if (!membership.voters().contains(self) && !membership.learners().contains(self)) {
-      removed = true;
-      events.onRemoved(state);
+      finalState = state;
       return;
     }
     Map<Long, Long> positions = new LinkedHashMap<>();

@@ -14,7 +14,15 @@ import org.baton.core.state.Command;
 /** What one slot means to the application: a view if one starts here, messages, and then events. */
 public final class ExecutedSlot {
   /** A run that passed the delivery filter. */
-  public record DeliveredRun(Peer sender, Block block, int runIndex) {}
+  public record DeliveredRun(Peer sender, Block block, int runIndex) {
+    public long getFirstSequence() {
+      return block.getFirstSequence(runIndex);
+    }
+
+    public long getLastSequence() {
+      return getFirstSequence() + block.getMessageCount(runIndex) - 1;
+    }
+  }
 
   private final long slotIndex;
   private final long firstIndex;
@@ -55,7 +63,7 @@ public final class ExecutedSlot {
   }
 
   /** Returns the uncompressed size of the messages, if the runs of a block had equal sizes. */
-  long estimateByteCount() {
+  public long estimateByteCount() {
     long byteCount = 0;
     for (DeliveredRun run : runs) {
       byteCount += run.block().getUncompressedByteCount() / run.block().getRunCount();

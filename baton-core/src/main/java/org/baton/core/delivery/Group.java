@@ -53,7 +53,7 @@ public interface Group {
     /** A view change dropped runs of this member that were waiting for their predecessor. */
     default void onRunsDropped() {}
 
-    /** This member executed its own removal, and executes nothing further. */
-    default void onRemoved(GroupState state) {}
+    /** Replaces {@link #onExecuted} for the slot that removes this member, which is its last. */
+    default void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {}
   }
 }

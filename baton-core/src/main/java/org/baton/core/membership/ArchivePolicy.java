@@ -1,19 +1,22 @@
 package org.baton.core.membership;
 
+import static org.baton.core.state.DurableView.hasMajority;
+
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import org.baton.api.ArchiveMember.State;
 import org.baton.api.Peer;
+import org.baton.core.archive.Archives;
 import org.baton.core.archive.DiskStatus;
+import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
-import org.baton.core.state.DurableView;
-import org.baton.core.state.SyncPoint;
 import org.baton.spi.Roster;
 
-/** Decides which voters archive, and when the archive must slow down senders or delay a leave. */
+/** Decides which members archive, and when they replace the current archive members. */
 final class ArchivePolicy {
   /** The first ranks coordinate and write. A growing group takes the archive off them. */
   private static final int BUSY_RANK_COUNT = 16;
@@ -21,33 +24,35 @@ final class ArchivePolicy {
   private static final int MIN_VOTERS_TO_SEPARATE_DUTIES = 24;
 
   private final HealthTable health;
+  private final Archives archives;
 
-  ArchivePolicy(HealthTable health) {
+  ArchivePolicy(HealthTable health, Archives archives) {
     this.health = health;
+    this.archives = archives;
   }
 
   /**
-   * Returns the ids of the voters that should archive, in ascending order. The choice is stable,
-   * and spreads over hosts. A failed member without a replacement keeps its position, because a
-   * smaller set would accept messages with fewer copies.
+   * Returns the ids of the members that should archive after {@code change}, in ascending order.
+   * The choice is stable, and spreads over hosts. A failed member without a replacement keeps its
+   * position, because a smaller set would deliver messages with fewer copies.
    */
-  List<Long> selectNominees(Durability durability, Roster roster, long nowNanos) {
-    List<Peer> staying = roster.getVoters().stream().filter(voter -> !isLeaving(voter)).toList();
-    if (staying.isEmpty()) {
-      staying = List.of(roster.getLeader());
-    }
-    List<Peer> healthy = staying.stream().filter(voter -> !hasFailed(voter)).toList();
-    List<Peer> current = durability.getArchiveMembers();
+  List<Long> selectNominees(
+      Command.ChangeView change, Durability durability, Roster roster, long nowNanos) {
+    List<Peer> members = listCandidates(change, durability, roster);
+    Set<Long> archivingIds = durability.collectArchivingIds();
+    Set<Long> blockingIds = listBlockingIds(durability);
+    List<Peer> healthy =
+        members.stream().filter(it -> !hasFailed(it) && !blockingIds.contains(it.id())).toList();
     LinkedHashSet<Peer> candidates = new LinkedHashSet<>();
     healthy.stream()
         .filter(it -> durability.nomineeIds().contains(it.id()))
         .forEach(candidates::add);
-    current.stream().filter(healthy::contains).forEach(candidates::add);
+    healthy.stream().filter(it -> archivingIds.contains(it.id())).forEach(candidates::add);
     // The last ranks have the fewest other duties.
     healthy.reversed().stream()
-        .filter(voter -> findDiskStatus(voter.id(), nowNanos).isPresent())
+        .filter(it -> findDiskStatus(it.id(), nowNanos).isPresent())
+        .filter(it -> !health.isUnresponsive(it.id()))
         .forEach(candidates::add);
-
     if (candidates.size() >= MIN_VOTERS_TO_SEPARATE_DUTIES) {
       roster.getVoters().stream()
           .limit(BUSY_RANK_COUNT)
@@ -55,19 +60,35 @@ final class ArchivePolicy {
           .toList()
           .forEach(candidates::addLast);
     }
+
     Set<String> hosts = new HashSet<>();
     Set<Peer> ranking = new LinkedHashSet<>();
     candidates.stream().filter(candidate -> hosts.add(candidate.host())).forEach(ranking::add);
     ranking.addAll(candidates);
-    current.stream().filter(staying::contains).forEach(ranking::add);
-    ranking.addAll(current);
-    int size = Math.min(durability.archiveSize(), staying.size());
+    members.stream().filter(durability.getArchiveMembers()::contains).forEach(ranking::add);
+    ranking.addAll(members);
+    members.forEach(member -> hosts.add(member.host()));
+    int size = durability.getArchiveSize(hosts.size());
     return ranking.stream().limit(size).map(Peer::id).sorted().toList();
   }
 
-  /** Returns the responsive members whose archives have synced {@code point}. */
-  Set<Long> listArchivesAt(SyncPoint point, long nowNanos) {
-    return listIds(nowNanos, disk -> disk.archivedPoint().includes(point));
+  /**
+   * Tells whether the nominees should be the archive members now. They wait until most of them have
+   * snapshots, unless delivery would wait too. A restart then reads the former members' files.
+   */
+  boolean canAdopt(List<Long> nomineeIds, Durability durability) {
+    Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
+    if (!durability.established()) {
+      return completeIds.containsAll(nomineeIds);
+    }
+    return 2 * nomineeIds.stream().filter(completeIds::contains).count() > nomineeIds.size();
+  }
+
+  /** Tells whether too few archive members sync, apart from those with {@code evictedIds}. */
+  boolean isDeliveryBlocked(Durability durability, List<Long> evictedIds) {
+    Set<Long> syncingIds = new HashSet<>(archives.listMemberIds(State::isSyncing));
+    evictedIds.forEach(syncingIds::remove);
+    return durability.established() && !hasMajority(durability.getArchiveMembers(), syncingIds);
   }
 
   /** Returns the identities for which responsive members have synced {@code revision}. */
@@ -97,33 +118,37 @@ final class ArchivePolicy {
         .isPresent();
   }
 
-  /** An archive member leaves only while a majority of the archive members stay. */
-  boolean delaysLeave(long memberId, Durability durability, Roster roster) {
-    List<Peer> members = durability.getArchiveMembers();
-    Set<Long> stayingIds = new HashSet<>();
-    for (Peer member : members) {
-      if (roster.isVoter(member.id()) && !isLeaving(member)) {
-        stayingIds.add(member.id());
-      }
+  /** Returns the voters that stay. A single one needs a learner for the second copy. */
+  private static List<Peer> listCandidates(
+      Command.ChangeView change, Durability durability, Roster roster) {
+    Set<Long> removedIds = Set.copyOf(change.listRemovedIds());
+    List<Peer> members = new ArrayList<>(roster.getVoters());
+    members.removeIf(voter -> removedIds.contains(voter.id()));
+    if (roster.getVoters().size() == 1 && durability.established()) {
+      roster.getMembers().stream()
+          .filter(it -> !roster.isVoter(it.id()) && !removedIds.contains(it.id()))
+          .filter(
+              it ->
+                  change.promoted().contains(it.id()) || durability.nomineeIds().contains(it.id()))
+          .forEach(members::add);
     }
-    return DurableView.listIds(members).contains(memberId)
-        && !DurableView.hasMajority(members, stayingIds);
+    return members;
   }
 
-  /** Senders wait for a disk that is too slow only if acceptance depends on it. */
-  boolean throttlesSenders(Durability durability, long nowNanos) {
-    List<Peer> members = durability.getArchiveMembers();
-    return members.stream()
-            .anyMatch(
-                it -> findDiskStatus(it.id(), nowNanos).filter(DiskStatus::backlogged).isPresent())
-        && !DurableView.hasMajority(
-            members, listIds(nowNanos, disk -> !disk.backlogged() && !disk.failed()));
-  }
-
-  private Set<Long> listIds(long nowNanos, Predicate<DiskStatus> condition) {
-    return new HashSet<>(
-        health.listIds(
-            entry -> findDiskStatus(entry.peer.id(), nowNanos).filter(condition).isPresent()));
+  /**
+   * Returns the stalled members that delivery waits for. A replacement costs a snapshot, so none is
+   * made for a stall while an earlier one lacks its snapshot, unless the member is silent.
+   */
+  private Set<Long> listBlockingIds(Durability durability) {
+    Set<Long> syncingIds = archives.listMemberIds(State::isSyncing);
+    if (!durability.established() || durability.record().hasArchiveMajorities(syncingIds)) {
+      return Set.of();
+    }
+    Set<Long> ids = new HashSet<>(archives.listMemberIds(State.STALLED::equals));
+    if (archives.isRebuilding()) {
+      ids.removeIf(id -> !health.isUnresponsive(id));
+    }
+    return ids;
   }
 
   private Optional<DiskStatus> findDiskStatus(long memberId, long nowNanos) {
@@ -132,16 +157,8 @@ final class ArchivePolicy {
         .map(Status::disk);
   }
 
-  private boolean isLeaving(Peer member) {
-    return findLastStatus(member).filter(Status::leaving).isPresent();
-  }
-
-  /** A silent member has not failed: it soon returns or is evicted, and a replacement is costly. */
   private boolean hasFailed(Peer member) {
-    return findLastStatus(member).filter(status -> status.disk().failed()).isPresent();
-  }
-
-  private Optional<Status> findLastStatus(Peer member) {
-    return Optional.ofNullable(health.find(member.id())).map(entry -> entry.status);
+    HealthTable.Entry entry = health.find(member.id());
+    return entry != null && entry.status != null && entry.status.disk().failed();
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.baton.api.Peer;
+import org.baton.core.archive.Archives;
 import org.baton.core.membership.MemberHealth.State;
 import org.baton.core.membership.MemberHealth.ThrottleCause;
 import org.baton.core.state.Command;
@@ -24,16 +25,19 @@ public final class HealthInspector {
   private final Peer self;
   private final long retentionBytes;
   private final Clock clock;
+  private final Archives archives;
   private final HealthTable health;
   private final LagPolicy lagPolicy;
   private final SuspicionLog suspicions = new SuspicionLog();
   private final Map<Peer, ThrottleCause> throttleCauses = new HashMap<>();
   private long throttledNanos;
 
-  HealthInspector(LocalMember local, Clock clock, HealthTable health, LagPolicy lagPolicy) {
+  HealthInspector(
+      LocalMember local, Clock clock, Archives archives, HealthTable health, LagPolicy lagPolicy) {
     this.self = local.self();
     this.retentionBytes = local.config().retentionBytes();
     this.clock = clock;
+    this.archives = archives;
     this.health = health;
     this.lagPolicy = lagPolicy;
   }
@@ -92,7 +96,9 @@ public final class HealthInspector {
     if (status.retainedBytes() > retentionBytes) {
       return Optional.of(ThrottleCause.RETENTION);
     }
-    return status.disk().backlogged() ? Optional.of(ThrottleCause.DISK) : Optional.empty();
+    return archives.isBacklogged() && archives.listMemberIds(_ -> true).contains(entry.peer.id())
+        ? Optional.of(ThrottleCause.DISK)
+        : Optional.empty();
   }
 
   private MemberHealth describeEntry(HealthTable.Entry entry) {

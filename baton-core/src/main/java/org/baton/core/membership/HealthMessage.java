@@ -1,5 +1,7 @@
 package org.baton.core.membership;
 
+import org.baton.core.archive.Archives;
+
 /** The messages with which members observe each other. */
 sealed interface HealthMessage {
   record Report(Status status) implements HealthMessage {}
@@ -14,5 +16,6 @@ sealed interface HealthMessage {
   record Refutation(long suspectId) implements HealthMessage {}
 
   /** The receiver is no longer a member, and the group no longer needs it. */
-  record Dismissal(boolean voluntary, String reason) implements HealthMessage {}
+  record Dismissal(boolean voluntary, String reason, Archives.DurablePoint durablePoint)
+      implements HealthMessage {}
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.admission.Admission;
+import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.Group;
 import org.baton.core.log.GroupLog;
@@ -43,7 +44,7 @@ final class Leadership {
   private final EvictionPolicy evictionPolicy;
   private final OperatorEviction operatorEviction;
   private final Admission admission;
-  private final ArchivePolicy archivePolicy;
+  private final Archives archives;
   private final ViewChanger viewChanger;
   private final RepeatedCommand roleChange;
   private List<Removal> lagRemovals = List.of();
@@ -70,8 +71,8 @@ final class Leadership {
     this.evictionPolicy = new EvictionPolicy(health, self);
     this.operatorEviction = new OperatorEviction(health);
     this.admission = admission;
-    this.archivePolicy = new ArchivePolicy(health);
-    this.viewChanger = new ViewChanger(context, archivePolicy);
+    this.archives = context.require(Archives.SERVICE);
+    this.viewChanger = new ViewChanger(context, health);
     this.roleChange = new RepeatedCommand(context);
   }
 
@@ -122,10 +123,7 @@ final class Leadership {
             || stalledBeforeEviction
             || backlog.throttled()
             || lag.throttled()
-            || state
-                .durability()
-                .filter(it -> archivePolicy.throttlesSenders(it, nowNanos))
-                .isPresent();
+            || archives.isBacklogged();
 
     log.submit(
         new Command.Checkpoint(lag.stableSlot(), throttled, backlog.maxIndex(), silenceMillis));

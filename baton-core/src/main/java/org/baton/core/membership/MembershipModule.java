@@ -10,6 +10,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.admission.Admission;
 import org.baton.core.admission.JoinClient;
+import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.ExecutedSlot;
@@ -46,6 +47,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private final Clock clock;
   private final Lanes lanes;
   private final GroupLog log;
+  private final Archives archives;
   private final FailureDetector detector;
   private final Channel<HealthMessage> channel;
   private final InheritedSilences inheritedSilences;
@@ -65,7 +67,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private @Nullable Roster roster;
   private @Nullable Departure ownDeparture;
   private List<Peer> latestVoters = List.of();
-  private long establishedEpoch;
+  private long durableEpoch;
   private long executedSlot;
   private long seenProgressNanos = -1;
   private @Nullable MajorityTimeout majorityTimeout;
@@ -81,6 +83,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.clock = context.require(Clock.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
+    this.archives = context.require(Archives.SERVICE);
     this.detector = context.require(FailureDetector.SERVICE);
     this.channel = new Channel<>(context, HealthMessage.class, this::onMessage);
     this.inheritedSilences = new InheritedSilences(context, platform, channel);
@@ -92,11 +95,12 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.leadership = new Leadership(context, self, health, lagPolicy, backlogPolicy, admission);
     this.recovery = new RecoveryTrigger(context, self, channel, health);
     this.audit = new ModuleAudit(context, health);
-    this.inspector = new HealthInspector(local, clock, health, lagPolicy);
+    this.inspector = new HealthInspector(local, clock, archives, health, lagPolicy);
     this.rosterChanges = local.counters().register("roster_changes");
     this.tickTimer = new Timer(context, this::tick);
 
     context.subscribe(Group.SERVICE, this);
+    context.subscribe(Archives.SERVICE, this::onEpochDurable);
     context.subscribe(Transport.SERVICE, this::onPeerDown);
   }
 
@@ -163,9 +167,8 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     tickTimer.schedule(0);
   }
 
-  @Override
-  public void onEpochEstablished(long epoch) {
-    establishedEpoch = epoch;
+  private void onEpochDurable(long epoch) {
+    durableEpoch = epoch;
     leaveIfUnneeded();
   }
 
@@ -199,7 +202,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
    * The new voters may still need this member's log, so it stays until one of them dismisses it.
    */
   @Override
-  public void onRemoved(GroupState finalState) {
+  public void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {
     ownDeparture = finalState.membership().findDeparture(self.id()).orElseThrow();
     reporter.redirect(finalState.membership());
     reporter.reportSoon();
@@ -246,20 +249,26 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
           detector.refute(suspect);
         }
       }
-      case HealthMessage.Dismissal dismissal -> depart(dismissal.voluntary(), dismissal.reason());
+      case HealthMessage.Dismissal dismissal -> {
+        archives.learnDurablePoint(dismissal.durablePoint());
+        depart(dismissal.voluntary(), dismissal.reason());
+      }
     }
   }
 
   private void onReport(Peer source, Status status, GroupState current, Roster members) {
     if (members.getRank(source.id()) < 0) {
-      if (status.epoch() < current.getEpoch() && establishedEpoch == current.getEpoch()) {
+      if (status.epoch() < current.getEpoch() && durableEpoch == current.getEpoch()) {
+        Archives.DurablePoint durable = archives.getDurablePoint();
         channel.send(
             source,
             current
                 .membership()
                 .findDeparture(source.id())
-                .map(known -> new HealthMessage.Dismissal(known.voluntary(), known.reason()))
-                .orElse(new HealthMessage.Dismissal(false, "it is not in the view")));
+                .map(
+                    known ->
+                        new HealthMessage.Dismissal(known.voluntary(), known.reason(), durable))
+                .orElse(new HealthMessage.Dismissal(false, "it is not in the view", durable)));
       }
       return;
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
+import org.baton.core.archive.Archives;
 import org.baton.core.archive.LocalDisk;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ApplicationPort;
@@ -53,6 +54,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final Lanes lanes;
   private final Replacement replacement;
   private final LocalDisk disk;
+  private final Archives archives;
   private final Outbox outbox;
   private final Channel<HealthMessage> channel;
   private final HealthTable health;
@@ -92,6 +94,7 @@ final class StatusReporter implements FailureDetector.Events {
     this.replacement = context.require(Replacement.SERVICE);
     this.outbox = context.require(Outbox.SERVICE);
     this.disk = context.require(LocalDisk.SERVICE);
+    this.archives = context.require(Archives.SERVICE);
     this.channel = channel;
     this.health = health;
     this.timer = new Timer(context, this::report);
@@ -139,7 +142,7 @@ final class StatusReporter implements FailureDetector.Events {
 
   void recordExecuted(long slotIndex) {
     executionGauge.update(log.getDecidedIndex(), slotIndex, clock.getNanos());
-    consumptionGauge.update(slotIndex, application.getConsumedSlot(), clock.getNanos());
+    consumptionGauge.update(getDurableSlot(), application.getConsumedSlot(), clock.getNanos());
   }
 
   void startLeaving() {
@@ -216,7 +219,7 @@ final class StatusReporter implements FailureDetector.Events {
         epoch,
         progress.promisedRound(),
         group.getExecutedSlot(),
-        application.getConsumedSlot(),
+        getEffectiveConsumedSlot(),
         application.getConsumedIndex(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
@@ -232,6 +235,16 @@ final class StatusReporter implements FailureDetector.Events {
             ? health.listSilentIds()
             : Optional.empty(),
         disk.getStatus());
+  }
+
+  /** Slots that wait for the archives are not the application's backlog. */
+  private long getEffectiveConsumedSlot() {
+    long consumedSlot = application.getConsumedSlot();
+    return consumedSlot >= getDurableSlot() ? group.getExecutedSlot() : consumedSlot;
+  }
+
+  private long getDurableSlot() {
+    return archives.getDurablePoint().position().slotIndex();
   }
 
   /**

@@ -1,35 +1,41 @@
 package org.baton.core.membership;
 
 import static org.baton.core.state.DurableView.collectIds;
+import static org.baton.core.state.DurableView.listIds;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.baton.core.archive.Archives;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.SyncPoint;
+import org.baton.core.state.Removal;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 
 /**
  * Turns the change that the leader currently requires into commands.
  *
- * <p>With an archive, a view is first prepared, and is committed once enough members have its
- * {@link ViewRecord} on disk. Voting never waits for a disk. The voters and the archive members
- * change in separate steps, so that an eviction never waits for a snapshot.
+ * <p>With an archive, the next voters and archive members are first prepared. They are committed
+ * once enough members have that {@link ViewRecord} on disk, and enough of the next archive members
+ * have caught up. Voting never waits for a disk, and an eviction never for a snapshot or for the
+ * former archive members.
  */
 final class ViewChanger {
+  private final Archives archives;
   private final ArchivePolicy policy;
   private final RepeatedCommand viewCommand;
   private final RepeatedCommand nomination;
   private long seenEpoch;
   private long seenRevision;
 
-  ViewChanger(ModuleContext context, ArchivePolicy policy) {
-    this.policy = policy;
+  ViewChanger(ModuleContext context, HealthTable health) {
+    this.archives = context.require(Archives.SERVICE);
+    this.policy = new ArchivePolicy(health, archives);
     this.viewCommand = new RepeatedCommand(context);
     this.nomination = new RepeatedCommand(context);
   }
@@ -51,99 +57,116 @@ final class ViewChanger {
 
   private Optional<Command> planDurably(
       Command.ChangeView required, Durability durability, Roster roster, long nowNanos) {
-    List<Long> nomineeIds = policy.selectNominees(durability, roster, nowNanos);
-    if (!nomineeIds.equals(durability.nomineeIds())) {
-      nomination.submit(new Command.Nominate(durability.nomineeIds(), nomineeIds));
-    }
     Command.ChangeView change =
         new Command.ChangeView(
             required.epoch(),
             // A joiner could not record a generation that has no view on disk yet.
             durability.getBaseViews().isEmpty() ? List.of() : required.admitted(),
             required.promoted().stream().filter(id -> policy.isPromotable(id, nowNanos)).toList(),
-            required.removals().stream()
-                .filter(
-                    it -> !it.voluntary() || !policy.delaysLeave(it.memberId(), durability, roster))
-                .toList());
-    if (durability.established()
-        && !listVotersAfter(change, roster).equals(collectIds(roster.getVoters()))) {
-      return planVoterChange(change, durability, roster, nowNanos);
+            required.removals());
+    List<Long> nomineeIds = policy.selectNominees(change, durability, roster, nowNanos);
+    if (!nomineeIds.equals(durability.nomineeIds())) {
+      nomination.submit(new Command.Nominate(durability.nomineeIds(), nomineeIds));
     }
+    if (!durability.established()) {
+      return planFirstView(change, nomineeIds, durability, roster, nowNanos);
+    }
+
+    List<Long> currentIds = listIds(durability.getArchiveMembers());
+    List<Long> archiveIds = nomineeIds;
+    if (!policy.canAdopt(nomineeIds, durability)
+        || !listVotersAfter(change, roster).containsAll(nomineeIds)) {
+      boolean awaitsSecondCopy = currentIds.size() == 1 && nomineeIds.size() > 1;
+      // An archive member leaves only once its successors no longer need its files.
+      change =
+          restrict(
+              change,
+              _ -> !awaitsSecondCopy,
+              removal -> !removal.voluntary() || !currentIds.contains(removal.memberId()));
+      archiveIds =
+          policy.isDeliveryBlocked(durability, change.listRemovedIds()) && !awaitsSecondCopy
+              ? policy.selectNominees(change, durability, roster, nowNanos)
+              : currentIds;
+    }
+    if (!archiveIds.equals(currentIds)
+        || !listVotersAfter(change, roster).equals(collectIds(roster.getVoters()))) {
+      return planView(change, archiveIds, durability, roster, nowNanos);
+    }
+    if (durability.prepared()) {
+      return Optional.of(new Command.CancelView(durability.getRevision()));
+    }
+    return change.isEmpty() ? Optional.empty() : Optional.of(change);
+  }
+
+  /** The first view waits for the inherited majorities, so that it is as large as they are. */
+  private Optional<Command> planFirstView(
+      Command.ChangeView change,
+      List<Long> nomineeIds,
+      Durability durability,
+      Roster roster,
+      long nowNanos) {
     // Any new epoch cancels a prepared view, so only a removal may interrupt one.
-    if (durability.preparedPoint().isEmpty() ? !change.isEmpty() : !change.removals().isEmpty()) {
+    if (durability.prepared() ? !change.removals().isEmpty() : !change.isEmpty()) {
       return Optional.of(change);
     }
-    return planArchiveChange(change.epoch(), durability, roster, nowNanos);
+    Set<Long> formerIds = policy.listFormerIdentities(roster.getVoters(), nowNanos);
+    if (policy.canAdopt(nomineeIds, durability)
+        && durability.getBaseViews().stream()
+            .allMatch(view -> DurableView.hasMajority(view.voters(), formerIds))) {
+      var noChange = new Command.ChangeView(change.epoch(), List.of(), List.of(), List.of());
+      return planView(noChange, nomineeIds, durability, roster, nowNanos);
+    }
+    return durability.prepared()
+        ? Optional.of(new Command.CancelView(durability.getRevision()))
+        : Optional.empty();
   }
 
   /** Learners that became ready after the view was prepared wait for the next one. */
-  private Optional<Command> planVoterChange(
-      Command.ChangeView change, Durability durability, Roster roster, long nowNanos) {
+  private Optional<Command> planView(
+      Command.ChangeView change,
+      List<Long> archiveIds,
+      Durability durability,
+      Roster roster,
+      long nowNanos) {
     DurableView prepared = durability.getPreparedView().orElse(null);
-    if (prepared != null && prepared.archiveMembers().equals(durability.getArchiveMembers())) {
+    if (prepared != null && listIds(prepared.archiveMembers()).equals(archiveIds)) {
       Set<Long> preparedIds = collectIds(prepared.voters());
-      List<Long> promoted = change.promoted().stream().filter(preparedIds::contains).toList();
-      Command.ChangeView preparedChange =
-          new Command.ChangeView(change.epoch(), change.admitted(), promoted, change.removals());
+      Command.ChangeView preparedChange = restrict(change, preparedIds::contains, _ -> true);
       if (listVotersAfter(preparedChange, roster).equals(preparedIds)) {
-        return planCommit(preparedChange, durability, nowNanos);
+        return planCommit(preparedChange, prepared, durability, nowNanos);
       }
     }
     return Optional.of(
         new Command.PrepareView(
-            durability.getRevision(),
-            change.promoted(),
-            change.listRemovedIds(),
-            DurableView.listIds(durability.getArchiveMembers())));
+            durability.getRevision(), change.promoted(), change.listRemovedIds(), archiveIds));
   }
 
-  /** Makes the nominees the archive members, which also establishes a provisional generation. */
-  private Optional<Command> planArchiveChange(
-      long epoch, Durability durability, Roster roster, long nowNanos) {
-    List<Long> nomineeIds = durability.nomineeIds();
-    DurableView prepared = durability.getPreparedView().orElse(null);
-    if (prepared == null) {
-      return isArchiveChangeDue(durability, roster, nowNanos)
-          ? Optional.of(
-              new Command.PrepareView(durability.getRevision(), List.of(), List.of(), nomineeIds))
-          : Optional.empty();
-    }
-    if (!DurableView.listIds(prepared.archiveMembers()).equals(nomineeIds)
-        || !collectIds(prepared.voters()).equals(collectIds(roster.getVoters()))) {
-      return Optional.of(new Command.CancelView(durability.getRevision()));
-    }
-    // Later messages are accepted only if both sets of archive members have synced them.
-    Set<Long> archiveIds =
-        policy.listArchivesAt(durability.preparedPoint().orElseThrow(), nowNanos);
-    return DurableView.hasMajority(prepared.archiveMembers(), archiveIds)
-        ? planCommit(
-            new Command.ChangeView(epoch, List.of(), List.of(), List.of()), durability, nowNanos)
-        : Optional.empty();
-  }
-
-  private boolean isArchiveChangeDue(Durability durability, Roster roster, long nowNanos) {
-    List<Long> nomineeIds = durability.nomineeIds();
-    List<Long> currentIds = DurableView.listIds(durability.getArchiveMembers());
-    if (nomineeIds.isEmpty() || nomineeIds.equals(currentIds)) {
-      return false;
-    }
-    Set<Long> completeIds = policy.listArchivesAt(new SyncPoint(0, 0), nowNanos);
-    return nomineeIds.stream().allMatch(id -> currentIds.contains(id) || completeIds.contains(id))
-        && (durability.established() || canEstablish(durability, roster, nowNanos));
-  }
-
-  /** The first view waits for the inherited majorities, so that it is as large as they are. */
-  private boolean canEstablish(Durability durability, Roster roster, long nowNanos) {
-    Set<Long> formerIds = policy.listFormerIdentities(roster.getVoters(), nowNanos);
-    return durability.record().hasVoterMajorities(formerIds);
-  }
-
+  /**
+   * Since the preparation, slots become durable only through both sets of archive members. A
+   * majority of the new set that has caught up therefore knows where the durable sequence ends.
+   */
   private Optional<Command> planCommit(
-      Command.ChangeView change, Durability durability, long nowNanos) {
+      Command.ChangeView change, DurableView prepared, Durability durability, long nowNanos) {
     long revision = durability.getRevision();
-    return durability.record().hasVoterMajorities(policy.listIdentitiesAt(revision, nowNanos))
-        ? Optional.of(new Command.CommitView(revision, change))
+    boolean areArchivesReady =
+        prepared.archiveMembers().equals(durability.getArchiveMembers())
+            || DurableView.hasMajority(prepared.archiveMembers(), archives.listCaughtUpIds());
+    long durableIndex = archives.getDurablePoint().position().lastIndex();
+    return areArchivesReady
+            && durability.record().hasVoterMajorities(policy.listIdentitiesAt(revision, nowNanos))
+        ? Optional.of(new Command.CommitView(revision, change, durableIndex))
         : Optional.empty();
+  }
+
+  private static Command.ChangeView restrict(
+      Command.ChangeView change,
+      Predicate<Long> promotionFilter,
+      Predicate<Removal> removalFilter) {
+    return new Command.ChangeView(
+        change.epoch(),
+        change.admitted(),
+        change.promoted().stream().filter(promotionFilter).toList(),
+        change.removals().stream().filter(removalFilter).toList());
   }
 
   private static Set<Long> listVotersAfter(Command.ChangeView change, Roster roster) {

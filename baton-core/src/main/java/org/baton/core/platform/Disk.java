@@ -15,6 +15,9 @@ import java.util.List;
 public interface Disk {
   List<String> listFiles() throws IOException;
 
+  /** Returns the free space that this member may use. */
+  long getUsableBytes() throws IOException;
+
   /** Creates an empty file, or throws {@link java.nio.file.FileAlreadyExistsException}. */
   File createFile(String name) throws IOException;
 

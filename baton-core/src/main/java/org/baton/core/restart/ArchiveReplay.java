@@ -84,7 +84,8 @@ final class ArchiveReplay implements RecoveryPort.Replay {
             new ViewRecord.Version(restart.generation(), 1),
             Math.max(fenced.epoch(), last.getEpoch()) + 2,
             restart.forced() ? List.of() : fenced.views(),
-            ViewRecord.selectDeparted(departures));
+            ViewRecord.selectDeparted(departures),
+            fenced.formerArchiveMembers());
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);

@@ -20,7 +20,6 @@ import org.baton.core.delivery.Group;
 import org.baton.core.membership.MembershipModule;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.SyncPoint;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -121,11 +120,12 @@ public final class RestartModule implements ProtocolModule, Group.Events {
           durability.getArchiveMembers(),
           archive.getDurableIndex(),
           durability.restart(),
-          Optional.empty());
+          Optional.empty(),
+          archive.describeArchiveMembers());
     }
     Optional<PendingRestart> pending =
         Optional.ofNullable(census).filter(it -> it.findActive().isEmpty()).map(Census::summarize);
-    return new ArchiveStatus(entered ? 1 : 0, List.of(), 0, Optional.empty(), pending);
+    return new ArchiveStatus(entered ? 1 : 0, List.of(), 0, Optional.empty(), pending, List.of());
   }
 
   @Override
@@ -161,12 +161,15 @@ public final class RestartModule implements ProtocolModule, Group.Events {
 
   private Standing createStanding(Census current) {
     MemberRecord record = records.getSynced().orElseThrow();
-    SyncPoint reported = archive.getReportedPoint();
     Optional<Standing.ArchiveEnd> end =
-        durability != null && !reported.equals(SyncPoint.NONE)
-            ? Optional.of(
-                new Standing.ArchiveEnd(durability.getGeneration(), reported.index(), 0, true))
-            : contents.getArchiveEnd();
+        archive.describeArchiveMembers().stream()
+            .filter(it -> it.member().equals(self))
+            .findAny()
+            .map(
+                it ->
+                    new Standing.ArchiveEnd(
+                        archive.getDurablePoint().generation(), it.syncedIndex(), 0, true))
+            .or(contents::getArchiveEnd);
     // A directory that cannot sync a promise counts as missing, so that nobody defers to it.
     boolean usable = !records.hasFailed();
     return new Standing(

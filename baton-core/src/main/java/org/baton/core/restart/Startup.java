@@ -113,7 +113,8 @@ public final class Startup {
     EpochStart start = EpochStart.found(self, local.config().modules());
     if (local.platform().getDisk().isPresent()) {
       ViewRecord record =
-          new ViewRecord(self.id(), new ViewRecord.Version(1, 1), 1, List.of(), List.of());
+          new ViewRecord(
+              self.id(), new ViewRecord.Version(1, 1), 1, List.of(), List.of(), List.of());
       Durability durability =
           Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
       start =

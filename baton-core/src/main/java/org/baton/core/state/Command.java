@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.baton.api.ArchiveMember;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
+import org.baton.core.archive.storage.ArchivePosition;
 
 /**
  * An instruction to the group, ordered in a slot. Commands may be lost, repeated or late, so each
@@ -131,7 +133,7 @@ public sealed interface Command {
   record CancelView(long revision) implements Command {}
 
   /** Enough members have synced {@code revision}, and {@code change} leads to its prepared view. */
-  record CommitView(long revision, ChangeView change) implements Command {
+  record CommitView(long revision, ChangeView change, long durableIndex) implements Command {
     @Override
     public boolean repeats(Command other) {
       return other instanceof CommitView commit && commit.revision == revision;
@@ -141,6 +143,24 @@ public sealed interface Command {
   /** Replaces {@link Durability#nomineeIds}. */
   record Nominate(List<Long> replacedIds, List<Long> nomineeIds) implements Command {}
 
-  /** A member's archive can restore the log up to {@code point}. */
-  record ReportSync(long memberId, SyncPoint point) implements Command {}
+  /**
+   * A member's archive has synced the slots up to {@code position}.
+   *
+   * @param version increases with each report of the member
+   * @param snapshotDue the member waits for the turn to take a snapshot, or is using it
+   */
+  record ReportSync(
+      long memberId,
+      long version,
+      ArchivePosition position,
+      ArchiveMember.State state,
+      boolean snapshotDue)
+      implements Command {
+    @Override
+    public Optional<Command> mergeWith(Command earlier) {
+      return earlier instanceof ReportSync report && report.memberId == memberId
+          ? Optional.of(report.version > version ? report : this)
+          : Optional.empty();
+    }
+  }
 }

@@ -2,6 +2,8 @@ package org.baton.core.state;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 
@@ -11,9 +13,8 @@ import org.baton.api.Restart;
  * <p>A generation starts out provisional. Its record lists the views that it inherited, it
  * announces no view, and nobody can send. It is established when its first own view is committed.
  *
- * @param archiveSize the number of archive members in a group that is large enough
- * @param preparedPoint present while the last view of {@code record} is prepared but not committed:
- *     the point of the log at which it was prepared
+ * @param archiveSize see {@link MemberConfig#archiveMembers}
+ * @param prepared the last view of {@code record} is prepared but not committed
  * @param nomineeIds the members that should be the archive members, and therefore archive already
  */
 public record Durability(
@@ -21,12 +22,16 @@ public record Durability(
     Optional<Restart> restart,
     boolean established,
     ViewRecord record,
-    Optional<SyncPoint> preparedPoint,
+    boolean prepared,
     List<Long> nomineeIds) {
+  private static final int MIN_AUTOMATIC_SIZE = 3;
+
+  /** A set of this size restarts after any two of its hosts are lost. */
+  private static final int MAX_AUTOMATIC_SIZE = 7;
 
   public static Durability createProvisional(
       int archiveSize, Optional<Restart> restart, ViewRecord record) {
-    return new Durability(archiveSize, restart, false, record, Optional.empty(), List.of());
+    return new Durability(archiveSize, restart, false, record, false, List.of());
   }
 
   public long getGeneration() {
@@ -39,19 +44,28 @@ public record Durability(
 
   /** Returns the view in force, or the inherited views of a provisional generation. */
   public List<DurableView> getBaseViews() {
-    return record.views().subList(0, record.views().size() - (preparedPoint.isPresent() ? 1 : 0));
+    return record.views().subList(0, record.views().size() - (prepared ? 1 : 0));
   }
 
   public Optional<DurableView> getPreparedView() {
-    return preparedPoint.map(_ -> record.views().getLast());
+    return prepared ? Optional.of(record.views().getLast()) : Optional.empty();
   }
 
   public List<Peer> getArchiveMembers() {
     return established ? record.views().getFirst().archiveMembers() : List.of();
   }
 
-  public boolean shouldArchive(Peer member) {
-    return nomineeIds.contains(member.id())
-        || record.views().stream().anyMatch(view -> view.archiveMembers().contains(member));
+  /** Returns the number of archive members in a group that has enough members. */
+  public int getArchiveSize(int hostCount) {
+    return archiveSize == MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS
+        ? Math.clamp(hostCount, MIN_AUTOMATIC_SIZE, MAX_AUTOMATIC_SIZE)
+        : archiveSize;
+  }
+
+  /** Returns the ids of the nominees, and of the archive members of every recorded view. */
+  public Set<Long> collectArchivingIds() {
+    Set<Long> ids = DurableView.collectIds(record.listArchiveMembers());
+    ids.addAll(nomineeIds);
+    return ids;
   }
 }

@@ -38,7 +38,7 @@ final class DurabilityEditor {
     return changed;
   }
 
-  void prepareView(Command.PrepareView command, Membership membership, SyncPoint point) {
+  void prepareView(Command.PrepareView command, Membership membership) {
     if (state == null || command.revision() != state.getRevision()) {
       return;
     }
@@ -54,20 +54,22 @@ final class DurabilityEditor {
       views.add(
           new DurableView(
               voterIds.stream().map(known::get).toList(),
-              command.archiveIds().stream().map(known::get).toList()));
-      revise(state, state.established(), membership, views, Optional.of(point));
+              command.archiveIds().stream().map(known::get).toList(),
+              state.getGeneration(),
+              views.stream().mapToLong(DurableView::minIndex).max().orElse(0)));
+      revise(state, state.established(), membership, views, true);
     }
   }
 
   void cancelView(long revision, Membership membership) {
-    if (state != null && revision == state.getRevision() && state.preparedPoint().isPresent()) {
-      revise(state, state.established(), membership, state.getBaseViews(), Optional.empty());
+    if (state != null && revision == state.getRevision() && state.prepared()) {
+      revise(state, state.established(), membership, state.getBaseViews(), false);
     }
   }
 
-  /** Returns {@code changed} if it has the voters that {@code revision} prepared. */
-  Membership commitView(long revision, Membership current, Membership changed) {
-    if (state == null || revision != state.getRevision()) {
+  /** Returns {@code changed} if it has the voters that {@code command} commits. */
+  Membership commitView(Command.CommitView command, Membership current, Membership changed) {
+    if (state == null || command.revision() != state.getRevision()) {
       return current;
     }
     DurableView view = state.getPreparedView().orElse(null);
@@ -84,7 +86,10 @@ final class DurabilityEditor {
                 changed.learners(),
                 changed.roles(),
                 changed.departures());
-    revise(state, true, next, List.of(view), Optional.empty());
+    DurableView committed =
+        new DurableView(
+            view.voters(), view.archiveMembers(), view.generation(), command.durableIndex());
+    revise(state, true, next, List.of(committed), false);
     return next;
   }
 
@@ -96,7 +101,7 @@ final class DurabilityEditor {
               state.restart(),
               state.established(),
               state.record(),
-              state.preparedPoint(),
+              state.prepared(),
               command.nomineeIds());
     }
   }
@@ -106,14 +111,14 @@ final class DurabilityEditor {
       boolean established,
       Membership membership,
       List<DurableView> views,
-      Optional<SyncPoint> preparedPoint) {
+      boolean prepared) {
     state =
         new Durability(
             current.archiveSize(),
             current.restart(),
             established,
             current.record().revise(membership, views),
-            preparedPoint,
+            prepared,
             current.nomineeIds());
   }
 }

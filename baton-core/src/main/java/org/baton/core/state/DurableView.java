@@ -9,8 +9,11 @@ import org.baton.api.Peer;
  * A view as it is recorded on disk.
  *
  * @param archiveMembers a removed member stays here, and counts as failed, until it is replaced
+ * @param generation the generation whose archives {@code archiveMembers} write
+ * @param minIndex a message that was durable when the view was recorded
  */
-public record DurableView(List<Peer> voters, List<Peer> archiveMembers) {
+public record DurableView(
+    List<Peer> voters, List<Peer> archiveMembers, long generation, long minIndex) {
   public static List<Long> listIds(List<Peer> members) {
     return members.stream().map(Peer::id).toList();
   }

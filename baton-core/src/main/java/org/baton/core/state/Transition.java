@@ -35,14 +35,14 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
             membership = views.changeView(membership, changed);
           }
         }
-        case Command.CommitView(long revision, Command.ChangeView change) -> {
+        case Command.CommitView commit -> {
+          Command.ChangeView change = commit.change();
           if (membership.epoch() == current.getEpoch() && change.epoch() == current.getEpoch()) {
             Membership changed = MembershipRules.changeView(membership, change, lastSequences);
-            membership = views.commitView(revision, membership, changed);
+            membership = views.commitView(commit, membership, changed);
           }
         }
-        case Command.PrepareView prepare ->
-            views.prepareView(prepare, membership, SyncPoint.of(orderedIndex, current));
+        case Command.PrepareView prepare -> views.prepareView(prepare, membership);
         case Command.CancelView cancel -> views.cancelView(cancel.revision(), membership);
         case Command.Nominate nomination -> views.nominate(nomination);
         case Command.ReportSync _ -> {}

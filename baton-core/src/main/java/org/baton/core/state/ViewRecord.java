@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.baton.api.Departure;
@@ -13,9 +14,17 @@ import org.baton.api.Peer;
  * @param groupId the id of the first member, which tells apart groups with the same name
  * @param epoch no view that this record lists has an id above {@code epoch + 1}
  * @param departed the latest members to depart, which an archive that ends earlier may not know
+ * @param formerArchiveMembers the latest members that have stopped archiving, oldest first. A
+ *     restart needs their files until their successors have snapshots
  */
 public record ViewRecord(
-    long groupId, Version version, long epoch, List<DurableView> views, List<Peer> departed) {
+    long groupId,
+    Version version,
+    long epoch,
+    List<DurableView> views,
+    List<Peer> departed,
+    List<Peer> formerArchiveMembers) {
+  private static final int MAX_FORMER_ARCHIVE_COUNT = 32;
   private static final int MAX_DEPARTED_COUNT = 256;
 
   /** Orders the records of one group. */
@@ -56,11 +65,15 @@ public record ViewRecord(
 
   ViewRecord revise(Membership membership, List<DurableView> newViews) {
     Version next = new Version(version.generation(), version.revision() + 1);
+    Set<Peer> former = new LinkedHashSet<>(formerArchiveMembers);
+    former.addAll(listArchiveMembers());
+    newViews.forEach(view -> view.archiveMembers().forEach(former::remove));
     return new ViewRecord(
         groupId,
         next,
         membership.epoch(),
         List.copyOf(newViews),
-        selectDeparted(membership.departures()));
+        selectDeparted(membership.departures()),
+        former.stream().skip(Math.max(former.size() - MAX_FORMER_ARCHIVE_COUNT, 0)).toList());
   }
 }

@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.core.archive.DiskStatus;
-import org.baton.core.state.SyncPoint;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Round;
 
@@ -63,6 +62,6 @@ final class ReportingGroup {
             List.of(),
             List.of(),
             Optional.empty(),
-            new DiskStatus(0, List.of(), SyncPoint.NONE, false, false));
+            new DiskStatus(0, List.of(), false));
   }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,13 +35,15 @@ public final class FileDisk implements Disk, Closeable {
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
+  private final FileStore fileStore;
   private final @Nullable FileChannel lock;
   private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
   private final StampedLock runningCalls = new StampedLock();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private FileDisk(Path directory, @Nullable FileChannel lock) {
+  private FileDisk(Path directory, @Nullable FileChannel lock) throws IOException {
     this.directory = directory;
+    this.fileStore = Files.getFileStore(directory);
     this.lock = lock;
   }
 
@@ -109,6 +112,13 @@ public final class FileDisk implements Disk, Closeable {
           .map(path -> String.valueOf(path.getFileName()))
           .filter(name -> !name.equals(LOCK_FILE))
           .toList();
+    }
+  }
+
+  @Override
+  public long getUsableBytes() throws IOException {
+    try (Call _ = beginCall()) {
+      return fileStore.getUsableSpace();
     }
   }
 

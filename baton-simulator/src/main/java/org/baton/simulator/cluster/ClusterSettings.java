@@ -125,9 +125,12 @@ public record ClusterSettings(
         it ->
             builder
                 .dataDirectory(Path.of("m" + nodeIndex))
-                .archiveMembers(it.memberCount())
                 .snapshotIntervalBytes(it.snapshotIntervalBytes()),
         builder::memoryOnly);
+    archive
+        .map(Archive::memberCount)
+        .filter(count -> count != MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS)
+        .ifPresent(builder::archiveMembers);
     return builder.build();
   }
 }

@@ -167,6 +167,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long getUsableBytes() {
+    return capacityBytes == Long.MAX_VALUE ? capacityBytes : capacityBytes - getUsedBytes();
+  }
+
+  @Override
   public File createFile(String name) throws IOException {
     if (files.containsKey(name)) {
       throw new FileAlreadyExistsException(name);
@@ -263,8 +268,7 @@ public final class SimulatedDisk implements Disk {
       checkOpen();
       countOperation();
       for (ByteBuffer source : sources) {
-        long freeBytes =
-            capacityBytes == Long.MAX_VALUE ? capacityBytes : capacityBytes - getUsedBytes();
+        long freeBytes = getUsableBytes();
         int length = Math.clamp(freeBytes, 0, source.remaining());
         if (content.size + length > content.bytes.length) {
           content.bytes = Arrays.copyOf(content.bytes, 2 * content.size + length);

@@ -109,11 +109,15 @@ public final class Archive {
 
   /** Deletes all but the two newest snapshots, and the segments that those do not need. */
   public void deleteObsoleteFiles() throws IOException {
+    deleteObsoleteFiles(RETAINED_SNAPSHOT_COUNT);
+  }
+
+  public void deleteObsoleteFiles(int retainedSnapshotCount) throws IOException {
     List<ArchivePosition> snapshots = listSnapshots();
     if (snapshots.isEmpty()) {
       return;
     }
-    int obsoleteCount = Math.max(0, snapshots.size() - RETAINED_SNAPSHOT_COUNT);
+    int obsoleteCount = Math.max(0, snapshots.size() - retainedSnapshotCount);
     for (ArchivePosition snapshot : snapshots.subList(0, obsoleteCount)) {
       deleteDurably(getFileName(snapshot, SNAPSHOT));
     }
@@ -123,6 +127,15 @@ public final class Archive {
         next < segments.size() && !segments.get(next).isAfter(oldestRetained);
         next++) {
       deleteDurably(getSegmentName(segments.get(next - 1)));
+    }
+  }
+
+  /** Frees the space of writes that a crash has interrupted. Nobody may be writing. */
+  public void deleteTemporaryFiles() throws IOException {
+    for (Matcher file : matchFiles(disk).toList()) {
+      if (file.group(1).equals(name) && file.group().endsWith(RecordWriter.TEMPORARY_SUFFIX)) {
+        disk.deleteFile(file.group());
+      }
     }
   }
 

@@ -1,0 +1,115 @@
+package org.baton.core.archive;
+
+import java.util.concurrent.Executor;
+import org.baton.api.Application;
+import org.baton.api.Snapshot;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.delivery.Group;
+import org.baton.core.state.Durability;
+import org.baton.core.system.LocalMember;
+import org.baton.core.transfer.SnapshotPort;
+import org.baton.core.transfer.SnapshotPosition;
+import org.baton.spi.ModuleContext;
+
+/**
+ * Takes the application's snapshots for the archive. It holds the group's snapshot turn until the
+ * application has caught up again, so a slow {@code takeSnapshot} delays one member at a time.
+ */
+final class SnapshotScheduler {
+  /** The application consumes its backlog, and then what has arrived meanwhile. */
+  private static final int CATCH_UP_ROUNDS = 2;
+
+  private enum Phase {
+    IDLE,
+    USING_TURN,
+    RETURNING_TURN
+  }
+
+  private final LocalMember local;
+  private final Executor protocolExecutor;
+  private final SnapshotPort application;
+
+  private final SyncReports reports;
+  private final Group group;
+
+  private Phase phase = Phase.IDLE;
+
+  SnapshotScheduler(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      SnapshotPort application,
+      SyncReports reports) {
+    this.local = local;
+    this.protocolExecutor = protocolExecutor;
+    this.application = application;
+
+    this.reports = reports;
+    this.group = context.require(Group.SERVICE);
+  }
+
+  /** Returns false at least once after each turn, so that the next member in the queue gets it. */
+  boolean needsTurn(ArchiveSession session) {
+    return phase == Phase.IDLE ? session.isSnapshotDue() : phase == Phase.USING_TURN;
+  }
+
+  /**
+   * Starts a due snapshot at the durable position, which the application can reach even while no
+   * archive has room for another slot.
+   */
+  void reconcile(ArchiveSession session, DurabilityGate gate, Durability durability) {
+    boolean hasTurn = reports.hasSnapshotTurn(local.self().id());
+    if (phase == Phase.RETURNING_TURN && !hasTurn) {
+      phase = Phase.IDLE;
+    }
+    if (phase == Phase.IDLE
+        && session.isSnapshotDue()
+        && (!durability.established() || hasTurn)
+        // The senders' sequences are known only for the last slot that was executed.
+        && gate.getLastSlot() == group.getExecutedSlot()) {
+      phase = Phase.USING_TURN;
+      session.beginSnapshot();
+      ArchivePosition position = gate.getPosition();
+      SnapshotHeader header = gate.createSnapshotHeader(group::getLastSequence);
+      application.runBetweenSlots(
+          position.slotIndex(),
+          (state, actual) -> {
+            Runnable result = takeSnapshot(session, position, header, state, actual);
+            protocolExecutor.execute(
+                () -> {
+                  awaitCatchUp(gate, CATCH_UP_ROUNDS);
+                  result.run();
+                });
+          });
+    }
+  }
+
+  private void awaitCatchUp(DurabilityGate gate, int remainingRounds) {
+    if (remainingRounds == 0) {
+      phase = Phase.RETURNING_TURN;
+      return;
+    }
+    application.runBetweenSlots(
+        gate.getPosition().slotIndex(),
+        (_, _) -> protocolExecutor.execute(() -> awaitCatchUp(gate, remainingRounds - 1)));
+  }
+
+  /** Runs on the delivery thread, and returns what the protocol thread does next. */
+  private Runnable takeSnapshot(
+      ArchiveSession session,
+      ArchivePosition position,
+      SnapshotHeader header,
+      Application state,
+      SnapshotPosition actual) {
+    try {
+      if (actual.slotIndex() != position.slotIndex()) {
+        throw new IllegalStateException("the application is at " + actual + ", not at " + position);
+      }
+      Snapshot snapshot = local.takeSnapshot(state);
+      return () ->
+          session.writeSnapshot(new ArchiveFiles.PendingSnapshot(position, header, snapshot));
+    } catch (Throwable cause) {
+      return () -> session.abortSnapshot(cause);
+    }
+  }
+}

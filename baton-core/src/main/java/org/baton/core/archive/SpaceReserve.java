@@ -1,0 +1,43 @@
+package org.baton.core.archive;
+
+/**
+ * The free space that segments must leave for the next snapshot, because only a snapshot lets them
+ * be deleted. It assumes that the state grows by at most the size of the stored messages.
+ */
+final class SpaceReserve {
+  /** Room for the view record and its replacement, per member that it lists. */
+  private static final int RECORD_BYTES_PER_MEMBER = 512;
+
+  private long recordBytes;
+  private long lastSnapshotBytes;
+  private long laterEntryBytes;
+  private long coveredEntryBytes;
+
+  /** Returns how many bytes of entries may be appended to a disk with {@code usableBytes}. */
+  long getAvailableBytes(long usableBytes) {
+    return (usableBytes - recordBytes - lastSnapshotBytes - laterEntryBytes) / 2;
+  }
+
+  /** Tells whether a snapshot would make any entry obsolete. */
+  boolean hasLaterEntries() {
+    return laterEntryBytes > 0;
+  }
+
+  void setRecordedMemberCount(int memberCount) {
+    recordBytes = (long) memberCount * RECORD_BYTES_PER_MEMBER;
+  }
+
+  void recordEntries(long byteCount) {
+    laterEntryBytes += byteCount;
+  }
+
+  void beginSnapshot() {
+    coveredEntryBytes = laterEntryBytes;
+  }
+
+  void commitSnapshot(long byteCount) {
+    lastSnapshotBytes = byteCount;
+    laterEntryBytes -= coveredEntryBytes;
+    coveredEntryBytes = 0;
+  }
+}

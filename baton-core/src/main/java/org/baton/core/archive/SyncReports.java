@@ -1,0 +1,184 @@
+package org.baton.core.archive;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.baton.api.ArchiveMember;
+import org.baton.api.ArchiveMember.State;
+import org.baton.api.Peer;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.state.Command;
+import org.baton.core.state.Durability;
+import org.baton.core.state.DurableView;
+import org.baton.spi.Roster;
+
+/**
+ * The last ordered report of each archiving member. It counts time in checkpoints, so a stalled
+ * log, which orders no report, does not count against an archive.
+ */
+final class SyncReports {
+  /** The tolerated pause. */
+  private static final int STALL_CHECKPOINTS = 10;
+
+  private static final int SNAPSHOT_TURN_CHECKPOINTS = 300;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private static final class Progress {
+    Command.ReportSync report;
+
+    /** When a slot started to wait for this archive, or the archive last advanced. */
+    long waitingSince = NEVER;
+
+    /** Orders the requests for the snapshot turn. */
+    long snapshotTicket = NEVER;
+
+    boolean removed;
+
+    Progress(Command.ReportSync report) {
+      this.report = report;
+    }
+  }
+
+  private final Map<Long, Progress> progressById = new HashMap<>();
+  private Set<Long> archivingIds = Set.of();
+  private long checkpointCount;
+  private long lastArchivedSlot;
+  private long lastSnapshotTicket;
+  private long turnTicket = NEVER;
+  private long turnSince;
+
+  void recordEntry(LogEntry entry) {
+    for (Command command : entry.slot().getCommands()) {
+      if (command instanceof Command.ReportSync report) {
+        recordReport(report);
+      } else if (command instanceof Command.Checkpoint) {
+        checkpointCount++;
+        updateSnapshotTurn();
+      }
+    }
+    if (entry.isArchived()) {
+      lastArchivedSlot = entry.slot().getSlotIndex();
+      for (Progress progress : progressById.values()) {
+        progress.waitingSince = Math.min(progress.waitingSince, checkpointCount);
+      }
+    }
+  }
+
+  private void recordReport(Command.ReportSync report) {
+    if (!archivingIds.contains(report.memberId())) {
+      return;
+    }
+    Progress progress = progressById.computeIfAbsent(report.memberId(), _ -> new Progress(report));
+    if (report.version() < progress.report.version()) {
+      return;
+    }
+    if (report.position().slotIndex() >= lastArchivedSlot) {
+      progress.waitingSince = NEVER;
+    } else if (progress.waitingSince == NEVER
+        || report.position().isAfter(progress.report.position())) {
+      progress.waitingSince = checkpointCount;
+    }
+    progress.snapshotTicket =
+        report.snapshotDue() ? Math.min(progress.snapshotTicket, ++lastSnapshotTicket) : NEVER;
+    progress.report = report;
+    updateSnapshotTurn();
+  }
+
+  /** Forgets the members that no longer archive. */
+  void update(Durability durability, Roster roster) {
+    archivingIds = durability.collectArchivingIds();
+    progressById.keySet().retainAll(archivingIds);
+    progressById.forEach((id, progress) -> progress.removed = roster.getRank(id) < 0);
+    updateSnapshotTurn();
+  }
+
+  boolean isArchiving(long memberId) {
+    return archivingIds.contains(memberId);
+  }
+
+  /** Returns the last slot that a majority of each set of archive members has synced. */
+  long getSyncedSlot(Durability durability) {
+    long slotIndex = durability.established() ? Long.MAX_VALUE : 0;
+    for (DurableView view : durability.record().views()) {
+      long[] slots =
+          view.archiveMembers().stream()
+              .mapToLong(member -> getPosition(member.id()).slotIndex())
+              .sorted()
+              .toArray();
+      slotIndex = Math.min(slotIndex, slots[(slots.length - 1) / 2]);
+    }
+    return slotIndex;
+  }
+
+  ArchivePosition getPosition(long memberId) {
+    Progress progress = progressById.get(memberId);
+    return progress == null ? ArchivePosition.ORIGIN : progress.report.position();
+  }
+
+  long getVersion(long memberId) {
+    Progress progress = progressById.get(memberId);
+    return progress == null ? 0 : progress.report.version();
+  }
+
+  /** A member that has not reported yet has just been chosen, or this member has just joined. */
+  State getState(long memberId) {
+    Progress progress = progressById.get(memberId);
+    if (progress == null) {
+      return State.STALLED;
+    }
+    if (progress.removed || progress.report.state() == State.FAILED) {
+      return State.FAILED;
+    }
+    return progress.waitingSince < checkpointCount - STALL_CHECKPOINTS
+        ? State.STALLED
+        : progress.report.state();
+  }
+
+  boolean isRebuilding() {
+    return progressById.values().stream()
+        .anyMatch(it -> !it.removed && it.report.state() == State.NO_SNAPSHOT);
+  }
+
+  Set<Long> listMemberIds(LongPredicate condition) {
+    return progressById.keySet().stream().filter(condition::test).collect(Collectors.toSet());
+  }
+
+  List<ArchiveMember> describe(List<Peer> members, int voterCount) {
+    long syncedCount = members.stream().filter(it -> getState(it.id()) == State.SYNCED).count();
+    int requiredCount = Math.min(members.size(), voterCount - 1) / 2 + 1;
+    return members.stream()
+        .map(
+            member -> {
+              State state = getState(member.id());
+              long otherCount = syncedCount - (state == State.SYNCED ? 1 : 0);
+              return new ArchiveMember(
+                  member, state, getPosition(member.id()).lastIndex(), otherCount >= requiredCount);
+            })
+        .toList();
+  }
+
+  /** A snapshot delays its application, so the archives take theirs one after another. */
+  boolean hasSnapshotTurn(long memberId) {
+    Progress progress = progressById.get(memberId);
+    return progress != null && turnTicket != NEVER && progress.snapshotTicket == turnTicket;
+  }
+
+  /** A member that exceeds its turn moves to the end of the queue. */
+  private void updateSnapshotTurn() {
+    Progress first =
+        progressById.values().stream()
+            .filter(progress -> !progress.removed && progress.snapshotTicket != NEVER)
+            .min(Comparator.comparingLong(progress -> progress.snapshotTicket))
+            .orElse(null);
+    if (first == null || first.snapshotTicket != turnTicket) {
+      turnTicket = first == null ? NEVER : first.snapshotTicket;
+      turnSince = checkpointCount;
+    } else if (checkpointCount - turnSince > SNAPSHOT_TURN_CHECKPOINTS) {
+      first.snapshotTicket = ++lastSnapshotTicket;
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.FOREVER;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.createSettings;
+import static org.baton.simulator.RestartScripts.listArchiving;
+import static org.baton.simulator.RestartScripts.listOthers;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.baton.api.MemberConfig;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Milestone;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Delivery waits for the archives, and the archives keep working through their own faults. */
+final class DurabilityTest {
+  private static final Workload.Settings LARGE_MESSAGES =
+      new Workload.Settings(50, 1, 1, 4000, 0, 0);
+
+  @Test
+  void messageThatNoArchiveHasSyncedIsDeliveredNowhere() {
+    runScript(
+        7,
+        cluster -> {
+          List<SimulatedMember> archiving = listArchiving(cluster);
+          SimulatedMember survivor = listOthers(cluster, archiving).getLast();
+          archiving.forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(905)));
+          cluster.runFor(Duration.ofMillis(900));
+          assertThat(survivor.getStatus().orderedIndex())
+              .isGreaterThan(survivor.getApplication().getLastIndex());
+          assertRestartKeepsDeliveries(cluster);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashedArchiveMajorityIsRemovedWithoutASnapshot(boolean silent) {
+    runScript(
+        7,
+        cluster -> {
+          AtomicBoolean failing = failSnapshots(cluster, new IllegalStateException("no snapshot"));
+          List<SimulatedMember> crashed = listArchiving(cluster);
+          crashed.forEach(it -> cluster.getFaults().crash(it, silent));
+          awaitCondition(
+              cluster,
+              () -> crashed.stream().allMatch(it -> Scripts.isRemoved(cluster, it)),
+              Duration.ofSeconds(5));
+          assertAccepts(cluster, cluster.listActive().getFirst());
+          failing.set(false);
+          assertRestartKeepsDeliveries(cluster);
+        });
+  }
+
+  @Test
+  void hungDisksOfAnArchiveMajorityAreReplacedAfterASecond() {
+    runScript(
+        7,
+        cluster -> {
+          List<SimulatedMember> hung = listArchiving(cluster).subList(0, 2);
+          hung.forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          cluster.runFor(Duration.ofMillis(1500));
+          assertAccepts(cluster, hung.getFirst());
+          assertThat(listArchiving(cluster)).hasSize(3).doesNotContainAnyElementsOf(hung);
+        });
+  }
+
+  @Test
+  void secondMemberEntersTheViewWithTheSecondCopy() {
+    Scripts.assertPasses(
+        1,
+        createSettings(1),
+        cluster -> {
+          SimulatedMember joiner = cluster.getFaults().join();
+          cluster.getFaults().slowDisk(joiner, Duration.ofMillis(200), TIMEOUT);
+          awaitCondition(cluster, joiner::isActive, TIMEOUT);
+          assertThat(listArchiving(cluster)).hasSize(2);
+          assertThat(cluster.getDirectories().getFiles(joiner).listFiles())
+              .anyMatch(name -> name.endsWith(".snapshot"));
+        });
+  }
+
+  @Test
+  void leaverDeliversEveryMessageOfItsLastView() {
+    runScript(
+        5,
+        cluster -> {
+          cluster.getWorkload().start(Workload.Settings.steady(1000));
+          listArchiving(cluster)
+              .forEach(it -> cluster.getFaults().slowDisk(it, Duration.ofMillis(100), FOREVER));
+          SimulatedMember leaver = listOthers(cluster, listArchiving(cluster)).getLast();
+          cluster.getFaults().leave(leaver);
+          awaitCondition(
+              cluster, () -> !leaver.isRunning() && Scripts.isRemoved(cluster, leaver), TIMEOUT);
+          assertThat(leaver.getApplication().getLastIndex())
+              .isEqualTo(cluster.listActive().getFirst().getApplication().getView().index());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".snapshot", ".segment", "view"})
+  void deletedFilesAreRebuiltWithinSeconds(String suffix) {
+    runScript(
+        3,
+        cluster -> {
+          for (SimulatedMember member : cluster.listActive()) {
+            cluster.getDirectories().getFiles(member).listFiles().stream()
+                .filter(name -> name.endsWith(suffix))
+                .forEach(name -> cluster.getDirectories().deleteFile(member, name));
+          }
+          cluster.runFor(Duration.ofSeconds(5));
+          assertRestartKeepsDeliveries(cluster);
+        });
+  }
+
+  @Test
+  void slowSnapshotsOfTheArchivesDelayOneMemberAtATime() {
+    runScript(
+        withFrequentSnapshots(5),
+        cluster -> {
+          long earlierCount = cluster.sumCounter("archive_snapshots");
+          onSnapshot(
+              cluster,
+              it ->
+                  it.getProcess()
+                      .getDeliveryExecutor()
+                      .consumeTime(Duration.ofSeconds(5).toNanos()));
+          cluster.getWorkload().start(LARGE_MESSAGES);
+          SimulatedMember sender = listOthers(cluster, listArchiving(cluster)).getFirst();
+          for (int step = 0; step < 40; step++) {
+            long index = sender.getApplication().getLastIndex();
+            assertAccepts(cluster, sender);
+            assertThat(cluster.listActive())
+                .hasSize(5)
+                .filteredOn(it -> it.getApplication().getLastIndex() < index)
+                .hasSizeLessThan(2);
+          }
+          assertThat(cluster.sumCounter("archive_snapshots")).isGreaterThan(earlierCount + 2);
+          cluster.setObserver((_, _) -> {});
+        });
+  }
+
+  @Test
+  void errorInTakeSnapshotTerminatesNoArchiveMember() {
+    runScript(
+        withFrequentSnapshots(5),
+        cluster -> {
+          AtomicBoolean failing = failSnapshots(cluster, new OutOfMemoryError("array too large"));
+          cluster.getWorkload().start(LARGE_MESSAGES);
+          cluster.runFor(Duration.ofSeconds(10));
+          assertThat(cluster.listActive()).hasSize(5);
+          assertThat(cluster.sumCounter("archive_snapshot_failures")).isPositive();
+          assertAccepts(cluster, cluster.listActive().getFirst());
+          failing.set(false);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "6, false", "6, true"})
+  void segmentsLeaveRoomForTheSnapshotThatFreesThem(int memberCount, boolean restartsWhileFull) {
+    runScript(
+        withFrequentSnapshots(memberCount).withSnapshotBytes(100_000),
+        cluster -> {
+          cluster.listActive().forEach(it -> cluster.getDirectories().limitCapacity(it, 700_000));
+          cluster.runFor(Duration.ofSeconds(1));
+          AtomicBoolean failing = failSnapshots(cluster, new IllegalStateException("no snapshot"));
+          cluster.getWorkload().start(LARGE_MESSAGES);
+          cluster.runFor(Duration.ofSeconds(15));
+          SimulatedMember sender = cluster.listActive().getFirst();
+          assertThat(sender.getStatus().orderedIndex())
+              .isGreaterThan(sender.getStatus().archive().durableIndex() + 100);
+          failing.set(false);
+          if (!restartsWhileFull) {
+            cluster.runFor(Duration.ofSeconds(15));
+            assertAccepts(cluster, sender);
+          }
+          assertRestartKeepsDeliveries(cluster);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, 2", "9, 1, 3", "9, 5, 5", "9, 9, 7"})
+  void defaultIsOneArchivePerHostWithinLimits(int memberCount, int hostCount, int expectedCount) {
+    var archive = new ClusterSettings.Archive(MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS, 1 << 20);
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(memberCount).withHostCount(hostCount).withArchive(archive),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(3));
+          List<SimulatedMember> archiving = listArchiving(cluster);
+          assertThat(archiving).hasSize(expectedCount);
+          assertThat(archiving.stream().map(it -> it.getSelf().host()).distinct())
+              .hasSize(Math.min(hostCount, expectedCount));
+        });
+  }
+
+  private static ClusterSettings withFrequentSnapshots(int memberCount) {
+    return ClusterSettings.of(memberCount).withArchive(new ClusterSettings.Archive(3, 64 << 10));
+  }
+
+  private static void onSnapshot(Cluster cluster, Consumer<SimulatedMember> action) {
+    cluster.addObserver(
+        (milestone, member) -> {
+          if (milestone == Milestone.SNAPSHOT_TAKEN) {
+            action.accept(member);
+          }
+        });
+  }
+
+  /** Makes {@code takeSnapshot} throw {@code failure} for as long as the result is true. */
+  private static AtomicBoolean failSnapshots(Cluster cluster, Throwable failure) {
+    AtomicBoolean failing = new AtomicBoolean(true);
+    onSnapshot(
+        cluster,
+        _ -> {
+          if (failing.get() && failure instanceof Error error) {
+            throw error;
+          } else if (failing.get()) {
+            throw (RuntimeException) failure;
+          }
+        });
+    return failing;
+  }
+
+  private static void assertAccepts(Cluster cluster, SimulatedMember sender) {
+    long sequence = sender.send(new byte[16]);
+    assertThat(sequence).isPositive();
+    cluster.runFor(Duration.ofMillis(500));
+    assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+  }
+
+  private static void assertRestartKeepsDeliveries(Cluster cluster) {
+    losePower(cluster, cluster.listRunning());
+    List<SimulatedMember> members = List.copyOf(cluster.getMembers());
+    long deliveredIndex =
+        members.stream().mapToLong(it -> it.getApplication().getLastIndex()).max().orElseThrow();
+    SimulatedMember restarted = restart(cluster, members).getFirst();
+    awaitCondition(cluster, () -> cluster.listActive().size() == members.size(), TIMEOUT);
+    assertThat(restarted.getStatus().archive().restart().orElseThrow().recoveredIndex())
+        .isGreaterThanOrEqualTo(deliveredIndex);
+  }
+}
