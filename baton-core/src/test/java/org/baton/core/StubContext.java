@@ -47,7 +47,7 @@ public final class StubContext {
         ModuleContext.class,
         (_, method, arguments) -> {
           if (method.getName().equals("listen")) {
-            listeners.put(arguments[0], arguments[1]);
+            listeners.put(arguments[0], arguments[arguments.length - 1]);
             return new Listener<>(0, 0);
           }
           return providers.get(arguments[0]);

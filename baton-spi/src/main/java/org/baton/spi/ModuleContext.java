@@ -16,6 +16,16 @@ public interface ModuleContext {
   /** Registers a reply handler. Every member must register its listeners in the same order. */
   <R> Listener<R> listen(Service<?, R, ?> service, R handler);
 
+  /**
+   * Registers a reply handler under an {@code id} from 1 to 32767 that is unique in the module. Its
+   * name then does not depend on the module's other listeners, so members may run different builds
+   * of the module. A context that wraps another must forward this method; the default ignores
+   * {@code id}.
+   */
+  default <R> Listener<R> listen(Service<?, R, ?> service, int id, R handler) {
+    return listen(service, handler);
+  }
+
   /** Registers a notification handler. */
   <N> void subscribe(Service<?, ?, N> service, N handler);
 

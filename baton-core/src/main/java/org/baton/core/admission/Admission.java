@@ -17,6 +17,7 @@ import org.baton.core.delivery.Group;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.system.BulkChannel;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
@@ -54,9 +55,11 @@ public final class Admission {
     this.hasState = local.hasState();
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
-    this.channel = new Channel<>(context, AdmissionMessage.class, this::onMessage);
+    this.channel =
+        new Channel<>(context, ChannelIds.ADMISSION, AdmissionMessage.class, this::onMessage);
     this.welcomeChannel =
-        new BulkChannel<>(context, Welcome.class, (_, header, body) -> enter(header, body));
+        new BulkChannel<>(
+            context, ChannelIds.WELCOME, Welcome.class, (_, header, body) -> enter(header, body));
     this.joinClient = new JoinClient(context, local, channel, terminator);
   }
 

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import org.baton.api.Peer;
 import org.baton.core.system.AdaptiveTimeout;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.RepairSources;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
@@ -77,6 +78,7 @@ final class BlockRepair {
     this.channel =
         new Channel<>(
             context,
+            ChannelIds.BLOCK_REPAIR,
             Message.class,
             (source, message) -> {
               if (message instanceof Request request) {

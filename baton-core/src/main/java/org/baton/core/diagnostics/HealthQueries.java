@@ -12,6 +12,7 @@ import org.baton.api.Peer;
 import org.baton.core.diagnostics.Diagnostics.Coverage;
 import org.baton.core.membership.GroupHealth;
 import org.baton.core.membership.HealthInspector;
+import org.baton.core.system.ChannelIds;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
@@ -46,7 +47,9 @@ final class HealthQueries {
     this.self = self;
     this.clock = context.require(Clock.SERVICE);
     this.inspector = inspector;
-    this.channel = new Channel<>(context, HealthQueryMessage.class, this::onMessage);
+    this.channel =
+        new Channel<>(
+            context, ChannelIds.HEALTH_QUERIES, HealthQueryMessage.class, this::onMessage);
     this.retryTimer = new Timer(context, this::retryQueries);
   }
 

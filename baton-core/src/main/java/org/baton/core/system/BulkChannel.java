@@ -26,12 +26,18 @@ public final class BulkChannel<H> {
   private final Listener<BulkTransport.Receiver> listener;
 
   public BulkChannel(ModuleContext context, Class<H> headerType, Handler<H> handler) {
+    this(context, ChannelIds.BLOCKS, headerType, handler);
+  }
+
+  /** {@code id} is one of {@link ChannelIds}. */
+  public BulkChannel(ModuleContext context, int id, Class<H> headerType, Handler<H> handler) {
     Codec<H> headerCodec = Codec.of(headerType);
     this.transport = context.require(BulkTransport.SERVICE);
     this.codec = headerCodec;
     this.listener =
         context.listen(
             BulkTransport.SERVICE,
+            id,
             (source, header, body) -> {
               try {
                 handler.onFrame(source, headerCodec.decode(header), body);

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import org.baton.api.Peer;
 import org.baton.core.platform.Platform;
 import org.baton.core.system.BulkChannel;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
@@ -78,8 +79,9 @@ final class ChunkTransfer {
     this.protocolExecutor = protocolExecutor;
     this.owner = owner;
     clock = context.require(Clock.SERVICE);
-    control = new Channel<>(context, Control.class, this::onControl);
-    chunks = new BulkChannel<>(context, ChunkHeader.class, this::onChunk);
+    control = new Channel<>(context, ChannelIds.TRANSFER_CONTROL, Control.class, this::onControl);
+    chunks =
+        new BulkChannel<>(context, ChannelIds.TRANSFER_CHUNKS, ChunkHeader.class, this::onChunk);
     timer = new Timer(context, this::onTick);
     sentBytes = local.counters().register("transfer_bytes_sent");
     corruptChunks = local.counters().register("transfer_chunks_corrupt");

@@ -14,6 +14,8 @@ import org.baton.spi.service.Timer;
 
 /** Each member sends heartbeats to its observers, which suspect it after a period of silence. */
 public final class HeartbeatDetector implements ProtocolModule {
+  private static final int CHANNEL_ID = 1;
+
   /** An observer requests the heartbeats of a subject that it has adopted. */
   record Heartbeat(boolean requestsReply) {}
 
@@ -36,7 +38,7 @@ public final class HeartbeatDetector implements ProtocolModule {
     this.observers = watchlist.getObservers();
     this.arrivals = arrivals;
     this.clock = context.require(Clock.SERVICE);
-    this.channel = new Channel<>(context, Heartbeat.class, this::onHeartbeat);
+    this.channel = new Channel<>(context, CHANNEL_ID, Heartbeat.class, this::onHeartbeat);
     this.periodTimer = new Timer(context, this::runPeriod);
   }
 

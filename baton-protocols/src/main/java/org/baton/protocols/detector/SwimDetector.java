@@ -25,6 +25,7 @@ import org.baton.spi.service.Timer;
  * links. Nothing is gossiped, because the stack reports suspicions to the coordinators.
  */
 public final class SwimDetector implements ProtocolModule {
+  private static final int CHANNEL_ID = 1;
   private static final int HELPER_COUNT = 3;
 
   sealed interface Message {}
@@ -54,7 +55,7 @@ public final class SwimDetector implements ProtocolModule {
     this.watchlist = new Watchlist(context, roster, parameters);
     this.observers = watchlist.getObservers();
     this.clock = context.require(Clock.SERVICE);
-    this.channel = new Channel<>(context, Message.class, this::onMessage);
+    this.channel = new Channel<>(context, CHANNEL_ID, Message.class, this::onMessage);
     this.periodTimer = new Timer(context, this::runPeriod);
   }
 

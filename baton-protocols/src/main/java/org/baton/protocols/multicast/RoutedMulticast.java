@@ -14,6 +14,8 @@ import org.baton.spi.service.Run;
 
 /** A multicast module that forwards every block along static {@link Routes}. */
 final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
+  private static final int RELAY_ID = 1;
+
   private final Routes routes;
   private final boolean sharesBlocks;
   private final WriterSelector writerSelector;
@@ -33,7 +35,8 @@ final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
     this.clock = context.require(Clock.SERVICE);
     this.store = context.require(BlockStore.SERVICE);
     this.relay =
-        context.listen(BlockStore.SERVICE, (block, route, _) -> forwardBlock(block, route));
+        context.listen(
+            BlockStore.SERVICE, RELAY_ID, (block, route, _) -> forwardBlock(block, route));
     context.provide(ReliableMulticast.SERVICE, this);
   }
 

@@ -28,6 +28,11 @@ public class ForwardingContext implements ModuleContext {
   }
 
   @Override
+  public <R> Listener<R> listen(Service<?, R, ?> service, int id, R handler) {
+    return next.listen(service, id, handler);
+  }
+
+  @Override
   public <N> void subscribe(Service<?, ?, N> service, N handler) {
     next.subscribe(service, handler);
   }

@@ -1,0 +1,20 @@
+package org.baton.core.system;
+
+/** The ids of the fixed modules' channels. They are on the wire, so never change or reuse one. */
+public final class ChannelIds {
+  public static final int BLOCKS = 1;
+  public static final int BLOCK_ANNOUNCEMENTS = 2;
+  public static final int BLOCK_REPAIR = 3;
+  public static final int LOG = 4;
+  public static final int LOG_REPAIR = 5;
+  public static final int ELECTION = 6;
+  public static final int HEALTH = 7;
+  public static final int HEALTH_QUERIES = 8;
+  public static final int ADMISSION = 9;
+  public static final int WELCOME = 10;
+  public static final int TRANSFER_CONTROL = 11;
+  public static final int TRANSFER_CHUNKS = 12;
+  public static final int RESTART = 13;
+
+  private ChannelIds() {}
+}
