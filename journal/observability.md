@@ -71,7 +71,11 @@ With `--json`, the last pair had medians of 0.89 and 0.75 s. No run had 400 live
 
 ## The server and the page
 
-The JDK's HTTP server keeps requests off the protocol thread, which Netty's event loop would have shared.
+The first server was the JDK's. Its only limit on connections is a JVM-wide property, and at that limit it
+closes the newest: with 64 idle connections, a probe got a reset. Shorter timeouts would only shorten
+the outage. The server is now Netty's HTTP codec on its own thread, and closes the oldest waiting connection,
+which needs no timeout at all.
+
 The page has no dependency and no build step. It polls, because a response has all the state, so a
 reconnect needs no logic. Its content security policy requires Trusted Types, so code that parsed a name
 as HTML would throw. A test member whose name had a line break showed that thread names reached the log

@@ -36,6 +36,12 @@ the turn are told. A trial has no slots, so its readers poll.
 Each lane has its own receiver on a host, which spreads the decompression. If one pauses, two members
 repair first and share what they get, and the others wait two to five times as long.
 
+## Who can write
+
+Every payload comes from a read-only mapping, the writer's own too, so a stray write crashes only the process that
+made it. A writer appends through a second mapping, which it keeps while the file exists: mapping it for each use would cost
+1,024 page faults per segment. A read-only `ByteBuffer` would not stop native code, and Netty refuses to wrap one.
+
 ## Who shares
 
 `host` is a failure domain, and may be a rack. Containers of one host may have separate `/dev/shm`.
