@@ -251,7 +251,8 @@ final class RuntimeMember implements ManagedMember {
     try {
       if (!watchdogThread.join(NETWORK_CLOSE_TIMEOUT)) {
         LOG.warn("{} is still closing after {}", getSelf(), NETWORK_CLOSE_TIMEOUT);
-      } else if (!platform.isDeliveryThread() && !awaitCallbacks()) {
+      } else if (platform.getCurrentThreadRole() != Platform.ThreadRole.DELIVERY
+          && !awaitCallbacks()) {
         LOG.warn("{} is closed, but one of its callbacks is still running", getSelf());
       }
     } catch (InterruptedException e) {

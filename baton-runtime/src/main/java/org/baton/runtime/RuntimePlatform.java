@@ -45,7 +45,7 @@ final class RuntimePlatform implements Platform {
   private final ProtocolLoop protocolLoop;
   private final RandomGenerator random;
   private final ThreadPoolExecutor deliveryExecutor;
-  private final ThreadPoolExecutor resultExecutor;
+  private final ResultExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
@@ -68,12 +68,17 @@ final class RuntimePlatform implements Platform {
             .priority(Thread.NORM_PRIORITY - 1)
             .daemon(false)
             .factory();
+    // With a core size of 0, every task passes through the queue, so none can overtake another.
     deliveryExecutor =
-        createSerialExecutor(
+        new ThreadPoolExecutor(
+            0,
+            1,
+            IDLE_DELIVERY_THREAD_TIMEOUT_SECONDS,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
             task -> deliveryThreads.newThread(() -> ScopedValue.where(DELIVERING, this).run(task)));
-    deliveryExecutor.setKeepAliveTime(IDLE_DELIVERY_THREAD_TIMEOUT_SECONDS, SECONDS);
     resultExecutor =
-        createSerialExecutor(createThreadBuilder("result", self).daemon(false).factory());
+        new ResultExecutor(createThreadBuilder("result", self).daemon(false).factory());
     // Unbounded, because a snapshot or a class initializer that blocks must not delay other work.
     // One thread stays, because starting one blocks the protocol thread until it is scheduled.
     backgroundExecutor =
@@ -91,14 +96,12 @@ final class RuntimePlatform implements Platform {
     return Thread.ofPlatform().name("baton-" + role + "-" + PlainText.escape(self));
   }
 
-  /** With a core size of 0, every task passes through the queue, so none can overtake another. */
-  private static ThreadPoolExecutor createSerialExecutor(ThreadFactory threads) {
-    return new ThreadPoolExecutor(
-        0, 1, IDLE_THREAD_TIMEOUT_SECONDS, SECONDS, new LinkedBlockingQueue<>(), threads);
-  }
-
-  boolean isDeliveryThread() {
-    return DELIVERING.isBound() && DELIVERING.get() == this;
+  @Override
+  public ThreadRole getCurrentThreadRole() {
+    if (DELIVERING.isBound() && DELIVERING.get() == this) {
+      return ThreadRole.DELIVERY;
+    }
+    return resultExecutor.isCurrentThread() ? ThreadRole.RESULT : ThreadRole.OTHER;
   }
 
   @Override
@@ -166,7 +169,7 @@ final class RuntimePlatform implements Platform {
     protocolLoop.stop();
     backgroundExecutor.shutdownNow();
     deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
-    resultExecutor.setKeepAliveTime(1, MILLISECONDS);
+    resultExecutor.stopIdleThreads();
     network.close();
     sharedMemory.ifPresent(MappedSharedMemory::close);
     if (disk != null) {

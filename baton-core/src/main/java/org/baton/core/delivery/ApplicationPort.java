@@ -16,6 +16,12 @@ public interface ApplicationPort {
    */
   @Nullable SealedRun pollRun(int maxBytes);
 
+  /**
+   * Tells whether a callback waits for a message that has not been taken yet. If {@code
+   * isCallbackBlocked}, it is assumed to wait for every message that a callback has sent.
+   */
+  boolean hasAwaitedSends(boolean isCallbackBlocked);
+
   /** This member's messages up to {@code sequence} are accepted. */
   void onAccepted(long sequence);
 

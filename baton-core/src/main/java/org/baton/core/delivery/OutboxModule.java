@@ -57,6 +57,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private long queuedSinceNanos = Long.MAX_VALUE;
   private boolean windowExhausted;
   private int resendCount;
+  private long consumedCountAtCheckpoint;
+  private boolean isCallbackBlocked;
 
   public OutboxModule(ModuleContext context, LocalMember local, ApplicationPort application) {
     this.self = local.self();
@@ -121,7 +123,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     boolean wasBlocked = credit.isBlocked();
     credit.recordCheckpoint(checkpoint);
-    if (wasBlocked && !credit.isBlocked()) {
+    long consumedCount = application.getConsumedSlot() + application.getConsumedIndex();
+    isCallbackBlocked = consumedCount == consumedCountAtCheckpoint;
+    consumedCountAtCheckpoint = consumedCount;
+    if (wasBlocked && (!credit.isBlocked() || hasAwaitedSends())) {
       scheduleSend();
     }
   }
@@ -197,12 +202,19 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
+  /** Such sends need no credit, because the credit may be waiting for the same callback. */
+  private boolean hasAwaitedSends() {
+    return application.hasAwaitedSends(isCallbackBlocked);
+  }
+
   private void sendQueuedMessages() {
-    if (credit.isBlocked() || roster == null || !roster.isVoter(self.id())) {
+    if ((credit.isBlocked() && !hasAwaitedSends())
+        || roster == null
+        || !roster.isVoter(self.id())) {
       return;
     }
     long nowNanos = clock.getNanos();
-    while (window.getAvailableBytes(nowNanos) > 0 && credit.allowsRun()) {
+    while (window.getAvailableBytes(nowNanos) > 0 && (credit.allowsRun() || hasAwaitedSends())) {
       int maxRunBytes = window.getMaxRunBytes(nowNanos);
       SealedRun run = application.pollRun(maxRunBytes);
       if (run == null) {

@@ -35,6 +35,7 @@ final class Lifecycle {
   private final CompletableFuture<Termination> callbacksEnded = new CompletableFuture<>();
   private final CompletableFuture<IllegalStateException> terminated = new CompletableFuture<>();
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
+  private volatile boolean hasDeliveredFirstView;
 
   Lifecycle(LocalMember local, SendQueue sendQueue, DeliveryQueue deliveryQueue) {
     this.self = local.self();
@@ -44,15 +45,27 @@ final class Lifecycle {
   }
 
   CompletableFuture<View> whenJoined() {
-    return joined.copy();
+    return hasDeliveredFirstView ? joined.copy() : forbidWaitInCallback(joined, "whenJoined");
   }
 
   CompletableFuture<Void> whenLeft() {
-    return left.copy();
+    return forbidWaitInCallback(left, "leave");
   }
 
   CompletableFuture<Termination> whenCallbacksEnded() {
-    return callbacksEnded.copy();
+    return forbidWaitInCallback(callbacksEnded, "whenTerminated");
+  }
+
+  private <T> CompletableFuture<T> forbidWaitInCallback(
+      CompletableFuture<T> source, String methodName) {
+    return GuardedFuture.copyOf(
+        source,
+        () -> {
+          if (platform.getCurrentThreadRole() == Platform.ThreadRole.DELIVERY
+              && !callbacksEnded.isDone()) {
+            throw GuardedFuture.createDeadlockError(methodName);
+          }
+        });
   }
 
   /** Fails {@code result} if it is still incomplete when the member has terminated. */
@@ -66,6 +79,7 @@ final class Lifecycle {
   }
 
   void completeJoin(View view) {
+    hasDeliveredFirstView = true;
     completeFuture(() -> joined.complete(view));
   }
 

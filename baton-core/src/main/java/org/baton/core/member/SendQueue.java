@@ -5,27 +5,36 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.baton.api.Member;
 import org.baton.api.MessageId;
 import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.core.block.SealedRun;
+import org.baton.core.platform.Platform.ThreadRole;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers this member's messages, and holds them until the protocol thread takes them in runs. */
 final class SendQueue {
+  /** What a future counts in the buffer while its result waits for the result thread. */
+  static final int RESULT_BYTES = 128;
+
+  private static final int RESULTS_PER_WAKEUP = 1024;
+
   private record PendingResult(MessageId id, CompletableFuture<SendResult> future) {}
 
   private final long senderId;
   private final int capacityBytes;
   private final LongSupplier clock;
   private final Executor resultExecutor;
+  private final Supplier<ThreadRole> threadRole;
+  private final Runnable waitGuard = this::prepareWait;
+  private final AtomicLong queuedResultCount = new AtomicLong();
   private final Runnable wakeConsumer;
   private final QueueDelayLimit delay;
   private final RunBuffer runs;
@@ -34,6 +43,9 @@ final class SendQueue {
 
   private long unacceptedBytes;
   private long lastSequence;
+  private long takenSequence;
+  private long lastCallbackSequence;
+  private long awaitedSequence;
   private volatile long acceptedSequence;
   private boolean consumerIdle = true;
   private boolean opened;
@@ -46,6 +58,7 @@ final class SendQueue {
       int capacityBytes,
       LongSupplier clock,
       Executor resultExecutor,
+      Supplier<ThreadRole> threadRole,
       Runnable wakeConsumer) {
     this.senderId = senderId;
     this.capacityBytes = capacityBytes;
@@ -53,6 +66,7 @@ final class SendQueue {
     this.runs = new RunBuffer(clock.getAsLong());
     this.delay = new QueueDelayLimit(clock);
     this.resultExecutor = resultExecutor;
+    this.threadRole = threadRole;
     this.wakeConsumer = wakeConsumer;
   }
 
@@ -61,7 +75,7 @@ final class SendQueue {
   }
 
   CompletableFuture<SendResult> multicast(ByteBuffer payload) {
-    CompletableFuture<SendResult> future = new CompletableFuture<>();
+    CompletableFuture<SendResult> future = new GuardedFuture<>(waitGuard);
     long result = enqueue(payload, future);
     if (result < 0) {
       future.complete(new SendResult.Refused(Refusal.fromCode(result)));
@@ -73,8 +87,9 @@ final class SendQueue {
     int length = payload.remaining();
     long sequence;
     boolean wasIdle;
+    ThreadRole role = threadRole.get();
     synchronized (this) {
-      Refusal refusal = findRefusal(length);
+      Refusal refusal = findRefusal(length, role);
       if (refusal != null) {
         refusalCounts[refusal.ordinal()]++;
         return refusal.code();
@@ -85,6 +100,9 @@ final class SendQueue {
         pendingResults.add(new PendingResult(new MessageId(senderId, sequence), future));
       }
       lastSequence = sequence;
+      if (role == ThreadRole.DELIVERY) {
+        lastCallbackSequence = sequence;
+      }
       delay.recordQueued(sequence);
       unacceptedBytes += SealedRun.LENGTH_BYTES + length;
       wasIdle = consumerIdle;
@@ -96,7 +114,26 @@ final class SendQueue {
     return sequence;
   }
 
-  private @Nullable Refusal findRefusal(int payloadBytes) {
+  private void prepareWait() {
+    switch (threadRole.get()) {
+      case RESULT -> throw GuardedFuture.createDeadlockError("multicast");
+      case DELIVERY -> {
+        synchronized (this) {
+          awaitedSequence = lastSequence;
+        }
+        wakeConsumer.run();
+      }
+      case OTHER -> {}
+    }
+  }
+
+  /** See {@link ApplicationPort#hasAwaitedSends}. */
+  synchronized boolean hasAwaitedSends(boolean isCallbackBlocked) {
+    return takenSequence < awaitedSequence
+        || (isCallbackBlocked && takenSequence < lastCallbackSequence);
+  }
+
+  private @Nullable Refusal findRefusal(int payloadBytes, ThreadRole role) {
     if (payloadBytes > Member.MAX_MESSAGE_BYTES) {
       return Refusal.TOO_LARGE;
     }
@@ -109,7 +146,10 @@ final class SendQueue {
     if (!hasMajority) {
       return Refusal.NO_MAJORITY;
     }
-    boolean fits = unacceptedBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes;
+    // An action that waited for the queued results would wait for itself.
+    long resultBytes = role == ThreadRole.RESULT ? 0 : queuedResultCount.get() * RESULT_BYTES;
+    boolean fits =
+        unacceptedBytes + resultBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes;
     return fits && delay.tryAdmit(lastSequence + 1) ? null : Refusal.BACKPRESSURE;
   }
 
@@ -117,7 +157,7 @@ final class SendQueue {
       throws InterruptedException {
     long remainingNanos = NANOSECONDS.convert(timeout);
     long deadlineNanos = clock.getAsLong() + remainingNanos;
-    while (findRefusal(payloadBytes) == Refusal.BACKPRESSURE) {
+    while (findRefusal(payloadBytes, threadRole.get()) == Refusal.BACKPRESSURE) {
       if (remainingNanos <= 0) {
         return false;
       }
@@ -130,7 +170,11 @@ final class SendQueue {
   /** See {@link ApplicationPort#pollRun}. */
   synchronized @Nullable SealedRun pollRun(int maxBytes) {
     SealedRun run = runs.pollRun(maxBytes);
-    consumerIdle |= run == null;
+    if (run == null) {
+      consumerIdle = true;
+    } else {
+      takenSequence = run.getLastSequence();
+    }
     return run;
   }
 
@@ -151,13 +195,23 @@ final class SendQueue {
   }
 
   private void completeResults(long sequence, Function<MessageId, SendResult> createResult) {
-    List<PendingResult> batch = new ArrayList<>();
     while (!pendingResults.isEmpty() && pendingResults.getFirst().id().sequence() <= sequence) {
-      batch.add(pendingResults.removeFirst());
-    }
-    if (!batch.isEmpty()) {
+      PendingResult pending = pendingResults.removeFirst();
+      queuedResultCount.incrementAndGet();
+      // One task for each future, so that another thread can continue after a blocked action.
       resultExecutor.execute(
-          () -> batch.forEach(it -> it.future().complete(createResult.apply(it.id()))));
+          () -> {
+            releaseResultCapacity();
+            pending.future().complete(createResult.apply(pending.id()));
+          });
+    }
+  }
+
+  private void releaseResultCapacity() {
+    if (queuedResultCount.decrementAndGet() % RESULTS_PER_WAKEUP == 0) {
+      synchronized (this) {
+        notifyAll();
+      }
     }
   }
 

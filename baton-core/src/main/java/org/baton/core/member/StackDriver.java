@@ -142,6 +142,11 @@ final class StackDriver {
     }
 
     @Override
+    public boolean hasAwaitedSends(boolean isCallbackBlocked) {
+      return sendQueue.hasAwaitedSends(isCallbackBlocked);
+    }
+
+    @Override
     public void onAccepted(long sequence) {
       sendLatencies.recordAccepted(sequence);
       sendQueue.acceptUpTo(sequence);

@@ -60,6 +60,7 @@ public final class StackMember implements ManagedMember {
             local.config().sendBufferBytes(),
             platform::nanoTime,
             platform.getResultExecutor(),
+            platform::getCurrentThreadRole,
             () -> platform.getProtocolExecutor().execute(notifyStack));
     DeliveryQueue deliveryQueue =
         new DeliveryQueue(

@@ -8,6 +8,13 @@ import java.util.random.RandomGenerator;
 
 /** The threads, time, network and storage of one member. */
 public interface Platform {
+  /** The executor, if any, that runs the application's code on a thread. */
+  enum ThreadRole {
+    DELIVERY,
+    RESULT,
+    OTHER
+  }
+
   /** Returns a monotonic time with an arbitrary origin. */
   long nanoTime();
 
@@ -26,6 +33,11 @@ public interface Platform {
 
   /** Completes the application's futures in order. */
   Executor getResultExecutor();
+
+  /** A platform on which the application cannot block need not tell its threads apart. */
+  default ThreadRole getCurrentThreadRole() {
+    return ThreadRole.OTHER;
+  }
 
   /** Runs blocking work, such as disk access and class loading, in any order. */
   Executor getBackgroundExecutor();

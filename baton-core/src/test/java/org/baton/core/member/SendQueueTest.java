@@ -9,12 +9,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.Member;
@@ -23,6 +25,7 @@ import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.core.block.RunBytes;
 import org.baton.core.block.SealedRun;
+import org.baton.core.platform.Platform.ThreadRole;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,10 +38,37 @@ class SendQueueTest {
   private final AtomicInteger wakeCount = new AtomicInteger();
   private final SendQueue queue =
       new SendQueue(
-          SENDER_ID, CAPACITY_BYTES, System::nanoTime, Runnable::run, wakeCount::incrementAndGet);
+          SENDER_ID,
+          CAPACITY_BYTES,
+          System::nanoTime,
+          Runnable::run,
+          () -> ThreadRole.OTHER,
+          wakeCount::incrementAndGet);
 
   private long offerBytes(int length) {
     return queue.offer(ByteBuffer.allocate(length));
+  }
+
+  @Test
+  void queuedResultsCauseBackpressureExceptOnTheResultThread() {
+    List<Runnable> resultTasks = new ArrayList<>();
+    var role = new AtomicReference<>(ThreadRole.OTHER);
+    var slowQueue =
+        new SendQueue(SENDER_ID, CAPACITY_BYTES, () -> 0, resultTasks::add, role::get, () -> {});
+    slowQueue.open();
+    ByteBuffer payload = ByteBuffer.allocate(1);
+    int maxResultCount = CAPACITY_BYTES / SendQueue.RESULT_BYTES;
+    for (int sequence = 1; sequence <= maxResultCount; sequence++) {
+      assertThat(slowQueue.multicast(payload)).isNotDone();
+      slowQueue.acceptUpTo(slowQueue.pollRun(100).getLastSequence());
+    }
+
+    assertThat(slowQueue.offer(payload)).isEqualTo(Refusal.BACKPRESSURE.code());
+    role.set(ThreadRole.RESULT);
+    assertThat(slowQueue.offer(payload)).isPositive();
+    role.set(ThreadRole.OTHER);
+    resultTasks.forEach(Runnable::run);
+    assertThat(slowQueue.offer(payload)).isPositive();
   }
 
   @Test
@@ -61,7 +91,9 @@ class SendQueueTest {
   @ValueSource(booleans = {false, true})
   void longDelayLimitsTheQueueUntilRefusalsEnd(boolean becomesIdle) {
     var clock = new AtomicLong();
-    var timed = new SendQueue(SENDER_ID, CAPACITY_BYTES, clock::get, Runnable::run, () -> {});
+    var timed =
+        new SendQueue(
+            SENDER_ID, CAPACITY_BYTES, clock::get, Runnable::run, () -> ThreadRole.OTHER, () -> {});
     timed.open();
     for (long timeNanos :
         List.of(0L, QueueDelayLimit.MAX_DELAY_NANOS, QueueDelayLimit.MAX_DELAY_NANOS + 1)) {
