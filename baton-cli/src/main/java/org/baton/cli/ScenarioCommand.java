@@ -10,5 +10,6 @@ import picocli.CommandLine.Command;
     subcommands = {
       ScenarioRunCommand.class,
       ScenarioCheckCommand.class,
+      ScenarioCompareCommand.class,
     })
 final class ScenarioCommand {}

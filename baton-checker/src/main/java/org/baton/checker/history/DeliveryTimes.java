@@ -51,10 +51,15 @@ public final class DeliveryTimes {
     return lastIndexes[step];
   }
 
+  /** Returns the first step that reaches {@code index}, or the number of steps. */
+  public int findStep(long index) {
+    int position = Arrays.binarySearch(lastIndexes, index);
+    return position < 0 ? -position - 1 : position;
+  }
+
   /** Returns when the member had reached {@code index}, or {@link Long#MAX_VALUE}. */
   public long findTime(long index) {
-    int position = Arrays.binarySearch(lastIndexes, index);
-    int step = position < 0 ? -position - 1 : position;
+    int step = findStep(index);
     return step < times.length ? times[step] : Long.MAX_VALUE;
   }
 

@@ -55,6 +55,11 @@ public final class FileHistorySink implements HistorySink {
 
   /** Maps {@code file}. Returns empty if its process died before the first record. */
   public static Optional<History> readHistory(Path file) throws IOException {
+    List<ByteBuffer> segments = readSegments(file);
+    return History.hasStarted(segments) ? Optional.of(new History(segments)) : Optional.empty();
+  }
+
+  static List<ByteBuffer> readSegments(Path file) throws IOException {
     List<ByteBuffer> segments = new ArrayList<>();
     try (FileChannel channel = FileChannel.open(file)) {
       var content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
@@ -79,6 +84,6 @@ public final class FileHistorySink implements HistorySink {
         offset += HEADER_BYTES + byteCount;
       }
     }
-    return History.hasStarted(segments) ? Optional.of(new History(segments)) : Optional.empty();
+    return segments;
   }
 }

@@ -218,38 +218,39 @@ final class LatencyRecorder {
     if (open.histogram.getTotalCount() == 0) {
       return;
     }
-    writeHistogram(open);
+    if (scratch.capacity() < open.histogram.getNeededByteBufferCapacity()) {
+      scratch = ByteBuffer.allocate(open.histogram.getNeededByteBufferCapacity());
+    }
+    writeHistogram(histograms, open.interval, open.maxNanos, open.histogram, scratch);
     if (open.maxNanos > LatencyLog.OUTLIER_NANOS) {
-      writeSenderMaxima(open);
+      writeSenderMaxima(outliers, open.interval, open.maxMicrosBySender);
     }
     open.histogram.reset();
     open.maxNanos = 0;
     Arrays.fill(open.maxMicrosBySender, 0);
   }
 
-  private void writeHistogram(OpenInterval open) {
-    if (scratch.capacity() < open.histogram.getNeededByteBufferCapacity()) {
-      scratch = ByteBuffer.allocate(open.histogram.getNeededByteBufferCapacity());
-    }
-    int encodedLength = open.histogram.encodeIntoByteBuffer(scratch.clear());
-    int offset = histograms.reserve(16 + encodedLength);
-    histograms
+  static void writeHistogram(
+      RecordStream stream, long interval, long maxNanos, Histogram histogram, ByteBuffer scratch) {
+    int encodedLength = histogram.encodeIntoByteBuffer(scratch.clear());
+    int offset = stream.reserve(16 + encodedLength);
+    stream
         .getSegment()
-        .putLong(offset, open.interval)
-        .putLong(offset + 8, open.maxNanos)
+        .putLong(offset, interval)
+        .putLong(offset + 8, maxNanos)
         .put(offset + 16, scratch, 0, encodedLength);
-    histograms.commit(16 + encodedLength);
+    stream.commit(16 + encodedLength);
   }
 
-  private void writeSenderMaxima(OpenInterval open) {
-    int arrayBytes = open.maxMicrosBySender.length * Integer.BYTES;
-    int offset = outliers.reserve(Long.BYTES + arrayBytes);
-    ByteBuffer segment = outliers.getSegment().putLong(offset, open.interval);
+  static void writeSenderMaxima(RecordStream stream, long interval, int[] maxMicrosBySender) {
+    int arrayBytes = maxMicrosBySender.length * Integer.BYTES;
+    int offset = stream.reserve(Long.BYTES + arrayBytes);
+    ByteBuffer segment = stream.getSegment().putLong(offset, interval);
     segment
         .slice(offset + Long.BYTES, arrayBytes)
         .order(segment.order())
         .asIntBuffer()
-        .put(open.maxMicrosBySender);
-    outliers.commit(Long.BYTES + arrayBytes);
+        .put(maxMicrosBySender);
+    stream.commit(Long.BYTES + arrayBytes);
   }
 }

@@ -1,6 +1,7 @@
 package org.baton.scenario.control;
 
 import java.util.List;
+import java.util.OptionalInt;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
@@ -16,10 +17,10 @@ public sealed interface Command {
    * @param incarnation the number of earlier processes with this index
    * @param credentialsDirectory empty without TLS
    * @param payloadFile empty for generated payloads
-   * @param archiveMembers 0 for a memory-only group, which ignores {@code dataDirectory}
+   * @param archiveMembers 0 for a memory-only group, which ignores {@code dataDirectory}; empty for
+   *     the default
    * @param clockOffsetNanos converts a local time to the clock of histories and payloads
    * @param sendIntervalNanos the minimum time between two wake-ups of a sender thread
-   * @param batchIntervalNanos the member setting of that name
    * @param httpBind empty unless the member serves the web page
    * @param httpTokenFile empty if the page needs no token
    */
@@ -33,12 +34,11 @@ public sealed interface Command {
       long seed,
       double rateFactor,
       String payloadFile,
-      int archiveMembers,
+      OptionalInt archiveMembers,
       String dataDirectory,
       long retentionBytes,
       long clockOffsetNanos,
       long sendIntervalNanos,
-      long batchIntervalNanos,
       String httpBind,
       String httpTokenFile)
       implements Command {}

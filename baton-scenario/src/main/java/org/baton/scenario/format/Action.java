@@ -53,6 +53,9 @@ public sealed interface Action {
   /** A {@code deliveryRateFraction} of 0 blocks the callback. */
   record SlowConsumer(double deliveryRateFraction) implements Action {}
 
+  /** The targets run for {@code cpuFraction} of every 20 ms. */
+  record SlowCpu(double cpuFraction) implements Action {}
+
   record SetNetwork(Scenario.Network network) implements Action {}
 
   enum KillMode {

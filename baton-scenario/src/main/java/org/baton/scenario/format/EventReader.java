@@ -41,6 +41,7 @@ final class EventReader {
     JOIN("", "", Target.Role.RANDOM),
     LEAVE("", "", Target.Role.RANDOM),
     SLOW_CONSUMER("delivery_rate_fraction", "", Target.Role.RANDOM),
+    SLOW_CPU("cpu_fraction", "", Target.Role.RANDOM),
     SET_NETWORK("network " + NETWORK_FIELDS, "", Target.Role.ALL);
 
     final String fields;
@@ -144,6 +145,7 @@ final class EventReader {
       case LEAVE -> new Action.Leave();
       case SLOW_CONSUMER ->
           new Action.SlowConsumer(value.get("delivery_rate_fraction").asNonNegative());
+      case SLOW_CPU -> new Action.SlowCpu(value.get("cpu_fraction").asDouble(0.01, 1));
       case SET_NETWORK -> {
         Stream.of(NETWORK_FIELDS.split(" "))
             .forEach(name -> value.requireAtMostOne("network", name));

@@ -9,7 +9,7 @@ import org.baton.checker.Invariant;
  * The top-level {@code expect} object.
  *
  * @param invariants the invariants that must have a checked count above 0
- * @param values upper bounds, in the unit that each name states
+ * @param values bounds, in the unit that each name states
  */
 public record Limits(
     List<Invariant> invariants, Map<Name, Double> values, Optional<ResourceGrowth> resourceGrowth) {
@@ -26,7 +26,11 @@ public record Limits(
     MAX_RECOVERY_S,
     MAX_REFUSED_FRACTION,
     MAX_REFUSAL_DELAY_S,
-    MAX_UNEXPECTED_EVICTIONS
+    MAX_UNEXPECTED_EVICTIONS,
+    MAX_DELIVERY_GAP_MS,
+    MIN_GOODPUT_FRACTION,
+    QUIET_SENDER_P99_MS,
+    FAULT_P99_LATENCY_MS
   }
 
   /** Bounds on each member's growth between two counts of completed swaps. */

@@ -4,12 +4,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.baton.api.ModuleKind;
 
 /**
  * A scenario file, with defaults applied.
  *
  * @param modules the initial implementations; an absent kind has the product's default
+ * @param archiveMembers empty if the default applies, which depends on the number of machines
  * @param rate ordered by start time; the first segment starts at 0
  */
 public record Scenario(
@@ -20,7 +22,7 @@ public record Scenario(
     int membersPerHost,
     Map<ModuleKind, String> modules,
     boolean tls,
-    int archiveMembers,
+    OptionalInt archiveMembers,
     List<RateSegment> rate,
     Arrivals arrivals,
     Payload payload,
@@ -29,8 +31,12 @@ public record Scenario(
     List<Event> events,
     Limits limits) {
 
-  /** The load of the whole group from {@code start} until the next segment. */
-  public record RateSegment(Duration start, double messagesPerSecond, Size size, Senders senders) {}
+  /**
+   * The load of the whole group from {@code start} until the next segment. For the first {@code
+   * drain} of it, a burst queues or drains.
+   */
+  public record RateSegment(
+      Duration start, double messagesPerSecond, Size size, Senders senders, Duration drain) {}
 
   /** The arrival process of messages. */
   public sealed interface Arrivals {
@@ -72,22 +78,35 @@ public record Scenario(
     FIX
   }
 
-  /** One-way conditions per packet between hosts. */
-  public record Network(Duration delay, Duration jitter, double lossPercent) {
-    public static final Network IDEAL = new Network(Duration.ZERO, Duration.ZERO, 0);
+  /**
+   * One-way conditions per packet between hosts, and the bandwidth of a host, which can be
+   * infinite.
+   */
+  public record Network(
+      Duration delay, Duration jitter, double lossPercent, double bandwidthMbPerS) {
+    public static final Network IDEAL =
+        new Network(Duration.ZERO, Duration.ZERO, 0, Double.POSITIVE_INFINITY);
+
+    public boolean hasBandwidthCap() {
+      return Double.isFinite(bandwidthMbPerS);
+    }
   }
 
   public record ApplicationSettings(
       long stateBytes, int senderThreadCount, double sendFromCallbackFraction) {}
 
   /** Applies the command line's overrides. */
-  public Scenario withOverrides(long newSeed, double rateFactor, int newArchiveMembers) {
+  public Scenario withOverrides(long newSeed, double rateFactor, OptionalInt newArchiveMembers) {
     List<RateSegment> scaledRate =
         rate.stream()
             .map(
                 s ->
                     new RateSegment(
-                        s.start(), s.messagesPerSecond() * rateFactor, s.size(), s.senders()))
+                        s.start(),
+                        s.messagesPerSecond() * rateFactor,
+                        s.size(),
+                        s.senders(),
+                        s.drain()))
             .toList();
     return new Scenario(
         name,

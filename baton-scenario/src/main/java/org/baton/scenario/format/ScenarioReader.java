@@ -29,7 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Reads and validates scenario files. */
 public final class ScenarioReader {
   static final int MAX_MEMBERS = Membership.MAX_MEMBERS;
-  static final String NETWORK_FIELDS = "delay_ms jitter_ms loss_percent";
+  static final String NETWORK_FIELDS = "delay_ms jitter_ms loss_percent bandwidth_mb_per_s";
   private static final int MAX_FILE_BYTES = 16 << 20;
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -91,7 +91,7 @@ public final class ScenarioReader {
         root.find("members_per_host").map(v -> v.asInt(1, MAX_MEMBERS)).orElse(1),
         root.find("modules").map(ScenarioReader::readModules).orElse(Map.of()),
         root.find("tls").map(JsonValue::asBoolean).orElse(true),
-        root.find("archive_members").map(v -> v.asInt(0, MAX_MEMBERS)).orElse(3),
+        root.find("archive_members").stream().mapToInt(v -> v.asInt(0, MAX_MEMBERS)).findFirst(),
         readRate(root, payload),
         root.find("arrivals").map(ScenarioReader::readArrivals).orElse(new Arrivals.Poisson()),
         payload,
@@ -124,7 +124,7 @@ public final class ScenarioReader {
     List<RateSegment> segments = new ArrayList<>();
     for (JsonValue entry : root.get("rate").asNonEmptyList()) {
       Duration start =
-          entry.allowFields("at_s messages_per_s size senders").get("at_s").asSeconds();
+          entry.allowFields("at_s messages_per_s size senders drain_s").get("at_s").asSeconds();
       if (!segments.isEmpty()) {
         entry
             .get("at_s")
@@ -132,14 +132,15 @@ public final class ScenarioReader {
                 start.compareTo(segments.getLast().start()) > 0,
                 "must be later than the previous entry's at_s");
       } else if (!start.isZero()) {
-        segments.add(new RateSegment(Duration.ZERO, 0, size, senders));
+        segments.add(new RateSegment(Duration.ZERO, 0, size, senders, Duration.ZERO));
       }
       segments.add(
           new RateSegment(
               start,
               entry.get("messages_per_s").asNonNegative(),
               entry.find("size").map(v -> readSize(v, "")).orElse(size),
-              entry.find("senders").map(ScenarioReader::readSenders).orElse(senders)));
+              entry.find("senders").map(ScenarioReader::readSenders).orElse(senders),
+              entry.find("drain_s").map(JsonValue::asSeconds).orElse(Duration.ZERO)));
     }
     return List.copyOf(segments);
   }
@@ -212,7 +213,11 @@ public final class ScenarioReader {
     return new Network(
         value.find("delay_ms").map(JsonValue::asMilliseconds).orElse(Duration.ZERO),
         value.find("jitter_ms").map(JsonValue::asMilliseconds).orElse(Duration.ZERO),
-        value.find("loss_percent").map(v -> v.asDouble(0, 100)).orElse(0.0));
+        value.find("loss_percent").map(v -> v.asDouble(0, 100)).orElse(0.0),
+        value
+            .find("bandwidth_mb_per_s")
+            .map(v -> v.asDouble(0.001, 1e6))
+            .orElse(Network.IDEAL.bandwidthMbPerS()));
   }
 
   private static ApplicationSettings readApplication(JsonValue value) {
@@ -226,6 +231,7 @@ public final class ScenarioReader {
   private static Limits readLimits(JsonValue value) {
     value.allowFields("invariants resource_growth " + JsonValue.joinNames(Limits.Name.class));
     value.find("max_refused_fraction").ifPresent(JsonValue::asFraction);
+    value.find("min_goodput_fraction").ifPresent(JsonValue::asFraction);
     return new Limits(
         value.find("invariants").map(JsonValue::asList).orElse(List.of()).stream()
             .map(name -> name.asEnum(Invariant.class))

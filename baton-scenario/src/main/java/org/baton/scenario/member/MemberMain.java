@@ -7,11 +7,11 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -148,15 +148,13 @@ public final class MemberMain {
         MemberConfig.builder(settings.group(), settings.address())
             .name(MemberNames.formatName(settings.memberIndex()))
             .host(settings.group() + "-host-" + settings.memberIndex() / scenario.membersPerHost())
-            .batchInterval(Duration.ofNanos(settings.batchIntervalNanos()))
             .retentionBytes(settings.retentionBytes());
     scenario.modules().forEach((kind, name) -> builder.module(ModuleSpec.of(kind, name)));
-    if (scenario.archiveMembers() == 0) {
+    if (scenario.archiveMembers().equals(OptionalInt.of(0))) {
       builder.memoryOnly();
     } else {
-      builder
-          .dataDirectory(Path.of(settings.dataDirectory()))
-          .archiveMembers(scenario.archiveMembers());
+      builder.dataDirectory(Path.of(settings.dataDirectory()));
+      scenario.archiveMembers().ifPresent(builder::archiveMembers);
     }
     findPath(settings.credentialsDirectory())
         .ifPresentOrElse(

@@ -37,7 +37,6 @@ final class Forwarder {
   private final Links links;
   private final int bufferBytes;
   private final SplittableRandom random;
-  private final long originNanos = System.nanoTime();
   private final long[] lastDueNanos;
   private final ArrayDeque<Packet> freePackets = new ArrayDeque<>();
   private final PriorityQueue<Packet> delayedPackets =
@@ -85,9 +84,16 @@ final class Forwarder {
         || delayedPackets.size() >= MAX_DELAYED_PACKETS) {
       return false;
     }
+    long departureNanos =
+        links.reserveBandwidth(
+            source, destination, packet.length - TunDevice.HEADER_BYTES, links.readClock());
+    if (departureNanos == Links.DROPPED) {
+      return false;
+    }
     double delayMs = conditions.delayMs() + conditions.jitterMs() * random.nextDouble(-1, 1);
     // Jitter comes from queues, so packets on one path keep their order.
-    packet.dueNanos = Math.max(readClock() + (long) (delayMs * 1e6), lastDueNanos[destination] + 1);
+    packet.dueNanos =
+        Math.max(departureNanos + (long) (delayMs * 1e6), lastDueNanos[destination] + 1);
     lastDueNanos[destination] = packet.dueNanos;
     packet.destination = destination;
     delayedPackets.add(packet);
@@ -97,7 +103,7 @@ final class Forwarder {
   /** Returns the nanoseconds until the next packet is due. */
   private long releaseDuePackets() {
     for (Packet packet; (packet = delayedPackets.peek()) != null; ) {
-      long remainingNanos = packet.dueNanos - readClock();
+      long remainingNanos = packet.dueNanos - links.readClock();
       if (remainingNanos > 0) {
         return Math.min(remainingNanos, IDLE_TIMEOUT_NANOS);
       }
@@ -105,9 +111,5 @@ final class Forwarder {
       freePackets.push(delayedPackets.remove());
     }
     return IDLE_TIMEOUT_NANOS;
-  }
-
-  private long readClock() {
-    return System.nanoTime() - originNanos;
   }
 }

@@ -83,6 +83,22 @@ final class FileLimits {
               timeline.getMembers().parallelStream().flatMap(this::measureRefusalDelays),
               "no member sent without a majority");
       case MAX_UNEXPECTED_EVICTIONS -> compare(limit, Stream.of(countUnexpectedEvictions()), "");
+      case MAX_DELIVERY_GAP_MS ->
+          LimitResult.compare(
+              limit,
+              new ProgressLimits(run).measureLongestGap(),
+              "no member was unaffected after the first 10 s");
+      case MIN_GOODPUT_FRACTION -> new ProgressLimits(run).checkGoodput(limit);
+      case QUIET_SENDER_P99_MS ->
+          compare(
+              limit,
+              new IsolationLimits(run).measureQuietSenders().stream(),
+              "no rate entry has drain_s");
+      case FAULT_P99_LATENCY_MS ->
+          compare(
+              limit,
+              new IsolationLimits(run).measureFaults(),
+              "no fault had a duration_ms above 1000");
     };
   }
 
@@ -95,7 +111,8 @@ final class FileLimits {
   private Optional<Measurement> measureP99() {
     boolean hasBurstLimit =
         run.getScenario().limits().values().containsKey(Limits.Name.BURST_P99_LATENCY_MS);
-    return measureP99(interval -> !(hasBurstLimit && isBurst(interval)));
+    return measureP99(
+        interval -> !run.isDraining(interval) && !(hasBurstLimit && isBurst(interval)));
   }
 
   private Optional<Measurement> measureP99(Predicate<TimeSpan> filter) {
@@ -286,13 +303,14 @@ final class FileLimits {
   }
 
   private boolean isExpected(Incarnation evicted, long timeNanos) {
-    return run.getEpisodes().stream()
-        .anyMatch(
-            episode ->
-                episode.targets().contains(evicted)
-                    && episode.span().extend(0, EventLimits.AFTERMATH_NANOS).contains(timeNanos)
-                    && run.findEvent(episode)
-                        .flatMap(event -> event.expect().eviction())
-                        .isPresent());
+    return run.isAffectedBySteal(evicted, timeNanos)
+        || run.getEpisodes().stream()
+            .anyMatch(
+                episode ->
+                    episode.targets().contains(evicted)
+                        && episode.span().extend(0, EventLimits.AFTERMATH_NANOS).contains(timeNanos)
+                        && run.findEvent(episode)
+                            .flatMap(event -> event.expect().eviction())
+                            .isPresent());
   }
 }

@@ -94,7 +94,7 @@ final class HtmlReport {
                     "control",
                     selectWorst(summarizeSteps(other), Summary::p99))));
     html.append(
-        "<h2>Latency in ms of the worst unaffected member, by scheduled send time, from all senders</h2>");
+        "<h2>Latency in ms of the worst unaffected member, by scheduled send time, from unaffected senders</h2>");
     html.append(Chart.render(latencies, markers, stepNanos / 1e9, true));
     List<double[]> rates =
         IntStream.range(0, pointCount).parallel().mapToObj(this::measureRates).toList();
@@ -254,6 +254,17 @@ final class HtmlReport {
                         f.endS(),
                         f.sides().isEmpty() ? f.members() : f.sides(),
                         f.swapPhase())));
+    addTable(
+        "Steal time",
+        "Machine|Mean fraction|Worst second|Members affected",
+        report.machines().stream()
+            .map(
+                m ->
+                    createRow(
+                        m.index(),
+                        m.stealFraction(),
+                        m.maxStealFraction(),
+                        m.affected() ? "yes" : "no")));
     addTable(
         "Metrics",
         "Name|Value",

@@ -2,7 +2,9 @@ package org.baton.scenario.report;
 
 import static org.baton.checker.history.LatencyLog.INTERVAL_NANOS;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -27,10 +29,11 @@ final class MemberLatencies {
 
   private final Incarnation member;
   private final NavigableMap<Long, List<Part>> parts = new TreeMap<>();
-  private final NavigableMap<Long, Deliveries> deliveries = new TreeMap<>();
+  private final NavigableMap<Long, Deliveries> deliveries;
 
   MemberLatencies(Incarnation member) {
     this.member = member;
+    deliveries = new TreeMap<>();
     LatencyLog log = member.getHistory().getLatencies();
     log.forEachHistogram(
         (startNanos, maxNanos, histogram) ->
@@ -45,6 +48,32 @@ final class MemberLatencies {
                 (a, b) ->
                     new Deliveries(
                         a.count() + b.count(), Math.max(a.maxGapNanos(), b.maxGapNanos()))));
+  }
+
+  private MemberLatencies(MemberLatencies original) {
+    member = original.member;
+    deliveries = original.deliveries;
+    parts.putAll(original.parts);
+  }
+
+  /** Returns a copy in which the intervals of {@code subset} have only its messages. */
+  MemberLatencies restrictTo(MessageSubset subset) {
+    var copy = new MemberLatencies(this);
+    subset.measureLatencies(member, copy::replaceInterval);
+    return copy;
+  }
+
+  private void replaceInterval(TimeSpan interval, long maxNanos, Histogram histogram) {
+    parts.remove(interval.startNanos());
+    if (histogram.getTotalCount() > 0) {
+      ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+      byte[] encoded = Arrays.copyOf(buffer.array(), histogram.encodeIntoByteBuffer(buffer));
+      parts.put(
+          interval.startNanos(),
+          List.of(
+              new Part(
+                  maxNanos, () -> Histogram.decodeFromByteBuffer(ByteBuffer.wrap(encoded), 0))));
+    }
   }
 
   static TimeSpan getInterval(long timeNanos) {

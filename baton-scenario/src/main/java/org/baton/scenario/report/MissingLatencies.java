@@ -4,10 +4,8 @@ import static org.baton.checker.TimeSpan.NEVER;
 import static org.baton.checker.TimeSpan.SECOND;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.baton.api.Refusal;
@@ -48,7 +46,6 @@ final class MissingLatencies {
   }
 
   private void checkSender(Incarnation sender) {
-    Set<Long> pendingRetryTimes = new HashSet<>();
     Map<Integer, Send> lastSendsByThread = new HashMap<>();
     sender
         .getHistory()
@@ -56,15 +53,12 @@ final class MissingLatencies {
         .forEachSend(
             send -> {
               lastSendsByThread.put(send.threadId(), send);
-              if (send.result() == Refusal.BACKPRESSURE.code()) {
-                pendingRetryTimes.add(send.scheduledNanos());
-              } else {
-                pendingRetryTimes.remove(send.scheduledNanos());
+              if (send.result() != Refusal.BACKPRESSURE.code()) {
                 recordResult(sender, send);
               }
             });
-    // The rest of a backlog was never offered, so the history has only its first message.
-    pendingRetryTimes.forEach(timeNanos -> checkBacklog(sender, new TimeSpan(timeNanos, NEVER)));
+    ScheduledMessages.findUnsentTimes(sender)
+        .forEach(timeNanos -> checkBacklog(sender, new TimeSpan(timeNanos, NEVER)));
     lastSendsByThread.values().stream()
         .map(send -> new TimeSpan(send.scheduledNanos(), send.timeNanos()))
         .filter(delay -> delay.getDurationNanos() > BACKLOG_DELAY_NANOS)

@@ -24,7 +24,8 @@ record Report(
     Map<String, LimitResult> limits,
     Map<String, @Nullable Number> metrics,
     List<SwapEntry> swaps,
-    List<FaultEntry> faults) {
+    List<FaultEntry> faults,
+    List<StealTime.MachineEntry> machines) {
 
   record InvariantEntry(
       boolean passed,
@@ -85,7 +86,8 @@ record Report(
         run.getEpisodes().stream()
             .filter(e -> e.fault().kind() != Fault.Kind.SWAP)
             .map(e -> createEntry(run, e))
-            .toList());
+            .toList(),
+        run.getStealTime().listEntries());
   }
 
   private static Map<String, LimitResult> evaluateLimits(

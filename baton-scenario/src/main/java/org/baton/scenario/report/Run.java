@@ -8,17 +8,19 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.checker.Fault;
-import org.baton.checker.FaultLog;
 import org.baton.checker.Incarnation;
 import org.baton.checker.TimeSpan;
 import org.baton.checker.Timeline;
@@ -35,7 +37,7 @@ final class Run {
   /** A fault also delays the messages that were scheduled just before it. */
   static final long IN_FLIGHT_NANOS = 200 * MILLISECOND;
 
-  private static final long WARM_UP_NANOS = 10 * SECOND;
+  static final long WARM_UP_NANOS = 10 * SECOND;
   private static final double DEFAULT_RECOVERY_S = 5;
   private static final double DEFAULT_CURRENT_P99_MS = 100;
 
@@ -47,6 +49,9 @@ final class Run {
   private final Timeline timeline;
   private final Map<String, SwapTrace> swaps;
   private final Map<Incarnation, MemberLatencies> latencies;
+  private final Map<Incarnation, MemberLatencies> unaffectedLatencies;
+  private final StealTime steal;
+  private final long recoveryNanos;
   private final Map<Incarnation, Long> joinTimes = new LinkedHashMap<>();
   private final Map<Incarnation, List<TimeSpan>> affectedSpans = new HashMap<>();
   private final List<Episode> episodes = new ArrayList<>();
@@ -68,12 +73,22 @@ final class Run {
   private Run(Scenario scenario, List<RunRecord> records, List<History> histories) {
     this.scenario = scenario;
     this.records = records;
-    timeline = new Timeline(histories, mergeFaultLogs(records));
+    steal = new StealTime(records);
+    double clockErrorMs =
+        records.stream()
+            .mapToDouble(run -> run.metrics().getOrDefault("clock_error_bound_ms", 0.0))
+            .max()
+            .orElseThrow();
+    timeline =
+        new Timeline(
+            histories,
+            MergedFaultLog.mergeRecords(scenario, records, steal),
+            (long) Math.ceil(clockErrorMs * MILLISECOND));
     swaps = SwapTrace.collect(timeline);
     latencies =
         timeline.getMembers().parallelStream()
             .collect(Collectors.toMap(member -> member, MemberLatencies::new));
-    long recoveryNanos =
+    recoveryNanos =
         Math.round(
             scenario.limits().values().getOrDefault(Limits.Name.MAX_RECOVERY_S, DEFAULT_RECOVERY_S)
                 * SECOND);
@@ -87,14 +102,35 @@ final class Run {
     faultSpans =
         TimeSpan.merge(episodes.stream().filter(this::isFault).map(Episode::span).toList(), 0);
     faultWindows = extendSpans(faultSpans, recoveryNanos);
+    unaffectedLatencies =
+        selectLatencies(
+            findIntervalsWithAffectedSenders(),
+            (sender, interval) -> !isAffected(sender, interval));
   }
 
-  private static FaultLog mergeFaultLogs(List<RunRecord> records) {
-    List<FaultLog> logs = records.stream().map(RunRecord::faultLog).toList();
-    return new FaultLog(
-        logs.stream().mapToLong(FaultLog::startNanos).max().orElseThrow(),
-        logs.stream().mapToLong(FaultLog::endNanos).min().orElseThrow(),
-        logs.stream().flatMap(log -> log.faults().stream()).toList());
+  private Set<TimeSpan> findIntervalsWithAffectedSenders() {
+    Set<TimeSpan> intervals = new HashSet<>();
+    for (Incarnation sender : timeline.getMembers()) {
+      Set<TimeSpan> ownIntervals = new HashSet<>();
+      sender
+          .getHistory()
+          .getSends()
+          .forEachSend(
+              send -> ownIntervals.add(MemberLatencies.getInterval(send.scheduledNanos())));
+      ownIntervals.stream()
+          .filter(interval -> isAffected(sender, interval))
+          .forEach(intervals::add);
+    }
+    return intervals;
+  }
+
+  /** Returns each member's latencies, in {@code intervals} only those of the selected senders. */
+  Map<Incarnation, MemberLatencies> selectLatencies(
+      Set<TimeSpan> intervals, BiPredicate<Incarnation, TimeSpan> isSelected) {
+    var subset = new MessageSubset(timeline, intervals, isSelected);
+    return timeline.getMembers().parallelStream()
+        .collect(
+            Collectors.toMap(member -> member, member -> getLatencies(member).restrictTo(subset)));
   }
 
   private static List<TimeSpan> extendSpans(List<TimeSpan> spans, long recoveryNanos) {
@@ -219,6 +255,26 @@ final class Run {
     return records;
   }
 
+  StealTime getStealTime() {
+    return steal;
+  }
+
+  boolean isAffectedBySteal(Incarnation member, long timeNanos) {
+    return TimeSpan.anyContains(
+        extendSpans(steal.listMemberSpans(member.getMemberIndex()), recoveryNanos), timeNanos);
+  }
+
+  /** Returns the part of {@code segment} in which a burst queues or drains. It can be empty. */
+  TimeSpan getDrainSpan(Scenario.RateSegment segment) {
+    long startNanos = getStartNanos() + segment.start().toNanos();
+    return new TimeSpan(startNanos, startNanos + segment.drain().toNanos());
+  }
+
+  boolean isDraining(TimeSpan span) {
+    return scenario.rate().stream()
+        .anyMatch(segment -> !segment.drain().isZero() && getDrainSpan(segment).overlaps(span));
+  }
+
   Timeline getTimeline() {
     return timeline;
   }
@@ -287,6 +343,26 @@ final class Run {
     return span.overlapsAny(getAffectedSpans(member));
   }
 
+  /**
+   * Returns the parts of {@code span} outside the intervals in which {@code member} is affected.
+   */
+  List<TimeSpan> listUnaffectedSpans(Incarnation member, TimeSpan span) {
+    List<TimeSpan> parts = new ArrayList<>();
+    long startNanos = span.startNanos();
+    for (TimeSpan affected : getAffectedSpans(member)) {
+      long endNanos =
+          Math.min(
+              MemberLatencies.getInterval(affected.startNanos()).startNanos(), span.endNanos());
+      if (startNanos < endNanos) {
+        parts.add(new TimeSpan(startNanos, endNanos));
+      }
+      startNanos =
+          Math.max(startNanos, MemberLatencies.getInterval(affected.endNanos() - 1).endNanos());
+    }
+    // The last affected span begins with the member's stop, or after the run, and never ends.
+    return parts;
+  }
+
   /** Returns the spans of the faults, each followed by the allowed recovery time. */
   List<TimeSpan> getFaultWindows() {
     return faultWindows;
@@ -302,13 +378,13 @@ final class Run {
 
   /**
    * Summarizes each member over the intervals that pass {@code filter} and in which it is
-   * unaffected.
+   * unaffected, without the messages of affected senders.
    */
   List<Summary> summarizeUnaffected(TimeSpan span, Predicate<TimeSpan> filter) {
     return timeline.getMembers().parallelStream()
         .flatMap(
             member ->
-                getLatencies(member)
+                Objects.requireNonNull(unaffectedLatencies.get(member))
                     .summarize(
                         span, interval -> filter.test(interval) && !isAffected(member, interval))
                     .stream())

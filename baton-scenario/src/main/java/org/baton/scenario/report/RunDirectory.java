@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.baton.checker.history.FileHistorySink;
 import org.baton.checker.history.History;
+import org.baton.checker.history.HistoryCompactor;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -64,7 +65,7 @@ public record RunDirectory(Path path) {
 
   List<History> readHistories() throws IOException {
     List<History> histories = new ArrayList<>();
-    for (Path file : listFiles(path.resolve("histories"), ".*\\.history")) {
+    for (Path file : listHistoryFiles()) {
       try {
         FileHistorySink.readHistory(file).ifPresent(histories::add);
       } catch (RuntimeException e) {
@@ -72,6 +73,17 @@ public record RunDirectory(Path path) {
       }
     }
     return histories;
+  }
+
+  /** Shrinks the histories, whose processes must have ended, without changing any result. */
+  public void compactHistories() throws IOException {
+    for (Path file : listHistoryFiles()) {
+      HistoryCompactor.compactFile(file);
+    }
+  }
+
+  private List<Path> listHistoryFiles() throws IOException {
+    return listFiles(path.resolve("histories"), ".*\\.history");
   }
 
   private static List<Path> listFiles(Path directory, String pattern) throws IOException {

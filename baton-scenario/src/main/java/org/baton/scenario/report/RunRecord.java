@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param metrics further values for the report, such as {@code compression_ratio} and {@code
  *     clock_error_bound_ms}; over several machines, the report shows the highest
  * @param window null unless the run is a benchmark
+ * @param machine null in a record of version 0.1.0
  */
 public record RunRecord(
     FaultLog faultLog,
@@ -21,7 +22,14 @@ public record RunRecord(
     double cpuSeconds,
     List<ResourceSample> resourceSamples,
     Map<String, Double> metrics,
-    @Nullable Window window) {
+    @Nullable Window window,
+    @Nullable Machine machine) {
+
+  /** One machine, the members that ran on it, and its steal time in consecutive seconds. */
+  public record Machine(int index, List<Integer> memberIndexes, List<StealSample> stealSamples) {}
+
+  /** {@code fraction} is the share of the machine's CPU time that the hypervisor withheld. */
+  public record StealSample(long startNanos, long endNanos, double fraction) {}
 
   /** The part of a benchmark that was measured, and the CPU time of the members in it. */
   public record Window(

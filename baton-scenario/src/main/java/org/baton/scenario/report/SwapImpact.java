@@ -26,28 +26,13 @@ record SwapImpact(
     return new SwapImpact(
         swap,
         run.isFaultFree(window),
-        measureDuration(swap, run),
+        SwapDuration.measureSwap(swap, run),
         measureWindow(run, window),
         control.flatMap(
             other -> {
               long shiftNanos = other.getStartNanos() - run.getStartNanos();
               return measureWindow(other, window.extend(-shiftNanos, shiftNanos));
             }));
-  }
-
-  private static Optional<Measurement> measureDuration(SwapTrace swap, Run run) {
-    long requestNanos = swap.getRequestNanos();
-    if (swap.getOutcome().isEmpty() && !swap.isLost()) {
-      return Optional.of(
-          Measurement.ofSeconds(requestNanos, TimeSpan.NEVER, "the outcome of " + swap.getId()));
-    }
-    return Measurement.findWorst(
-        swap.getOutcomeTimes().entrySet().stream()
-            .filter(e -> !run.isAffected(e.getKey(), new TimeSpan(requestNanos, e.getValue())))
-            .map(
-                e ->
-                    Measurement.ofSeconds(
-                        requestNanos, e.getValue(), swap.getId() + " on " + e.getKey())));
   }
 
   private static Optional<Window> measureWindow(Run run, TimeSpan window) {

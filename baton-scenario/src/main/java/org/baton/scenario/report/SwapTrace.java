@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -94,6 +95,16 @@ final class SwapTrace {
 
   long getRequestNanos() {
     return requestNanos;
+  }
+
+  Incarnation getRequester() {
+    return Objects.requireNonNull(requester);
+  }
+
+  /** Returns the span from the request to the first report of it. */
+  TimeSpan getSubmissionSpan() {
+    return new TimeSpan(
+        requestNanos, outcomeTimes.values().stream().reduce(preparingNanos, Math::min));
   }
 
   /** Returns when each member learned the outcome. */

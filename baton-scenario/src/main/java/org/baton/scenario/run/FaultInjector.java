@@ -77,6 +77,9 @@ final class FaultInjector {
       case Action.SlowConsumer(double fraction) ->
           applyToTargets(
               occurrence, "slow down", process -> slowDown(occurrence, process, fraction));
+      case Action.SlowCpu(double fraction) ->
+          applyToTargets(
+              occurrence, "slow the CPU of", process -> slowCpu(occurrence, process, fraction));
       case Action.SetNetwork(var network) ->
           applyToTargets(
               occurrence,
@@ -147,6 +150,13 @@ final class FaultInjector {
     occurrence.logFault(Fault.Kind.SLOW_CONSUMER, process.getIndex(), "");
     Runnable lift = () -> process.sendCommand(new Command.UnthrottleDelivery());
     holdFault(occurrence, process, Fault.Kind.SLOW_CONSUMER_END, lift);
+  }
+
+  private void slowCpu(Occurrence occurrence, MemberProcess process, double cpuFraction)
+      throws InterruptedException {
+    var throttle = new CpuThrottle(process, cpuFraction);
+    occurrence.logFault(Fault.Kind.SLOW_CPU, process.getIndex(), "");
+    holdFault(occurrence, process, Fault.Kind.SLOW_CPU_END, throttle::close);
   }
 
   private void setNetwork(Occurrence occurrence, MemberProcess process, Scenario.Network network)

@@ -183,6 +183,7 @@ final class GroupRun {
         .anyMatch(
             event ->
                 event.action() instanceof Action.Pause
+                    || event.action() instanceof Action.SlowCpu
                     || event.action().equals(new Action.Kill(Action.KillMode.SILENT)))) {
       Signal.linkNativeCall();
     }
@@ -202,8 +203,10 @@ final class GroupRun {
     display.start(startNanos);
     Tasks.sleepUntil(startNanos);
     long startCpuNanos = group.sumCpuNanos();
-    var rejoins = new Tasks();
-    rejoins.startTask(timeline::rejoinRestartedMembers);
+    var backgroundTasks = new Tasks();
+    backgroundTasks.startTask(timeline::rejoinRestartedMembers);
+    var steal = new StealMonitor();
+    backgroundTasks.startTask(() -> steal.sampleStealTime(() -> System.nanoTime() + offsetNanos));
     RunRecord.Window window = null;
     boolean drained;
     try {
@@ -229,7 +232,7 @@ final class GroupRun {
       group.stopLoad();
       drained = monitor.awaitDrain();
     } finally {
-      rejoins.cancelAll();
+      backgroundTasks.cancelAll();
     }
     display.printEvent("%s", drained ? "the group has drained" : "the group did not drain in 30 s");
     long endNanos = System.nanoTime();
@@ -245,7 +248,11 @@ final class GroupRun {
             cpuSeconds,
             swaps.getResourceSamples(),
             metrics,
-            window));
+            window,
+            new RunRecord.Machine(
+                deployment.getMachineIndex(),
+                group.listAllProcesses().stream().map(MemberProcess::getIndex).distinct().toList(),
+                steal.getSamples())));
     return timeline.getFiredEvents();
   }
 

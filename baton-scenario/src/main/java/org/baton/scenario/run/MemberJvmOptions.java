@@ -66,7 +66,7 @@ final class MemberJvmOptions {
     return membersPerCore > CROWDED_MEMBERS_PER_CORE;
   }
 
-  static boolean isLightLoadOnFewCores(Scenario scenario, double membersPerCore) {
+  private static boolean isLightLoadOnFewCores(Scenario scenario, double membersPerCore) {
     int maxDeliveries =
         isCrowded(membersPerCore) ? CROWDED_LIGHT_DELIVERIES_PER_CORE : LIGHT_DELIVERIES_PER_CORE;
     return membersPerCore >= 0.5

@@ -26,8 +26,6 @@ import org.baton.scenario.workload.Workload;
 final class MemberLauncher {
   private static final long MIB = 1 << 20;
   private static final long SEND_INTERVAL_NANOS_PER_MEMBER = 500_000;
-  private static final long BATCH_INTERVAL_NANOS_PER_MEMBER = 4_000_000;
-  private static final long MAX_BATCH_INTERVAL_NANOS = 100_000_000;
 
   private final Workload workload;
   private final RunOptions options;
@@ -132,7 +130,6 @@ final class MemberLauncher {
             memoryBudgetBytes / 2,
             deployment.getClockOffsetNanos(),
             computeSendIntervalNanos(),
-            computeBatchIntervalNanos(),
             monitor.map(MonitorConfig::bindAddress).orElse(""),
             monitor
                 .flatMap(MonitorConfig::tokenFile)
@@ -146,19 +143,7 @@ final class MemberLauncher {
    * wait counts as latency, which runs from the scheduled time (journal/harness-cost.md).
    */
   private long computeSendIntervalNanos() {
-    return Math.max(
-        computeBatchIntervalNanos() / 2,
-        Math.round(SEND_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore()));
-  }
-
-  private long computeBatchIntervalNanos() {
-    // Under heavy load, the deliveries need the CPU time more than the slots do.
-    int factor =
-        MemberJvmOptions.isLightLoadOnFewCores(workload.scenario(), getMembersPerCore()) ? 1 : 2;
-    long nanos = Math.round(factor * BATCH_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore());
-    return MemberJvmOptions.isCrowded(getMembersPerCore())
-        ? Math.min(nanos, MAX_BATCH_INTERVAL_NANOS)
-        : 0;
+    return Math.round(SEND_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore());
   }
 
   private double getMembersPerCore() {

@@ -38,6 +38,7 @@ final class MemberProcess {
   private final AtomicInteger pauseCount = new AtomicInteger();
   private volatile Report.@Nullable ViewInstalled firstView;
   private final AtomicBoolean replaced = new AtomicBoolean();
+  private int stopCount;
   private volatile boolean killed;
   private volatile boolean exited;
 
@@ -130,13 +131,24 @@ final class MemberProcess {
   }
 
   /** Pauses nest: the process runs again after as many calls of {@link #resume}. */
-  synchronized void pause() {
+  void pause() {
     pauseCount.incrementAndGet();
+    stopExecution();
+  }
+
+  void resume() {
+    pauseCount.decrementAndGet();
+    continueExecution();
+  }
+
+  /** Like {@link #pause}, but too brief for the process to count as paused. */
+  synchronized void stopExecution() {
+    stopCount++;
     Signal.STOP.sendTo(process.toHandle());
   }
 
-  synchronized void resume() {
-    if (pauseCount.decrementAndGet() == 0) {
+  synchronized void continueExecution() {
+    if (--stopCount == 0) {
       Signal.CONTINUE.sendTo(process.toHandle());
     }
   }

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.baton.scenario.deployment.Deployment;
 import org.baton.scenario.deployment.SeveralMachines;
@@ -21,6 +22,9 @@ import org.baton.scenario.workload.Workload;
 /** Runs a scenario file, or this machine's part of it, on member processes. */
 public final class ScenarioRunner {
   private static final int INVARIANT_FAILED = 1;
+
+  /** The archives of one machine share a disk. */
+  private static final int SINGLE_MACHINE_ARCHIVE_MEMBERS = 3;
 
   private ScenarioRunner() {}
 
@@ -40,7 +44,7 @@ public final class ScenarioRunner {
         file.withOverrides(
             options.seed().orElse(file.seed()),
             options.rateFactor(),
-            options.archiveMembers().orElse(file.archiveMembers()));
+            selectArchiveMembers(options, file));
     var workload = new Workload(scenario, options.payloadFile().map(Path::toAbsolutePath));
     workload.validate();
     var directory = new RunDirectory(options.outputDirectory().toAbsolutePath());
@@ -69,6 +73,10 @@ public final class ScenarioRunner {
     }
     output.println();
     if (options.cluster().isPresent()) {
+      directory.compactHistories();
+      if (scenario.limits().needsControlRun()) {
+        directory.getControlDirectory().compactHistories();
+      }
       output.println(
           "Copy every machine's output into one directory, and run 'scenario check' on it.");
       return 0;
@@ -80,6 +88,15 @@ public final class ScenarioRunner {
       Cleanup.deleteRecursively(MemberLauncher.getDataDirectory(directory.getControlDirectory()));
     }
     return exitCode;
+  }
+
+  /** Returns empty for the product's default. */
+  static OptionalInt selectArchiveMembers(RunOptions options, Scenario file) {
+    OptionalInt count =
+        options.archiveMembers().isPresent() ? options.archiveMembers() : file.archiveMembers();
+    return count.isEmpty() && options.cluster().isEmpty()
+        ? OptionalInt.of(SINGLE_MACHINE_ARCHIVE_MEMBERS)
+        : count;
   }
 
   private static void requireEmptyDirectory(Path directory) throws IOException {

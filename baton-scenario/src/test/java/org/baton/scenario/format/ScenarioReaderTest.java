@@ -57,7 +57,11 @@ class ScenarioReaderTest {
     assertThat(scenario.rate())
         .containsExactly(
             new Scenario.RateSegment(
-                Duration.ZERO, 100, new Size.LogUniform(200, 2000), new Senders.Uniform()));
+                Duration.ZERO,
+                100,
+                new Size.LogUniform(200, 2000),
+                new Senders.Uniform(),
+                Duration.ZERO));
   }
 
   @Test
@@ -91,7 +95,9 @@ class ScenarioReaderTest {
         .containsExactly(Target.Role.STATE_DONOR, new Target.Index(4));
     assertThat(events.get(1).selection().count()).hasValue(2);
     assertThat(events.get(2).action())
-        .isEqualTo(new Action.SetNetwork(new Scenario.Network(Duration.ZERO, Duration.ZERO, 2)));
+        .isEqualTo(
+            new Action.SetNetwork(
+                new Scenario.Network(Duration.ZERO, Duration.ZERO, 2, Double.POSITIVE_INFINITY)));
     assertThat(events.get(3).action()).isEqualTo(new Action.SlowConsumer(0));
     assertThat(((Action.Partition) events.get(4).action()).oneWay()).isTrue();
     assertThat(events.get(4).expect().availableSide()).hasValue(EventExpectation.NO_SIDE);
@@ -112,6 +118,9 @@ class ScenarioReaderTest {
       'seed' 1 | invalid JSON
       'size': {'distribution': 'uniform', 'min_bytes': 9, 'max_bytes': 8} | size.max_bytes: expected an integer from 9
       'network': {'loss_percent': 101} | expected a number from 0 to 100
+      'network': {'bandwidth_mb_per_s': 0} | bandwidth_mb_per_s: expected a number from 0.001
+      'expect': {'min_goodput_fraction': 70} | min_goodput_fraction: expected a number from 0 to 1,
+      'events': [{'at_s': 1, 'action': 'slow_cpu', 'cpu_fraction': 20}] | cpu_fraction: expected a number from 0.01 to 1,
       'expect': {'invariants': ['order']} | expect.invariants[0]: expected one of total_order
       'events': [{'at_s': 1, 'acton': 'kill'}] | events[0].acton: unknown field
       'events': [{'at_s': 1, 'action': 'pause', 'mode': 'silent'}] | events[0].mode: unknown field

@@ -101,7 +101,8 @@ class TestbedTest {
 
   @Test
   void packetsAreDelayedAndLostBetweenHostsOnly() throws Exception {
-    try (var network = openNetwork(new Links(3, 2, new Links.Conditions(20, 5, 25)))) {
+    try (var network =
+        openNetwork(new Links(3, 2, new Links.Conditions(20, 5, 25, Double.POSITIVE_INFINITY)))) {
       assertThat(measureDelays(network, 0, 2))
           .hasSizeBetween(265, 335)
           .allMatch(delay -> delay >= 15_000_000);
@@ -120,6 +121,31 @@ class TestbedTest {
   }
 
   @Test
+  void membersOfAHostShareItsBandwidthAndAQueueOf20Milliseconds() {
+    var links = new Links(6, 2, new Links.Conditions(0, 0, 0, 1));
+    assertThat(links.reserveBandwidth(0, 2, 9000, 0)).isEqualTo(9_000_000);
+    assertThat(links.reserveBandwidth(1, 4, 9000, 0)).as("uplink").isEqualTo(18_000_000);
+    assertThat(links.reserveBandwidth(4, 3, 9000, 0)).as("downlink").isEqualTo(18_000_000);
+    assertThat(links.reserveBandwidth(0, 2, 9000, 0)).isEqualTo(27_000_000);
+    assertThat(links.reserveBandwidth(0, 4, 9000, 0)).isEqualTo(Links.DROPPED);
+    assertThat(links.reserveBandwidth(5, 2, 9000, 0)).isEqualTo(Links.DROPPED);
+    assertThat(links.reserveBandwidth(0, 1, 9000, 0)).as("within a host").isZero();
+    assertThat(links.reserveBandwidth(2, 0, 9000, 0)).as("other direction").isEqualTo(9_000_000);
+  }
+
+  @Test
+  void packetsQueueBeforeACappedHost() throws Exception {
+    var links = new Links(2, 1, Links.Conditions.PERFECT);
+    // A packet has 36 bytes, and takes 36 ms.
+    links.overrideConditions(1, new Links.Conditions(0, 0, 0, 0.001));
+    try (var network = openNetwork(links)) {
+      assertThat(measureDelays(network, 0, 1))
+          .hasSizeBetween(1, PACKET_COUNT - 1)
+          .allMatch(delay -> delay >= 36_000_000);
+    }
+  }
+
+  @Test
   void linksFollowPartitionsDisconnectionsAndOverrides() {
     var links = new Links(3, 1, Links.Conditions.PERFECT);
     links.setPartition(List.of(List.of(0), List.of(1)), false);
@@ -130,7 +156,7 @@ class TestbedTest {
     assertThat(links.isConnected(0, 1)).isTrue();
     assertThat(List.of(links.isConnected(0, 2), links.isConnected(2, 1))).containsOnly(false);
 
-    var slow = new Links.Conditions(5, 0, 0);
+    var slow = new Links.Conditions(5, 0, 0, Double.POSITIVE_INFINITY);
     links.overrideConditions(1, slow);
     assertThat(List.of(links.getConditions(0, 1), links.getConditions(1, 2))).containsOnly(slow);
     assertThat(links.getConditions(0, 2)).isEqualTo(Links.Conditions.PERFECT);

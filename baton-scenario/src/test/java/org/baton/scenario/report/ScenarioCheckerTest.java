@@ -4,95 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Refusal;
 import org.baton.api.SwapRecord.State;
 import org.baton.api.Termination;
 import org.baton.checker.Fault;
-import org.baton.checker.FaultLog;
-import org.baton.checker.TimeSpan;
 import org.baton.checker.fixture.ScriptedGroup;
 import org.baton.checker.fixture.ScriptedMember;
-import org.baton.checker.history.FileHistorySink;
 import org.baton.scenario.report.RunRecord.ResourceSample;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** Checks scripted runs, whose latencies are known, through the files of an output directory. */
-class ScenarioCheckerTest {
+class ScenarioCheckerTest extends ScriptedRunTestBase {
   private static final String SWAP_EVENT =
       "{'at_s': 12, 'action': 'swap', 'module': 'total_order', 'expect': {'outcome': 'complete'}}";
-
-  @TempDir Path path;
-  private final StringWriter output = new StringWriter();
-  private final List<ResourceSample> samples = new ArrayList<>();
-  private String rate = "{'at_s': 0, 'messages_per_s': 200}";
-  private RunDirectory directory;
-  private ScriptedGroup group;
-  private JsonNode report;
-
-  @BeforeEach
-  void startRun() {
-    directory = new RunDirectory(path);
-    group = startGroup(directory);
-  }
-
-  /** Runs 12 s, of which the warm-up is so slow that it would miss every limit. */
-  private static ScriptedGroup startGroup(RunDirectory files) {
-    ScriptedGroup started =
-        new ScriptedGroup(
-            4,
-            (index, incarnation) -> {
-              try {
-                return new FileHistorySink(files.getHistoryFile(index, incarnation));
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            });
-    started.eventIndex = 0;
-    started.runTraffic(5000, 900);
-    started.runTraffic(7000, 2);
-    return started;
-  }
-
-  private int check(String events, String expect) throws IOException {
-    FaultLog faultLog = group.finish();
-    directory.writeRunRecord(
-        0, new RunRecord(faultLog, 1, 1, 2, samples, Map.of("compression_ratio", 2.5), null));
-    Files.writeString(
-        directory.getScenarioFile(),
-        "{'name': '<b>', 'members': 4, 'duration_s': %d, 'rate': [%s], 'events': [%s], 'expect': {%s}}"
-            .formatted(
-                (faultLog.endNanos() - faultLog.startNanos()) / TimeSpan.SECOND,
-                rate,
-                events,
-                expect)
-            .replace('\'', '"'));
-    int exitCode = ScenarioChecker.check(path, new PrintWriter(output));
-    if (exitCode != ScenarioChecker.BAD_INPUT) {
-      report = RunDirectory.JSON.readTree(path.resolve("report.json"));
-    }
-    return exitCode;
-  }
-
-  private void assertLimit(String name, boolean passed, double expected) {
-    JsonNode limit = report.get("limits").get(name);
-    assertThat(limit.get("passed").asBoolean()).as("%s", limit).isEqualTo(passed);
-    assertThat(limit.get("measured").asDouble())
-        .as("%s", limit)
-        .isCloseTo(expected, within(0.01 * expected + 0.001));
-  }
 
   private List<String> listMissedLimits() {
     return report.get("limits").properties().stream()
@@ -110,7 +39,8 @@ class ScenarioCheckerTest {
     control.runTraffic(3500, 3);
     directory
         .getControlDirectory()
-        .writeRunRecord(0, new RunRecord(control.finish(), 1, 1, 0, List.of(), Map.of(), null));
+        .writeRunRecord(
+            0, new RunRecord(control.finish(), 1, 1, 0, List.of(), Map.of(), null, null));
 
     assertThat(
             check(

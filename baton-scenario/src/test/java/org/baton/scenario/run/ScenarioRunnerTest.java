@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.baton.scenario.deployment.ClusterOptions;
+import org.baton.scenario.format.ScenarioReader;
 import org.baton.scenario.network.Loopback;
 import org.baton.scenario.report.ScenarioChecker;
 import org.junit.jupiter.api.AfterEach;
@@ -160,6 +161,8 @@ class ScenarioRunnerTest {
                 Optional.of(cluster),
                 Optional.empty(),
                 Optional.empty());
+        assertThat(ScenarioRunner.selectArchiveMembers(options, ScenarioReader.read(file)))
+            .isEmpty();
         runs.add(() -> ScenarioRunner.runAndCheck(options, new PrintWriter(output)));
       }
       for (Future<Integer> run : machines.invokeAll(runs)) {
@@ -172,6 +175,8 @@ class ScenarioRunnerTest {
     assertThat(ScenarioChecker.check(merged, new PrintWriter(output)))
         .as(output::toString)
         .isZero();
+    assertThat(JsonMapper.shared().readTree(merged.resolve("report.json")).get("machines"))
+        .hasSize(2);
     assertThat(readMetrics().get("clock_error_bound_ms").asDouble()).isPositive();
     assertThat(JsonMapper.shared().readTree(merged.resolve("report.json")).get("faults"))
         .filteredOn(fault -> fault.toString().contains("kill"))
