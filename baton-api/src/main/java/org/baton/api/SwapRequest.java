@@ -6,7 +6,8 @@ import java.util.UUID;
 /**
  * A request to replace one or several modules atomically.
  *
- * @param id identifies the swap in events and in the history; a repeated id runs only once
+ * @param id identifies the swap in events and in the history; a repeated request runs only once,
+ *     and another request with its id is rejected
  * @param modules at most one per kind; empty for {@link Mode#ROLLBACK}
  * @param artifacts the jars that {@code modules} name
  * @param authorization an operator's signature from {@link Credentials#sign}, which a group with
@@ -23,7 +24,7 @@ public record SwapRequest(
     SWAP,
     /** Prepares the modules and runs their trial, but activates nothing. */
     DRY_RUN,
-    /** Reinstalls the modules that the last completed swap replaced. */
+    /** Reinstalls the modules that the last swap replaced. A second rollback is rejected. */
     ROLLBACK
   }
 

@@ -115,18 +115,22 @@ public final class ProtocolStack implements Network.Receiver {
    */
   public long runOnce() {
     if (!closed) {
-      clock.advance();
+      advanceClock();
       // Received frames go first, so that a timeout sees the answers that have arrived.
       services.runPending();
       clock.fireDueAlarms();
       services.runPending();
     }
-    return closed ? Long.MAX_VALUE : clock.getSleepNanos();
+    return closed ? Long.MAX_VALUE : Math.min(clock.getSleepNanos(), services.getMaxSleepNanos());
+  }
+
+  private void advanceClock() {
+    clock.advance(services.takeHandlerNanos());
   }
 
   /** {@link ApplicationPort#pollRun} has messages again. */
   public void onSendQueued() {
-    clock.advance();
+    advanceClock();
     outbox.scheduleSend();
   }
 
@@ -165,7 +169,7 @@ public final class ProtocolStack implements Network.Receiver {
         state.deployment().getModules(),
         membership.hasMajority(),
         delivery.getOrderedIndex(),
-        state.deployment().history(),
+        state.deployment().history().listRecords(),
         state.membership().departures(),
         ArchiveStatus.NONE,
         counters);
@@ -191,7 +195,7 @@ public final class ProtocolStack implements Network.Receiver {
   @Override
   public void onFrame(Peer source, ByteBuf frame) {
     if (!closed) {
-      clock.advance();
+      advanceClock();
       transport.receiveFrame(source, frame, clock.getNanos());
     }
   }

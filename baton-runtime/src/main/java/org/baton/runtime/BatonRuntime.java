@@ -82,7 +82,7 @@ public final class BatonRuntime implements Baton.Implementation {
       throw new IllegalArgumentException(prefix + "a founding module must be on the class path");
     }
     try {
-      DetachedInstance.construct(config, spec, loader.load(spec, null, List.of()));
+      DetachedInstance.construct(config, spec, loader.load(spec, null));
     } catch (ModuleLoader.Refused | IllegalArgumentException e) {
       throw new IllegalArgumentException(prefix + e.getMessage(), e);
     }

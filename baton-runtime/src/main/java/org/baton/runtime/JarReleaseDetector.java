@@ -47,9 +47,8 @@ final class JarReleaseDetector implements ModuleLoader {
   }
 
   @Override
-  public ModuleFactory load(
-      ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests) throws Refused {
-    ModuleFactory factory = delegate.load(spec, artifact, requests);
+  public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
+    ModuleFactory factory = delegate.load(spec, artifact);
     if (spec.hasArtifact()) {
       factory = new TrackedFactory(factory);
       factories.add(new WeakReference<>(factory));
@@ -58,7 +57,12 @@ final class JarReleaseDetector implements ModuleLoader {
   }
 
   @Override
-  public Optional<String> authorize(SwapRequest request) throws Refused {
+  public void verifyJar(String hash, List<SwapRequest> requests) throws Refused {
+    delegate.verifyJar(hash, requests);
+  }
+
+  @Override
+  public Optional<Grant> authorize(SwapRequest request) throws Refused {
     return delegate.authorize(request);
   }
 }

@@ -48,6 +48,8 @@ final class ProtocolLoop implements Executor {
    */
   void run(StackMember member) {
     network.adoptCurrentThread();
+    // The frames that arrived during a stuck handler must precede the timeouts that it made due.
+    pollNetwork(member, 0);
     while (!stopped) {
       runTasks();
       long delayNanos = member.runOnce();

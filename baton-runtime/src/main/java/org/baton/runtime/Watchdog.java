@@ -8,19 +8,21 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerGuard;
+import org.baton.core.stack.HandlerTimeBudget;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
 /**
- * Starts the protocol thread, and replaces it when a supervised module has exhausted its {@link
- * StallBudget}, by blocking or by handlers that span several ticks. It also replaces it after the
- * release of a jar, whose thread-local values would pin its classes.
+ * Starts the protocol thread, and replaces it when one supervised handler has run for {@link
+ * HandlerTimeBudget#MAX_HANDLER_NANOS}. It also replaces it after the release of a jar, whose
+ * thread-local values would pin its classes.
  *
  * <p>The watchdog counts its own ticks and never reads a clock. A stopped process or a long garbage
  * collection suspends both threads, and counts as one tick.
  */
 final class Watchdog implements Runnable {
   static final Duration TICK = Duration.ofMillis(100);
+  static final long MAX_HANDLER_TICKS = HandlerTimeBudget.MAX_HANDLER_NANOS / TICK.toNanos();
 
   private static final double MIN_TICK_WEIGHT = 0.2;
   private static final Logger LOG = PlainTextLogger.getLogger(Watchdog.class);
@@ -36,7 +38,6 @@ final class Watchdog implements Runnable {
   private final HandlerGuard guard;
   private final Thread.Builder protocolThreads;
   private final Runnable protocolLoop;
-  private final StallBudget budget = new StallBudget();
   private final AtomicLong abandonedThreadCount = new AtomicLong();
   private Runnable tickListener = () -> {};
   private volatile boolean replacementRequested;
@@ -73,7 +74,6 @@ final class Watchdog implements Runnable {
       replacementRequested = false;
       Thread thread = protocolThreads.start(this::runProtocolLoop);
       if (watchThread(thread)) {
-        budget.recordAbandonment();
         abandonedThreadCount.incrementAndGet();
         thread.interrupt();
       } else if (!replacementRequested) {
@@ -96,21 +96,15 @@ final class Watchdog implements Runnable {
   private boolean watchThread(Thread thread) {
     HandlerGuard.Execution previous = null;
     long previousCpuNanos = 0;
+    double handlerTicks = 0;
     while (!joinThread(thread, TICK)) {
       tickListener.run();
-      budget.recordTick();
       HandlerGuard.Execution current = guard.getCurrentExecution();
       if (current != null) {
-        boolean isBlocked =
-            thread.getState() != Thread.State.RUNNABLE && guard.getCurrentExecution() == current;
         long cpuNanos = getCpuNanos(thread);
-        String moduleName = current.getModuleName();
-        boolean isExhausted =
-            current == previous
-                ? budget.chargeLongHandler(
-                    moduleName, isBlocked ? 1 : weighTick(thread, cpuNanos - previousCpuNanos))
-                : budget.chargeStall(moduleName, isBlocked ? 1 : 0);
-        if (isExhausted && abandonExecution(current, thread)) {
+        handlerTicks =
+            current == previous ? handlerTicks + weighTick(thread, cpuNanos - previousCpuNanos) : 0;
+        if (handlerTicks >= MAX_HANDLER_TICKS && abandonExecution(current, thread)) {
           return true;
         }
         previousCpuNanos = cpuNanos;
@@ -137,12 +131,12 @@ final class Watchdog implements Runnable {
   }
 
   /**
-   * Weighs a tick in which one handler was runnable throughout. Half of a core counts in full, and
-   * so does native code, such as a socket read. Otherwise the thread was waiting for a core.
+   * Weighs a tick that one handler spanned. Blocking counts in full, and so do native code, such as
+   * a socket read, and half of a core. Otherwise the thread was waiting for a core.
    */
   private static double weighTick(Thread thread, long cpuNanos) {
     ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId());
-    return info != null && info.isInNative()
+    return info != null && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative())
         ? 1
         : Math.clamp(2.0 * cpuNanos / TICK.toNanos(), MIN_TICK_WEIGHT, 1);
   }

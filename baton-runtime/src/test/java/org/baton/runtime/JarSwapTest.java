@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.baton.api.Artifact;
+import org.baton.api.Baton;
+import org.baton.api.Credentials;
 import org.baton.api.Member;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
@@ -123,6 +126,35 @@ public class JarSwapTest extends GroupTestBase {
     assertSameDeliveries(restarted, 2);
     assertThat(restarted).allMatch(it -> it.getMember().getStatus().modules().contains(spec));
     group.closeMembers();
+  }
+
+  @Test
+  void joinerAcceptsAJarThatWasSignedUnderAReplacedAuthority(@TempDir Path directory)
+      throws Exception {
+    Path oldDirectory = directory.resolve("old");
+    Path newDirectory = directory.resolve("new");
+    Baton.createCredentials(oldDirectory, LocalGroup.NAME);
+    Baton.createCredentials(newDirectory, LocalGroup.NAME);
+    Credentials oldOperator = Credentials.inDirectory(oldDirectory, "operator");
+    Credentials newOperator = Credentials.inDirectory(newDirectory, "operator");
+    String newAuthority = Files.readString(newOperator.authorities());
+    Files.writeString(
+        newOperator.authorities(), newAuthority + Files.readString(oldOperator.authorities()));
+    group.settings =
+        builder -> builder.credentials(Credentials.inDirectory(newDirectory, "member"));
+    Member member = group.startMembers(2).getFirst().getMember();
+    Artifact jar = createJar();
+    ModuleSpec spec = jar.selectModule(ModuleKind.TOTAL_ORDER, "packaged");
+    ModuleSpec builtIn = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "sequencer");
+    completeSwap(
+        member, oldOperator.sign(LocalGroup.NAME, SwapRequest.of(spec).withArtifacts(jar)));
+    completeSwap(member, oldOperator.sign(LocalGroup.NAME, SwapRequest.of(builtIn)));
+
+    Files.writeString(newOperator.authorities(), newAuthority);
+    completeSwap(member, newOperator.sign(LocalGroup.NAME, SwapRequest.rollback()));
+
+    Member joiner = group.addMember(new RecordingApplication()).getMember();
+    assertThat(joiner.getStatus().modules()).contains(spec);
   }
 
   private static void completeSwap(Member member, SwapRequest request) {

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -27,6 +28,7 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.core.member.StackMember;
+import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -147,12 +149,16 @@ final class LocalGroup implements AfterEachCallback {
 
   /** Adds a member that {@link #pauseMember} can stop. */
   RecordingApplication addPausableMember() {
+    return addMemberWithLoader(JarModuleLoader::new);
+  }
+
+  RecordingApplication addMemberWithLoader(Function<MemberConfig, ModuleLoader> loaderFactory) {
     RecordingApplication application = new RecordingApplication();
     MemberConfig config = createConfig("127.0.0.1:0");
     Member member =
         RuntimeMember.start(
             config,
-            new JarModuleLoader(config),
+            loaderFactory.apply(config),
             (self, platform) -> {
               platforms.put(self, platform);
               return StackMember.join(self, config, application, platform);

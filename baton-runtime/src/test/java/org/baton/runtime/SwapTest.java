@@ -8,6 +8,7 @@ import static org.baton.runtime.LocalGroup.waitUntil;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Artifact;
 import org.baton.api.Baton;
@@ -18,6 +19,9 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.runtime.loader.JarModuleLoader;
+import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +29,24 @@ class SwapTest extends GroupTestBase {
   private static final ModuleSpec SWIM = ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "swim");
   private static final ModuleSpec DIRECT = ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "direct");
   private static final ModuleSpec PAXOS = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos");
+
+  /** The loader of a member whose wall clock is past the expiry of every request. */
+  private record FastClockLoader(ModuleLoader delegate) implements ModuleLoader {
+    @Override
+    public ModuleFactory load(ModuleSpec spec, Artifact artifact) throws Refused {
+      return delegate.load(spec, artifact);
+    }
+
+    @Override
+    public void verifyJar(String hash, List<SwapRequest> requests) throws Refused {
+      delegate.verifyJar(hash, requests);
+    }
+
+    @Override
+    public Optional<Grant> authorize(SwapRequest request) throws Refused {
+      throw new Expired(new Refused("the request expired"));
+    }
+  }
 
   @Test
   void allThreeModulesAreReplacedUnderLoadAndRolledBack() throws Exception {
@@ -75,6 +97,32 @@ class SwapTest extends GroupTestBase {
     SwapRecord swap = member.swap(signed).join();
     assertThat(swap.state()).isEqualTo(SwapRecord.State.COMPLETED);
     assertThat(swap.requester()).contains("operator");
+  }
+
+  @Test
+  void signedRequestCannotRunAgainAfterItHasLeftTheHistory(@TempDir Path directory) {
+    Baton.createCredentials(directory, LocalGroup.NAME);
+    group.settings = builder -> builder.credentials(Credentials.inDirectory(directory, "member"));
+    Credentials operator = Credentials.inDirectory(directory, "operator");
+    Member member = group.startMembers(1).getFirst().getMember();
+    SwapRequest first = operator.sign(LocalGroup.NAME, SwapRequest.of(DIRECT).asDryRun());
+    assertOutcome(member, first, SwapRecord.State.VALIDATED, "");
+
+    ModuleSpec missing = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "missing");
+    for (int i = 0; i < 128; i++) {
+      SwapRequest failing = operator.sign(LocalGroup.NAME, SwapRequest.of(missing).asDryRun());
+      assertOutcome(member, failing, SwapRecord.State.ABORTED, "missing");
+    }
+
+    assertOutcome(member, first, SwapRecord.State.REJECTED, "older than the swap history");
+  }
+
+  @Test
+  void memberWithAWrongClockAbortsNoSwap() {
+    Member initiator = group.startMembers(2).getFirst().getMember();
+    group.addMemberWithLoader(config -> new FastClockLoader(new JarModuleLoader(config)));
+
+    assertOutcome(initiator, SwapRequest.of(SWIM), SwapRecord.State.COMPLETED, "");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.ServiceStack;
@@ -25,13 +26,22 @@ class WatchdogTest {
   private static final Service<Runnable, Service.None, Service.None> SERVICE =
       Service.of(Runnable.class, Service.None.class, Service.None.class);
 
-  /** The constant clock disables the stack's own limit on handler time. */
-  private final ServiceStack stack = new ServiceStack(() -> 0);
+  /** A constant clock disables the stack's own limit on handler time. */
+  private LongSupplier clock = () -> 0;
 
+  private final ServiceStack stack = new ServiceStack(() -> clock.getAsLong());
   private final List<Throwable> faults = new CopyOnWriteArrayList<>();
   private final Watchdog watchdog =
-      new Watchdog(stack.getGuard(), Thread.ofPlatform(), stack::runPending);
+      new Watchdog(stack.getGuard(), Thread.ofPlatform(), this::runStack);
   private long lastModuleId;
+
+  private void runStack() {
+    stack.runPending();
+    while (faults.isEmpty() && stack.getMaxSleepNanos() < Long.MAX_VALUE) {
+      LockSupport.parkNanos(stack.getMaxSleepNanos());
+      stack.runPending();
+    }
+  }
 
   /** Launches a supervised module that runs {@code handler} {@code callCount} times. */
   private void launchModule(int callCount, Runnable handler) {
@@ -72,7 +82,7 @@ class WatchdogTest {
 
   @Test
   void consecutiveShortHandlersDoNotAddUp() {
-    int callCount = 8 * StallBudget.MAX_STALLED_TICKS;
+    int callCount = 80;
     AtomicInteger completedCount = new AtomicInteger();
     launchModule(
         callCount,
@@ -88,26 +98,15 @@ class WatchdogTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void blockingOrLongHandlersAddUp(boolean blocks) {
+  void blockingOrLongHandlersAddUpInTheStack(boolean blocks) {
     long tickNanos = Watchdog.TICK.toNanos();
+    clock = System::nanoTime;
     launchModule(
         100, blocks ? () -> LockSupport.parkNanos(tickNanos / 2) : () -> spinFor(5 * tickNanos));
+
     watchdog.run();
 
-    assertThat(faults).singleElement().asString().contains("did not return");
-  }
-
-  @Test
-  void shorterStallIsAbandonedAfterAnotherModuleGotStuck() {
-    launchModule(100, LockSupport::park);
-    watchdog.run();
-
-    long stallNanos = (StallBudget.MAX_STALLED_TICKS - 1) * Watchdog.TICK.toNanos();
-    launchModule(1, () -> LockSupport.parkNanos(stallNanos));
-    watchdog.run();
-
-    assertThat(watchdog.getAbandonedThreadCount()).isEqualTo(2);
-    assertThat(faults).hasSize(2);
+    assertThat(faults).singleElement().asString().contains("stalled the protocol thread");
   }
 
   @Test
@@ -129,7 +128,7 @@ class WatchdogTest {
     }
 
     assertThat(faults).singleElement().asString().contains("did not return");
-    assertThat(tickCount).hasValueLessThan(5 * StallBudget.MAX_STALLED_TICKS);
+    assertThat(tickCount).hasValueLessThan(5 * (int) Watchdog.MAX_HANDLER_TICKS);
   }
 
   private static void spinFor(long durationNanos) {

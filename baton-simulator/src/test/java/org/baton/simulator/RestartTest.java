@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.api.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -21,6 +20,7 @@ import java.util.List;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Refusal;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
@@ -51,7 +51,7 @@ final class RestartTest {
           members.subList(1, 3).forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
           SimulatedMember sender = members.getFirst();
           cluster.runFor(Duration.ofMillis(100));
-long deliveredIndex = sender.getApplication().getLastIndex();
+          long deliveredIndex = sender.getApplication().getLastIndex();
           long sequence = sender.send(new byte[16]);
 
           cluster.runFor(Duration.ofSeconds(15));
@@ -176,15 +176,18 @@ long deliveredIndex = sender.getApplication().getLastIndex();
 
   @Test
   void joinerCannotSendBeforeTheArchivesKnowIt() {
-runScript(9, cluster -> {
-listArchiving(cluster).forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(905)));
-SimulatedMember joiner = cluster.getFaults().join();
-cluster.runFor(Duration.ofMillis(900));
-assertThat(joiner.send(new byte[16])).isEqualTo(Refusal.NOT_JOINED.code());
-});
-}
+    runScript(
+        9,
+        cluster -> {
+          listArchiving(cluster)
+              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(905)));
+          SimulatedMember joiner = cluster.getFaults().join();
+          cluster.runFor(Duration.ofMillis(900));
+          assertThat(joiner.send(new byte[16])).isEqualTo(Refusal.NOT_JOINED.code());
+        });
+  }
 
-@Test
+  @Test
   void viewDoesNotChangeWhileAMajorityCannotRecordIt() {
     runScript(
         5,

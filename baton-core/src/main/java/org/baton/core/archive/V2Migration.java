@@ -28,6 +28,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Installation;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.SwapHistory;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.state.ViewRecord;
 import org.baton.spi.codec.Codec;
@@ -129,19 +130,24 @@ final class V2Migration {
   private static Deployment toDeployment(V2.Deployment old) {
     return new Deployment(
         old.lastModuleId(),
-        mapList(old.installations(), V2Migration::toInstallation),
+        mapList(old.installations(), it -> toInstallation(it, old.foundingModules())),
         toModules(old.foundingModules()),
         toModules(old.rollbackModules()),
         mapList(old.jarProposals(), V2Migration::toSwapProposal),
         old.pendingSwap().map(V2Migration::toPendingSwap),
-        mapList(old.history(), V2Migration::toSwapRecord),
+        new SwapHistory(mapList(old.history(), V2Migration::toHistoryEntry), SwapProposal.UNSIGNED),
         old.stallCount(),
         old.stallExpiry());
   }
 
-  private static Installation toInstallation(V2.Installation old) {
+  /** In version 2, a module that replaced itself became its own fallback. */
+  private static Installation toInstallation(V2.Installation old, List<V2.ModuleSpec> founding) {
+    V2.ModuleSpec fallback =
+        old.fallback().equals(old.spec())
+            ? founding.get(old.spec().kind().ordinal())
+            : old.fallback();
     return new Installation(
-        toModule(old.spec()), toModule(old.fallback()), old.firstModuleId(), old.moduleId());
+        toModule(old.spec()), toModule(fallback), old.firstModuleId(), old.moduleId());
   }
 
   private static PendingSwap toPendingSwap(V2.PendingSwap old) {
@@ -156,7 +162,16 @@ final class V2Migration {
         toModules(old.modules()),
         old.authorization(),
         old.requester(),
-        old.initiatorId());
+        old.initiatorId(),
+        SwapProposal.UNSIGNED);
+  }
+
+  /** Version 2 stored no mode, so the id of its rollback or failed dry run counts as a swap's. */
+  private static SwapHistory.Entry toHistoryEntry(V2.SwapRecord old) {
+    SwapRecord swap = toSwapRecord(old);
+    boolean isDryRun = swap.state() == SwapRecord.State.VALIDATED;
+    return new SwapHistory.Entry(
+        swap, isDryRun ? SwapRequest.Mode.DRY_RUN : SwapRequest.Mode.SWAP, SwapProposal.UNSIGNED);
   }
 
   private static SwapRecord toSwapRecord(V2.SwapRecord old) {

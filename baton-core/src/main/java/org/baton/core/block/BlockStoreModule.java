@@ -313,7 +313,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   /** No slot names the blocks of a trial, so its readers have to search for them. */
   private void pollAllLanes() {
-    lanes.values().forEach(lane -> shared.readUpTo(lane, Long.MAX_VALUE));
+    lanes.values().forEach(shared::searchLane);
     trialPollTimer.schedule(TRIAL_POLL_NANOS);
   }
 

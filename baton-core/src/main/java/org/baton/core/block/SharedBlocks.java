@@ -31,6 +31,7 @@ final class SharedBlocks {
   private static final long MIN_POLL_NANOS = MILLISECONDS.toNanos(1);
   private static final long MAX_POLL_NANOS = MILLISECONDS.toNanos(16);
   private static final long ACTIVITY_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final int MAX_SEARCH_DISTANCE = 16;
 
   /** Takes ownership of a block that was found. */
   interface Receiver {
@@ -136,21 +137,37 @@ final class SharedBlocks {
     }
   }
 
+  /** Reads blocks of {@code lane} that nobody has announced, also beyond lost ones. */
+  void searchLane(Lane lane) {
+    for (long sequence = lane.getHeldPosition() + 1;
+        sequence <= lane.getKnownPosition() + MAX_SEARCH_DISTANCE;
+        sequence++) {
+      if (lane.isMissing(sequence)) {
+        readBlock(lane, sequence, routedNamespace);
+      }
+    }
+  }
+
   /** Extends the held prefix of {@code lane}, and tells whether it reached {@code sequence}. */
-  boolean readUpTo(Lane lane, long sequence) {
+  private boolean readUpTo(Lane lane, long sequence) {
     while (lane.getHeldPosition() < sequence) {
-      if (!readNext(lane, routedNamespace) && !readNext(lane, repairedNamespace)) {
+      if (!readBlock(lane, lane.getHeldPosition() + 1)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean readNext(Lane lane, long namespace) {
+  private boolean readBlock(Lane lane, long sequence) {
+    return readBlock(lane, sequence, routedNamespace)
+        || readBlock(lane, sequence, repairedNamespace);
+  }
+
+  private boolean readBlock(Lane lane, long sequence, long namespace) {
     if (memory == null || readers.isEmpty()) {
       return false;
     }
-    BlockId id = new BlockId(lane.getWriterId(), lane.getHeldPosition() + 1);
+    BlockId id = new BlockId(lane.getWriterId(), sequence);
     ByteBuf bytes = memory.find(new SharedMemory.Key(namespace, id));
     if (bytes == null) {
       return false;

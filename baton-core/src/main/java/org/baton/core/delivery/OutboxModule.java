@@ -51,7 +51,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final SendCredit credit = new SendCredit();
   private final ArrayDeque<SentRun> unacceptedRuns = new ArrayDeque<>();
   private @Nullable Roster roster;
-  private long multicastModuleId;
+  private long multicastInstallationId;
   private long lastBypassedSequence;
   private boolean dependsOnBypass;
   private long queuedSinceNanos = Long.MAX_VALUE;
@@ -92,9 +92,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
-    long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).instanceId();
-    dependsOnBypass &= moduleId == multicastModuleId;
-    multicastModuleId = moduleId;
+    long installationId =
+        state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).installationId();
+    dependsOnBypass &= installationId == multicastInstallationId;
+    multicastInstallationId = installationId;
     Roster previous = roster;
     roster = newRoster;
     if (previous == newRoster) {

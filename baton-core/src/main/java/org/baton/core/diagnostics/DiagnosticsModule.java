@@ -29,6 +29,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.SwapHistory;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
@@ -120,12 +121,14 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
 
   /** New and changed records are at the end of the history, which is usually unchanged. */
   private void recordSwaps(Deployment before, Deployment after) {
-    List<SwapRecord> history = after.history();
+    List<SwapHistory.Entry> history = after.history().entries();
     int knownCount = history.size();
-    while (knownCount > 0 && before.history().lastIndexOf(history.get(knownCount - 1)) < 0) {
+    while (knownCount > 0
+        && before.history().entries().lastIndexOf(history.get(knownCount - 1)) < 0) {
       knownCount--;
     }
-    for (SwapRecord swap : history.subList(knownCount, history.size())) {
+    for (SwapHistory.Entry entry : history.subList(knownCount, history.size())) {
+      SwapRecord swap = entry.swap();
       eventLog.recordSwap(swap);
       lastActivation = Optional.empty();
       swapCompletedInSlot = swap.state() == SwapRecord.State.COMPLETED ? swap : null;

@@ -11,6 +11,7 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.ProtocolStack;
+import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The swaps that this member's application requested, from the call until the outcome. */
 final class SwapRequests {
+  private record Submission(SwapProposal proposal, List<CompletableFuture<SwapRecord>> futures) {}
+
   private final Peer self;
   private final Platform platform;
   private final Executor protocolExecutor;
@@ -26,7 +29,7 @@ final class SwapRequests {
   private final JarLibrary library;
 
   /** Confined to the protocol thread. */
-  private final Map<String, List<CompletableFuture<SwapRecord>>> submittedFutures = new TreeMap<>();
+  private final Map<String, Submission> submissions = new TreeMap<>();
 
   private final List<CompletableFuture<SwapRecord>> openFutures = new ArrayList<>();
   private @Nullable RuntimeException terminationError;
@@ -53,18 +56,36 @@ final class SwapRequests {
 
   private void authorize(SwapRequest request, CompletableFuture<SwapRecord> future) {
     try {
-      String requester = platform.getModuleLoader().authorize(request).orElse(self.name());
-      protocolExecutor.execute(() -> submit(request, requester, future));
+      ModuleLoader.Grant grant =
+          platform
+              .getModuleLoader()
+              .authorize(request)
+              .orElse(new ModuleLoader.Grant(self.name(), SwapProposal.UNSIGNED));
+      protocolExecutor.execute(() -> submit(request, grant, future));
     } catch (Throwable failure) {
       String reason = JarLibrary.describeFailure(failure);
       protocolExecutor.execute(() -> reject(request, self.name(), reason, future));
     }
   }
 
-  private void submit(SwapRequest request, String requester, CompletableFuture<SwapRecord> future) {
-    List<CompletableFuture<SwapRecord>> sameId = submittedFutures.get(request.id());
+  private void submit(
+      SwapRequest request, ModuleLoader.Grant grant, CompletableFuture<SwapRecord> future) {
+    SwapProposal proposal =
+        new SwapProposal(
+            request.id(),
+            request.mode(),
+            request.modules(),
+            request.authorization(),
+            grant.operator(),
+            self.id(),
+            grant.expiryMillis());
+    Submission sameId = submissions.get(request.id());
     if (sameId != null) {
-      sameId.add(future);
+      if (sameId.proposal().matchesRequest(request.mode(), request.modules())) {
+        sameId.futures().add(future);
+      } else {
+        complete(future, proposal.rejectReusedId(stack.getStatus().orderedIndex()));
+      }
       return;
     }
     // The stack answers a known id with its record, for which no jar is needed.
@@ -72,19 +93,12 @@ final class SwapRequests {
         stack.getStatus().swaps().stream().anyMatch(it -> it.id().equals(request.id()));
     String reason = isKnown ? null : describeMissingJar(request);
     if (reason != null) {
-      reject(request, requester, reason, future);
+      reject(request, grant.operator(), reason, future);
       return;
     }
-    submittedFutures.put(request.id(), new ArrayList<>(List.of(future)));
+    submissions.put(request.id(), new Submission(proposal, new ArrayList<>(List.of(future))));
     library.pinJars(request);
-    stack.requestSwap(
-        new SwapProposal(
-            request.id(),
-            request.mode(),
-            request.modules(),
-            request.authorization(),
-            requester,
-            self.id()));
+    stack.requestSwap(proposal);
   }
 
   private @Nullable String describeMissingJar(SwapRequest request) {
@@ -114,10 +128,10 @@ final class SwapRequests {
 
   /** Called on the protocol thread with the outcome of a submitted swap. */
   void finish(SwapRecord swap) {
-    List<CompletableFuture<SwapRecord>> futures = submittedFutures.remove(swap.id());
-    if (futures != null) {
+    Submission submission = submissions.remove(swap.id());
+    if (submission != null) {
       library.unpinJars(swap.id());
-      futures.forEach(future -> complete(future, swap));
+      submission.futures().forEach(future -> complete(future, swap));
     }
   }
 

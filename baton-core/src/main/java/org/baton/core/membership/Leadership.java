@@ -42,6 +42,7 @@ final class Leadership {
   private final BacklogPolicy backlogPolicy;
   private final OverloadPolicy overloadPolicy;
   private final EvictionPolicy evictionPolicy;
+  private final ModuleFaultPolicy moduleFaultPolicy;
   private final OperatorEviction operatorEviction;
   private final Admission admission;
   private final Archives archives;
@@ -69,6 +70,7 @@ final class Leadership {
     this.backlogPolicy = backlogPolicy;
     this.overloadPolicy = new OverloadPolicy(health.getEntries(), lagPolicy);
     this.evictionPolicy = new EvictionPolicy(health, self);
+    this.moduleFaultPolicy = new ModuleFaultPolicy(context, health);
     this.operatorEviction = new OperatorEviction(health);
     this.admission = admission;
     this.archives = context.require(Archives.SERVICE);
@@ -91,7 +93,8 @@ final class Leadership {
 
   /** Runs on the first responsive coordinator. A standby only demotes those ahead of it. */
   void run(GroupState state, Roster roster, long nowNanos) {
-    changeRoles(state.membership(), roster, nowNanos);
+    moduleFaultPolicy.reportFaultyInstallations(state.deployment(), roster);
+    changeRoles(state, roster, nowNanos);
     if (!roster.getLeader().equals(self)) {
       return;
     }
@@ -129,11 +132,17 @@ final class Leadership {
         new Command.Checkpoint(lag.stableSlot(), throttled, backlog.maxIndex(), silenceMillis));
   }
 
-  private void changeRoles(Membership membership, Roster roster, long nowNanos) {
+  private void changeRoles(GroupState state, Roster roster, long nowNanos) {
+    Membership membership = state.membership();
+    Set<Long> ineligibleIds = moduleFaultPolicy.listIneligibleIds(state.deployment(), roster);
     List<Long> demoted =
         evictionPolicy.isOwnLinkFaulty(nowNanos)
             ? List.of(self.id())
             : health.listVerifiedDemotions(roster);
+    if (demoted.isEmpty()) {
+      demoted =
+          health.listIds(it -> ineligibleIds.contains(it.peer.id()) && roster.isEligible(it.peer));
+    }
     if (demoted.isEmpty()) {
       demoted =
           overloadPolicy.selectDemotions(roster, membership.roles().demoted().size(), nowNanos);
@@ -149,6 +158,7 @@ final class Leadership {
       HealthTable.Entry entry = requireNonNull(health.find(member.id()));
       if (entry.getFreshStatus(nowNanos) != null
           && nowNanos - entry.responsiveSinceNanos > delayNanos
+          && !ineligibleIds.contains(member.id())
           && lagPolicy.canTakeRoles(entry, nowNanos)
           && (urgent || !requireNonNull(entry.status).overloaded())) {
         restored.add(member.id());

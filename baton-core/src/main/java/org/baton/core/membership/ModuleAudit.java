@@ -14,6 +14,7 @@ import org.baton.api.ModuleKind;
 import org.baton.core.block.Lanes;
 import org.baton.core.log.GroupLog;
 import org.baton.core.log.RepeatedCommand;
+import org.baton.core.replacement.Replacement;
 import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Installation;
@@ -35,16 +36,18 @@ final class ModuleAudit {
 
   private final GroupLog log;
   private final Lanes lanes;
+  private final Replacement replacement;
   private final HealthTable health;
   private final RepeatedCommand report;
   private final Map<ModuleKind, Long> failingNanos = new EnumMap<>(ModuleKind.class);
-  private final Map<ModuleKind, Long> auditedModuleIds = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Long> auditedInstallationIds = new EnumMap<>(ModuleKind.class);
   private Cut awaitedCut = Cut.EMPTY;
   private long lastRunNanos;
 
   ModuleAudit(ModuleContext context, HealthTable health) {
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
+    this.replacement = context.require(Replacement.SERVICE);
     this.health = health;
     this.report = new RepeatedCommand(context);
   }
@@ -108,10 +111,11 @@ final class ModuleAudit {
 
   private void audit(Installation module, boolean failing, String reason, long liveNanos) {
     ModuleKind kind = module.spec().kind();
-    Long auditedId = auditedModuleIds.put(kind, module.instanceId());
-    if (!failing || auditedId == null || auditedId != module.instanceId()) {
+    Long auditedId = auditedInstallationIds.put(kind, module.installationId());
+    if (!failing || auditedId == null || auditedId != module.installationId()) {
       failingNanos.remove(kind);
-    } else if (failingNanos.merge(kind, liveNanos, Long::sum) > FAULT_DURATION_NANOS
+    } else if (!replacement.isDelayedByAnotherModule(kind)
+        && failingNanos.merge(kind, liveNanos, Long::sum) > FAULT_DURATION_NANOS
         && module.hasFallback()) {
       report.submit(new Command.ReportFault(kind, module.installationId(), reason));
     }

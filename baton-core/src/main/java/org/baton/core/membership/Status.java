@@ -3,6 +3,7 @@ package org.baton.core.membership;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.archive.DiskStatus;
+import org.baton.core.replacement.ModuleFault;
 import org.baton.spi.service.Round;
 
 /**
@@ -34,6 +35,7 @@ record Status(
     boolean overloaded,
     boolean sendsAreQueued,
     boolean multicastFailing,
+    List<ModuleFault> moduleFaults,
     List<Long> suspectIds,
     List<Long> downIds,
     Optional<List<Long>> silentIds,

@@ -74,7 +74,7 @@ final class StatusReporter implements FailureDetector.Events {
   private long intervalNanos = MIN_INTERVAL_NANOS;
   private long entryEpoch;
   private long epoch;
-  private long multicastModuleId;
+  private long multicastInstallationId;
   private long lastReportNanos;
   private long lastSearchNanos;
   private boolean leaving;
@@ -98,6 +98,7 @@ final class StatusReporter implements FailureDetector.Events {
     this.channel = channel;
     this.health = health;
     this.timer = new Timer(context, this::report);
+    context.subscribe(Replacement.SERVICE, this::reportSoon);
     context.subscribe(FailureDetector.SERVICE, this);
     context.subscribe(LocalDisk.SERVICE, this::reportSoon);
   }
@@ -122,9 +123,10 @@ final class StatusReporter implements FailureDetector.Events {
     roster = newRoster;
     intervalNanos = getIntervalNanos(newRoster);
     epoch = state.getEpoch();
-    long moduleId = state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).instanceId();
-    if (moduleId != multicastModuleId) {
-      multicastModuleId = moduleId;
+    long installationId =
+        state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).installationId();
+    if (installationId != multicastInstallationId) {
+      multicastInstallationId = installationId;
       multicastGauge.reset(lanes.getStatistics(), clock.getNanos());
     }
     redirect(state.membership());
@@ -229,6 +231,7 @@ final class StatusReporter implements FailureDetector.Events {
         consumptionGauge.isOverloaded(nowNanos) || executionGauge.isOverloaded(nowNanos),
         outbox.areSendsQueued(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
+        replacement.listFaults(),
         listSuspectIds(current),
         health.listDownIds(),
         current.getCoordinators().contains(current.getSelf())

@@ -8,27 +8,34 @@ import org.baton.api.SwapRequest;
 import org.baton.spi.ModuleFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies and loads swappable code. Both methods block, and are thread-safe. */
+/** Verifies and loads swappable code. The methods block, and are thread-safe. */
 public interface ModuleLoader {
   /**
    * Returns the factory that {@code spec} names, with its classes loaded.
    *
    * @param artifact the jar with the spec's hash, or null for a module on the class path
-   * @param requests the requests that name the jar. Unless security is disabled, an operator must
-   *     have signed one of them
    */
-  ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests)
-      throws Refused;
+  ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused;
+
+  /**
+   * Verifies that an operator has signed one of {@code requests}, and that it names the jar with
+   * {@code hash}. Does nothing if security is disabled.
+   */
+  void verifyJar(String hash, List<SwapRequest> requests) throws Refused;
 
   /**
    * Verifies the authorization of {@code request}, whose artifacts may be absent.
    *
-   * @return the operator's name, or empty if security is disabled
+   * @return empty if security is disabled
+   * @throws Expired if the signature is valid, but not at this member's time
    */
-  Optional<String> authorize(SwapRequest request) throws Refused;
+  Optional<Grant> authorize(SwapRequest request) throws Refused;
+
+  /** Who signed a request, and when it expires, in milliseconds since 1970. */
+  record Grant(String operator, long expiryMillis) {}
 
   /** The message names the cause for an operator. */
-  final class Refused extends Exception {
+  sealed class Refused extends Exception {
     private static final long serialVersionUID = 1;
 
     public Refused(String message) {
@@ -37,6 +44,15 @@ public interface ModuleLoader {
 
     public Refused(String message, Throwable cause) {
       super(message, cause);
+    }
+  }
+
+  /** A refusal that depends on this member's wall clock, which may be wrong. */
+  final class Expired extends Refused {
+    private static final long serialVersionUID = 1;
+
+    public Expired(Refused cause) {
+      super(String.valueOf(cause.getMessage()), cause);
     }
   }
 }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This member's results of loading the modules that the group retains. */
 final class LoadedModules implements ModuleLibrary.Results {
+  record AuthorizationFailure(String reason, boolean expired) {}
+
   private final ModuleLibrary library;
   private final Listener<ModuleLibrary.Results> listener;
   private final Runnable onResult;
@@ -21,7 +23,7 @@ final class LoadedModules implements ModuleLibrary.Results {
   private final Map<ModuleSpec, String> failures = new HashMap<>();
   private String requestedSwapId = "";
   private boolean authorized;
-  private @Nullable String authorizationFailure;
+  private @Nullable AuthorizationFailure authorizationFailure;
 
   LoadedModules(ModuleContext context, Runnable onResult) {
     this.library = context.require(ModuleLibrary.SERVICE);
@@ -57,7 +59,7 @@ final class LoadedModules implements ModuleLibrary.Results {
   }
 
   /** Returns why the last proposal given to {@link #isAuthorized} was refused, or null. */
-  @Nullable String getAuthorizationFailure() {
+  @Nullable AuthorizationFailure getAuthorizationFailure() {
     return authorizationFailure;
   }
 
@@ -93,9 +95,9 @@ final class LoadedModules implements ModuleLibrary.Results {
   }
 
   @Override
-  public void onAuthorizationFailed(String swapId, String reason) {
+  public void onAuthorizationFailed(String swapId, String reason, boolean expired) {
     if (swapId.equals(requestedSwapId)) {
-      authorizationFailure = reason;
+      authorizationFailure = new AuthorizationFailure(reason, expired);
       onResult.run();
     }
   }

@@ -28,6 +28,7 @@ public interface ModuleLibrary {
 
     void onAuthorized(String swapId);
 
-    void onAuthorizationFailed(String swapId, String reason);
+    /** {@code expired} tells that only this member's wall clock refuses the signature. */
+    void onAuthorizationFailed(String swapId, String reason, boolean expired);
   }
 }

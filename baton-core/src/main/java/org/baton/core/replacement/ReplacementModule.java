@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.baton.api.ModuleKind;
 import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.core.delivery.ApplicationPort;
@@ -44,8 +45,10 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private final ApplicationPort application;
   private final Consumer<Termination> terminator;
   private final Clock clock;
+  private final Group group;
   private final GroupLog log;
   private final Timer timer;
+  private final Replacement.Events events;
   private final LoadedModules loaded;
   private final RunningModules running;
   private final SwapVoter voter;
@@ -66,10 +69,12 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     this.application = application;
     this.terminator = terminator;
     this.clock = context.require(Clock.SERVICE);
+    this.group = context.require(Group.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.timer = new Timer(context, this::reconcile);
     this.loaded = new LoadedModules(context, this::reconcile);
-    this.running = new RunningModules(context, local, stack, loaded, () -> timer.schedule(0));
+    this.events = context.getNotifier(Replacement.SERVICE);
+    this.running = new RunningModules(context, local, stack, loaded, this::onModuleFault);
     this.voter = new SwapVoter(context, local, stack, loaded, () -> timer.schedule(0));
     context.subscribe(Group.SERVICE, this);
     context.provide(Replacement.SERVICE, this);
@@ -79,14 +84,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     int byteCount = PROPOSAL_CODEC.encode(proposal).length;
     if (byteCount > MAX_PROPOSAL_BYTES) {
       String reason = "the request has " + byteCount + " bytes; the limit is " + MAX_PROPOSAL_BYTES;
-      application.onSwapFinished(
-          new SwapRecord(
-              proposal.id(),
-              proposal.requester(),
-              proposal.modules(),
-              SwapRecord.State.REJECTED,
-              0,
-              reason));
+      application.onSwapFinished(proposal.createRejection(0, reason));
       return;
     }
     ownRequests.putIfAbsent(proposal.id(), proposal);
@@ -100,7 +98,17 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
 
   @Override
   public boolean isRunningCurrentModules() {
-    return deployment != null && running.isRunning(deployment);
+    return deployment != null && running.hasStarted(deployment);
+  }
+
+  @Override
+  public List<ModuleFault> listFaults() {
+    return running.listFaults();
+  }
+
+  @Override
+  public boolean isDelayedByAnotherModule(ModuleKind kind) {
+    return deployment != null && running.isDelayedByAnotherModule(deployment.getInstallation(kind));
   }
 
   @Override
@@ -119,6 +127,11 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     updateOutage();
     running.retire(checkpoint.stableSlot());
+  }
+
+  private void onModuleFault() {
+    events.onModuleFailed();
+    timer.schedule(0);
   }
 
   private void updateOutage() {
@@ -142,7 +155,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
               hadOutage ? Termination.Cause.EVICTED : Termination.Cause.FAILED, loadFailure));
       return;
     }
-    List<Command> commands = new ArrayList<>(running.listFaultReports(deployment));
+    List<Command> commands = new ArrayList<>(running.listRestartRequests(deployment));
     PendingSwap swap = deployment.pendingSwap().orElse(null);
     if (swap == null) {
       voter.reset();
@@ -154,14 +167,15 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     }
     reconcileOwnRequests(deployment, commands);
     submit(commands);
-    if (swap != null || running.hasFaults() || !ownRequests.isEmpty()) {
+    if (swap != null || running.hasStoppedModules() || !ownRequests.isEmpty()) {
       timer.scheduleIfIdle(POLL_INTERVAL_NANOS);
     }
   }
 
   private void reconcileOwnRequests(Deployment current, List<Command> commands) {
     for (SwapProposal proposal : List.copyOf(ownRequests.values())) {
-      SwapRecord record = current.findSwap(proposal.id()).orElse(null);
+      SwapRecord record =
+          current.history().findRecord(proposal, group.getOrderedIndex()).orElse(null);
       if (record == null) {
         commands.add(new Command.StartSwap(proposal));
       } else if (record.state() != SwapRecord.State.PREPARING) {

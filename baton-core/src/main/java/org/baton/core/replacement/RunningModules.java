@@ -1,10 +1,8 @@
 package org.baton.core.replacement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -41,12 +39,7 @@ final class RunningModules {
   /** An instance retires after this long even if a member lags, because repair serves that one. */
   private static final long MAX_OVERLAP_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Spaces out the restarts of a module that keeps failing and has no fallback. */
-  private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(1);
-
   private record Retiring(Installation installation, long slotIndex, long sinceNanos) {}
-
-  private record Fault(Command.ReportFault report, long nanos) {}
 
   private final Peer self;
   private final ServiceStack stack;
@@ -57,8 +50,8 @@ final class RunningModules {
   private final Runnable onFault;
   private final Counters.Counter faultCount;
   private final Map<ModuleKind, Installation> running = new EnumMap<>(ModuleKind.class);
-  private final Map<ModuleKind, Long> installationIds = new EnumMap<>(ModuleKind.class);
-  private final Map<ModuleKind, Fault> faults = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, InstallationSupervisor> supervisors =
+      new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<Retiring> retiring = new ArrayDeque<>();
   private @Nullable String loadFailure;
 
@@ -85,8 +78,9 @@ final class RunningModules {
         .forEach(installation -> reconcile(installation, roster));
   }
 
-  boolean isRunning(Deployment deployment) {
-    return deployment.installations().stream().allMatch(this::isRunning);
+  boolean hasStarted(Deployment deployment) {
+    return deployment.installations().stream()
+        .allMatch(it -> isRunning(it) || getSupervisor(it).isStopped());
   }
 
   /** Returns why an installed module could not be loaded here, or null. */
@@ -94,21 +88,23 @@ final class RunningModules {
     return loadFailure;
   }
 
-  boolean hasFaults() {
-    return !faults.isEmpty();
+  boolean hasStoppedModules() {
+    return supervisors.values().stream().anyMatch(InstallationSupervisor::isStopped);
   }
 
-  /** Returns the fault reports that the group has yet to act on. */
-  List<Command> listFaultReports(Deployment deployment) {
-    List<Command> reports = new ArrayList<>();
-    faults.forEach(
-        (kind, fault) -> {
-          if (deployment.getInstallation(kind).hasFallback()
-              || clock.getNanos() - fault.nanos() > RESTART_DELAY_NANOS) {
-            reports.add(fault.report());
-          }
-        });
-    return reports;
+  List<ModuleFault> listFaults() {
+    return supervisors.values().stream().flatMap(it -> it.findFault().stream()).toList();
+  }
+
+  boolean isDelayedByAnotherModule(Installation installation) {
+    return stack.isDelayedByOthers(getSupervisor(installation).getTimeAccount());
+  }
+
+  List<Command.RestartModule> listRestartRequests(Deployment deployment) {
+    return deployment.installations().stream()
+        .filter(it -> getSupervisor(it).needsNewInstance(it.instanceId()))
+        .map(it -> new Command.RestartModule(it.spec().kind(), it.instanceId()))
+        .toList();
   }
 
   /** Removes the replaced instances that every member has left behind. */
@@ -123,13 +119,11 @@ final class RunningModules {
   private void reconcile(Installation installation, Roster roster) {
     ModuleSpec spec = installation.spec();
     ModuleKind kind = spec.kind();
-    installationIds.put(kind, installation.installationId());
-    Fault fault = faults.get(kind);
-    if (fault != null && fault.report().installationId() < installation.installationId()) {
-      faults.remove(kind);
+    InstallationSupervisor supervisor = getSupervisor(installation);
+    if (installation.hasFallback()) {
+      // Loading the fallback now makes a rollback immediate.
+      loaded.findFactory(installation.fallback());
     }
-    // Loading the fallback now makes a rollback immediate.
-    loaded.findFactory(installation.fallback());
     if (isRunning(installation)) {
       return;
     }
@@ -141,20 +135,23 @@ final class RunningModules {
     String failure = loaded.takeFailure(spec);
     if (failure != null) {
       loadFailure = "cannot load " + spec + ": " + failure;
-      recordFault(installation, SwappableServices.describeFault(self, failure));
+      recordFault(supervisor, SwappableServices.describeFault(self, failure));
     }
-    ModuleFactory factory = faults.containsKey(kind) ? null : loaded.findFactory(spec);
+    ModuleFactory factory =
+        supervisor.canStart(installation.instanceId()) ? loaded.findFactory(spec) : null;
     if (factory == null) {
       // The fixed modules repair whatever the service loses until then.
       stack.bindNullProvider(service);
       return;
     }
     running.put(kind, installation);
+    supervisor.recordStart(installation.instanceId());
     stack.launch(
         new ModuleIdentity(installation.instanceId(), spec.name()),
         service,
         SwappableServices.bindConstructor(factory, spec, roster),
-        SwappableServices.createSupervisor(kind, cause -> onModuleFault(installation, cause)));
+        SwappableServices.createSupervisor(kind, cause -> onModuleFault(spec, supervisor, cause)),
+        supervisor.getTimeAccount());
     switchover.onProviderReplaced(kind);
   }
 
@@ -163,37 +160,37 @@ final class RunningModules {
     return current != null && current.instanceId() == installation.instanceId();
   }
 
-  private void onModuleFault(Installation installation, Throwable cause) {
-    LOG.error("{}: the module {} failed", self, installation.spec(), cause);
-    faultCount.increment();
-    ModuleKind kind = installation.spec().kind();
-    removeInstances(kind, installation.installationId());
-    // A restarted instance counts too: its fault may have caused the role change that replaced it.
-    if (installation.instanceId() >= installationIds.getOrDefault(kind, 0L)) {
-      recordFault(installation, SwappableServices.describeFault(self, cause));
-      onFault.run();
+  /** Replaces the supervisor of an earlier installation. */
+  private InstallationSupervisor getSupervisor(Installation current) {
+    InstallationSupervisor supervisor = supervisors.get(current.spec().kind());
+    if (supervisor == null || supervisor.getInstallationId() != current.installationId()) {
+      supervisor = new InstallationSupervisor(current.installationId(), clock);
+      supervisors.put(current.spec().kind(), supervisor);
     }
+    return supervisor;
   }
 
-  /** Instances that each got stuck in turn would stall this member until it is evicted. */
-  private void removeInstances(ModuleKind kind, long installationId) {
+  /** Stops every instance of the installation, because each would fail in turn. */
+  private void onModuleFault(ModuleSpec spec, InstallationSupervisor supervisor, Throwable cause) {
+    LOG.error("{}: the module {} failed", self, spec, cause);
+    faultCount.increment();
     for (Retiring replaced : retiring) {
-      if (replaced.installation().installationId() == installationId) {
+      if (replaced.installation().installationId() == supervisor.getInstallationId()) {
         stack.remove(replaced.installation().instanceId());
       }
     }
-    Installation current = running.get(kind);
-    if (current != null && current.installationId() == installationId) {
+    Installation current = running.get(spec.kind());
+    if (current != null && current.installationId() == supervisor.getInstallationId()) {
+      running.remove(spec.kind());
       stack.remove(current.instanceId());
-      stack.bindNullProvider(SwappableServices.getService(kind));
-      switchover.onProviderReplaced(kind);
+      stack.bindNullProvider(SwappableServices.getService(spec.kind()));
+      switchover.onProviderReplaced(spec.kind());
     }
+    recordFault(supervisor, SwappableServices.describeFault(self, cause));
   }
 
-  private void recordFault(Installation installation, String reason) {
-    ModuleKind kind = installation.spec().kind();
-    Command.ReportFault report =
-        new Command.ReportFault(kind, installation.installationId(), reason);
-    faults.putIfAbsent(kind, new Fault(report, clock.getNanos()));
+  private void recordFault(InstallationSupervisor supervisor, String reason) {
+    supervisor.recordFault(reason);
+    onFault.run();
   }
 }

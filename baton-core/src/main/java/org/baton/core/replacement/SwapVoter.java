@@ -1,5 +1,6 @@
 package org.baton.core.replacement;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.LinkedHashMap;
@@ -36,6 +37,8 @@ final class SwapVoter {
   private final Runnable onFailure;
   private String swapId = "";
   private long swapStartNanos;
+  private long trialId;
+  private @Nullable Roster trialRoster;
   private long trialStartNanos;
   private boolean trialPassed;
   private @Nullable Trial trial;
@@ -62,12 +65,17 @@ final class SwapVoter {
       swapId = swap.getId();
       swapStartNanos = clock.getNanos();
     }
-    Map<ModuleSpec, ModuleFactory> factories = load(swap);
+    Map<ModuleSpec, ModuleFactory> factories = isAuthorized(swap, roster) ? load(swap) : Map.of();
     boolean prepared = factories.size() == swap.modules().size();
-    if (prepared && swap.isInTrial()) {
-      runTrial(swap, factories, roster);
+    if (swap.trialId() != trialId) {
+      closeTrial();
+      trialId = swap.trialId();
+      trialRoster = roster;
     }
-    if (clock.getNanos() - swapStartNanos > SWAP_TIMEOUT_NANOS && roster.getLeader().equals(self)) {
+    if (prepared && swap.isInTrial()) {
+      runTrial(factories, requireNonNull(trialRoster), roster);
+    }
+    if (hasTimedOut() && roster.getLeader().equals(self)) {
       List<Peer> missing = swap.listMissingVoters(roster.getVoters());
       refuse(
           "timed out waiting for %d members, including %s"
@@ -94,16 +102,29 @@ final class SwapVoter {
     refusal = null;
   }
 
-  /** No code is loaded before the operator's authorization has been verified. */
+  private boolean hasTimedOut() {
+    return clock.getNanos() - swapStartNanos > SWAP_TIMEOUT_NANOS;
+  }
+
+  /** Each member verifies the signature, but the clocks of half of the voters overrule its own. */
+  private boolean isAuthorized(PendingSwap swap, Roster roster) {
+    boolean authorized = loaded.isAuthorized(swap.proposal());
+    LoadedModules.AuthorizationFailure failure = loaded.getAuthorizationFailure();
+    if (failure == null) {
+      return authorized;
+    }
+    if (failure.expired()
+        && (swap.isInTrial() || 2 * swap.approvals().size() >= roster.getVoters().size())) {
+      return true;
+    }
+    if (!failure.expired() || hasTimedOut()) {
+      refuse("authorization failed " + SwappableServices.describeFault(self, failure.reason()));
+    }
+    return false;
+  }
+
   private Map<ModuleSpec, ModuleFactory> load(PendingSwap swap) {
     Map<ModuleSpec, ModuleFactory> factories = new LinkedHashMap<>();
-    if (!loaded.isAuthorized(swap.proposal())) {
-      String failure = loaded.getAuthorizationFailure();
-      if (failure != null) {
-        refuse("authorization failed " + SwappableServices.describeFault(self, failure));
-      }
-      return factories;
-    }
     for (ModuleSpec spec : swap.modules()) {
       String failure = loaded.takeFailure(spec);
       if (failure != null) {
@@ -118,13 +139,17 @@ final class SwapVoter {
   }
 
   /** A member that has passed keeps its trial running, because others rely on it as a relay. */
-  private void runTrial(PendingSwap swap, Map<ModuleSpec, ModuleFactory> factories, Roster roster) {
-    if (trial == null || trial.getId() != swap.trialId()) {
-      closeTrial();
-      trial = new Trial(stack, local, roster, swap.trialId(), this::onTrialFailed);
+  private void runTrial(Map<ModuleSpec, ModuleFactory> factories, Roster initial, Roster current) {
+    if (trial == null) {
+      trial = new Trial(stack, local, initial, trialId, this::onTrialFailed);
       trialStartNanos = clock.getNanos();
       factories.forEach(trial::start);
     } else if (!trialPassed) {
+      if (initial.getVoters().stream()
+          .anyMatch(it -> initial.isEligible(it) && !current.isEligible(it))) {
+        // The trial keeps its initial roles, so it may be waiting for the demoted member.
+        trialStartNanos = clock.getNanos();
+      }
       String shortfall = trial.findShortfall();
       trialPassed = shortfall == null;
       if (shortfall != null && clock.getNanos() - trialStartNanos > TRIAL_TIMEOUT_NANOS) {

@@ -68,10 +68,6 @@ final class Trial {
     this.failureHandler = failureHandler;
   }
 
-  long getId() {
-    return firstModuleId;
-  }
-
   /** Every member must start the same modules in the same order. */
   void start(ModuleSpec spec, ModuleFactory factory) {
     Scope scope =
@@ -128,6 +124,8 @@ final class Trial {
       }
       case RELIABLE_MULTICAST -> {
         store = install(scope, context -> new BlockStoreModule(context, local, false));
+        // Not a queued request, because probes that have already arrived would precede it.
+        store.enterEpoch(roster, Map.of());
         yield install(scope, context -> new TrialDriver.Multicast(context, roster));
       }
       case FAILURE_DETECTOR -> install(scope, context -> new TrialDriver.Detector(context, roster));

@@ -98,7 +98,6 @@ sealed interface TrialDriver extends ProtocolModule {
       this.multicast = context.require(ReliableMulticast.SERVICE);
       this.lanes = context.require(Lanes.SERVICE);
       this.timer = new Timer(context, this::sendProbe);
-      lanes.enterEpoch(roster, Map.of());
     }
 
     @Override

@@ -2,54 +2,117 @@ package org.baton.core.stack;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Limits the handler time of all supervised modules together, and blames those that used it. */
-final class HandlerTimeBudget {
-  /** How far handler time may exceed all other time. It delays a removal by as much. */
-  private static final long MAX_EXCESS_NANOS = MILLISECONDS.toNanos(1200);
+/**
+ * Reserves half of the protocol thread for the fixed modules.
+ *
+ * <p>A <b>stall</b> occurs when the time in supervised handlers exceeds all other time by {@link
+ * #MAX_EXCESS_NANOS}. All supervised modules are then suspended until the other time has caught up,
+ * and the stall is charged to the {@link Account} that used most of it. See
+ * journal/threads-and-watchdog.md.
+ */
+public final class HandlerTimeBudget {
+  /** The watchdog abandons a longer handler, so any further time was a pause of the process. */
+  public static final long MAX_HANDLER_NANOS = MILLISECONDS.toNanos(700);
 
-  /** Below this excess, no time is attributed, so an ordinary handler allocates nothing here. */
-  private static final long MIN_ATTRIBUTED_EXCESS_NANOS = MILLISECONDS.toNanos(10);
+  /** How often the stack must run during a suspension. */
+  static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  /** One handler counts for at most this, because the whole process may have been paused. */
-  private static final long MAX_HANDLER_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_EXCESS_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Less than the share of each of three equally slow modules. */
-  private static final double MIN_BLAMED_SHARE = 0.25;
+  /** Two pauses of the process inside handlers stay below this. */
+  private static final long MAX_CHARGED_NANOS = 2 * MAX_HANDLER_NANOS + MAX_EXCESS_NANOS;
 
-  /** By name, because a slow module causes the role changes that restart its instances. */
-  private final Map<String, Long> nanosByModule = new HashMap<>();
+  /** A charge decreases by 1 ns in this many nanoseconds without any excess. */
+  private static final int DECAY_DIVISOR = 10;
 
-  private long attributedNanos;
-  private long transitionNanos;
+  /** The handler time of all instances of one installation. */
+  public static final class Account {
+    /** The handler time since the excess was last 0. */
+    private long recentNanos;
+
+    /** The value of {@code idleNanos} at which the charge will have decayed to 0. */
+    private long clearedAtIdleNanos;
+  }
+
+  private final List<Account> recentAccounts = new ArrayList<>();
+  private @Nullable Account lastChargedAccount;
+  private long idleNanosAtLastStall;
+  private long updatedNanos;
   private long excessNanos;
+  private long idleNanos;
+  private long untakenHandlerNanos;
+  private boolean suspended;
 
-  void beginHandler(long nowNanos) {
-    excessNanos = Math.max(excessNanos - Math.abs(nowNanos - transitionNanos), 0);
-    transitionNanos = nowNanos;
-    if (excessNanos == 0 && attributedNanos > 0) {
-      attributedNanos = 0;
-      nanosByModule.clear();
+  HandlerTimeBudget(long nowNanos) {
+    updatedNanos = nowNanos;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Tells whether the latest stall is recent, and was not charged to {@code account}. */
+  boolean isDelayedByOthers(Account account) {
+    return lastChargedAccount != null
+        && lastChargedAccount != account
+        && idleNanos - idleNanosAtLastStall < MAX_HANDLER_NANOS;
+  }
+
+  /** Returns the handler time since the previous call. */
+  long takeHandlerNanos() {
+    long handlerNanos = untakenHandlerNanos;
+    untakenHandlerNanos = 0;
+    return handlerNanos;
+  }
+
+  /** No supervised handler ran between the previous call and {@code nowNanos}. */
+  void recordOtherTime(long nowNanos) {
+    long otherNanos = Math.max(nowNanos - updatedNanos, 0);
+    updatedNanos = nowNanos;
+    if (suspended) {
+      // A pause of the process gives the fixed modules no time.
+      otherNanos = Math.min(otherNanos, MAX_EXCESS_NANOS);
+    }
+    idleNanos += Math.max(otherNanos - excessNanos, 0);
+    excessNanos = Math.max(excessNanos - otherNanos, 0);
+    if (excessNanos == 0) {
+      suspended = false;
+      recentAccounts.forEach(account -> account.recentNanos = 0);
+      recentAccounts.clear();
     }
   }
 
-  /** Returns true if the budget is exhausted and {@code moduleName} is to blame. */
-  boolean endHandler(String moduleName, long nowNanos) {
-    long handlerNanos = Math.min(nowNanos - transitionNanos, MAX_HANDLER_NANOS);
+  /**
+   * A handler of {@code account} ran between the previous call and {@code nowNanos}.
+   *
+   * @return true if the stalls charged to {@code account} exceed their limit
+   */
+  boolean recordHandlerTime(Account account, long nowNanos) {
+    long handlerNanos = Math.min(nowNanos - updatedNanos, MAX_HANDLER_NANOS);
+    updatedNanos = nowNanos;
+    if (account.recentNanos == 0 && handlerNanos > 0) {
+      recentAccounts.add(account);
+    }
+    account.recentNanos += handlerNanos;
+    untakenHandlerNanos += handlerNanos;
     excessNanos += handlerNanos;
-    transitionNanos = nowNanos;
-    if (excessNanos < MIN_ATTRIBUTED_EXCESS_NANOS) {
-      return false;
+    if (excessNanos > MAX_EXCESS_NANOS) {
+      suspended = true;
+      chargeStall(Collections.max(recentAccounts, Comparator.comparingLong(it -> it.recentNanos)));
     }
-    attributedNanos += handlerNanos;
-    long moduleNanos = nanosByModule.merge(moduleName, handlerNanos, Long::sum);
-    if (excessNanos <= MAX_EXCESS_NANOS || moduleNanos < MIN_BLAMED_SHARE * attributedNanos) {
-      return false;
-    }
-    // Its fallback may have the same name.
-    nanosByModule.remove(moduleName);
-    return true;
+    return (account.clearedAtIdleNanos - idleNanos) / DECAY_DIVISOR > MAX_CHARGED_NANOS;
+  }
+
+  private void chargeStall(Account account) {
+    account.clearedAtIdleNanos =
+        Math.max(account.clearedAtIdleNanos, idleNanos) + DECAY_DIVISOR * excessNanos;
+    lastChargedAccount = account;
+    idleNanosAtLastStall = idleNanos;
   }
 }

@@ -39,11 +39,15 @@ final class InstalledModule implements FixedModuleContext {
   private HandlerGuard.@Nullable Execution execution;
   private Phase phase = Phase.DECLARING;
 
-  InstalledModule(ServiceStack stack, ModuleIdentity identity, @Nullable Supervisor supervisor) {
+  InstalledModule(
+      ServiceStack stack,
+      ModuleIdentity identity,
+      @Nullable Supervisor supervisor,
+      HandlerTimeBudget.Account account) {
     this.stack = stack;
     this.identity = identity;
     this.supervisor = supervisor;
-    this.budget = new ModuleBudget(stack.getHandlerTimeBudget(), identity.name());
+    this.budget = new ModuleBudget(stack.getHandlerTimeBudget(), account);
     this.handles = new ServiceHandles(stack, this);
   }
 
@@ -221,6 +225,10 @@ final class InstalledModule implements FixedModuleContext {
 
   boolean isSupervised() {
     return supervisor != null;
+  }
+
+  boolean isConstructed() {
+    return instance != null;
   }
 
   boolean isActive() {

@@ -13,18 +13,18 @@ final class ModuleBudget {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
   private final HandlerTimeBudget sharedTime;
-  private final String moduleName;
+  private final HandlerTimeBudget.Account account;
   private long windowStartNanos;
   private long windowCost;
   private @Nullable ContractViolation violation;
 
-  ModuleBudget(HandlerTimeBudget sharedTime, String moduleName) {
+  ModuleBudget(HandlerTimeBudget sharedTime, HandlerTimeBudget.Account account) {
     this.sharedTime = sharedTime;
-    this.moduleName = moduleName;
+    this.account = account;
   }
 
   void beginHandler(long nowNanos) {
-    sharedTime.beginHandler(nowNanos);
+    sharedTime.recordOtherTime(nowNanos);
     if (Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
       windowCost = 0;
@@ -32,10 +32,8 @@ final class ModuleBudget {
   }
 
   void endHandler(long nowNanos) {
-    if (sharedTime.endHandler(moduleName, nowNanos)) {
-      violation =
-          new ContractViolation(
-              "its handlers occupied the protocol thread for over 1 s, alone or with other modules");
+    if (sharedTime.recordHandlerTime(account, nowNanos)) {
+      violation = new ContractViolation("its handlers stalled the protocol thread for over 1.5 s");
     }
   }
 

@@ -25,7 +25,8 @@ import org.slf4j.Logger;
  *
  * <p>A <b>fixed</b> module is trusted: its exception ends {@code runPending}. A <b>supervised</b>
  * module is contained: if it throws, floods the queue, breaks a contract or never returns, it is
- * removed, its handles are revoked, and its {@link Supervisor} is told.
+ * removed, its handles are revoked, and its {@link Supervisor} is told. While the {@link
+ * HandlerTimeBudget} suspends the supervised modules, their calls wait, in order.
  */
 public final class ServiceStack {
   private static final Logger LOG = PlainTextLogger.getLogger(ServiceStack.class);
@@ -35,23 +36,28 @@ public final class ServiceStack {
   /** Continuations of a call that has already left the queue. They precede all queued calls. */
   private final ArrayDeque<Call> continuations = new ArrayDeque<>();
 
+  /** Calls to supervised modules that left the queue during a suspension. */
+  private final ArrayDeque<Call> deferredCalls = new ArrayDeque<>();
+
   private final Map<String, Route> routes = new LinkedHashMap<>();
   private final ListenerDirectory listeners = new ListenerDirectory();
   private final List<InstalledModule> unstartedModules = new ArrayList<>();
   private final HandlerGuard guard = new HandlerGuard();
-  private final HandlerTimeBudget handlerTimeBudget = new HandlerTimeBudget();
+  private final HandlerTimeBudget handlerTimeBudget;
   private final LongSupplier clock;
   private long malformedMessageCount;
 
   /** {@code clock} returns nanoseconds, and measures what supervised modules consume. */
   public ServiceStack(LongSupplier clock) {
     this.clock = clock;
+    this.handlerTimeBudget = new HandlerTimeBudget(clock.getAsLong());
   }
 
   /** Constructs a fixed module. It starts at the next {@link #start}. */
   public <M extends ProtocolModule> M install(
       ModuleIdentity identity, Function<FixedModuleContext, M> constructor) {
-    InstalledModule module = new InstalledModule(this, identity, null);
+    InstalledModule module =
+        new InstalledModule(this, identity, null, new HandlerTimeBudget.Account());
     listeners.register(module);
     M instance = module.construct(constructor);
     unstartedModules.add(module);
@@ -86,7 +92,17 @@ public final class ServiceStack {
       Service<?, ?, ?> service,
       Function<ModuleContext, ProtocolModule> constructor,
       Supervisor supervisor) {
-    InstalledModule module = new InstalledModule(this, identity, supervisor);
+    launch(identity, service, constructor, supervisor, new HandlerTimeBudget.Account());
+  }
+
+  /** Launches an instance whose handler time is charged to an existing {@code account}. */
+  public void launch(
+      ModuleIdentity identity,
+      Service<?, ?, ?> service,
+      Function<ModuleContext, ProtocolModule> constructor,
+      Supervisor supervisor,
+      HandlerTimeBudget.Account account) {
+    InstalledModule module = new InstalledModule(this, identity, supervisor, account);
     listeners.register(module);
     Service<?, ?, ?> provided = identity.scope().resolve(service);
     Route route = getRoute(provided);
@@ -98,6 +114,10 @@ public final class ServiceStack {
   }
 
   private void bindLaunched(InstalledModule module, Route route) {
+    if (!module.isConstructed()) {
+      deferredCalls.add(Call.toStep(module, () -> bindLaunched(module, route)));
+      return;
+    }
     try {
       module.validateProvidesOnly(route);
       module.validateRequirements();
@@ -130,9 +150,9 @@ public final class ServiceStack {
 
   /** Runs queued calls, and the calls that they make, until the queue is empty. */
   public void runPending() {
-    InstalledModule stuckModule = guard.takeAbandonedModule();
-    if (stuckModule != null) {
-      contain(stuckModule, new ContractViolation("a handler did not return in time"));
+    containAbandonedModule();
+    if (handlerTimeBudget.isSuspended()) {
+      handlerTimeBudget.recordOtherTime(getNanos());
     }
     for (Call call = pollCall(); call != null; call = pollCall()) {
       if (call.getCaller().isRevoked()) {
@@ -146,11 +166,29 @@ public final class ServiceStack {
     }
   }
 
+  /** Returns the longest time until {@link #runPending} must run again. */
+  public long getMaxSleepNanos() {
+    return handlerTimeBudget.isSuspended() ? HandlerTimeBudget.POLL_INTERVAL_NANOS : Long.MAX_VALUE;
+  }
+
+  /** Returns the time in supervised handlers since the previous call. Called between handlers. */
+  public long takeHandlerNanos() {
+    containAbandonedModule();
+    return handlerTimeBudget.takeHandlerNanos();
+  }
+
+  /** Tells whether a stall by another module has just delayed the modules of {@code account}. */
+  public boolean isDelayedByOthers(HandlerTimeBudget.Account account) {
+    return handlerTimeBudget.isDelayedByOthers(account);
+  }
+
   /** Drops all queued and waiting calls, and releases their buffers. */
   public void close() {
     for (Call call = pollCall(); call != null; call = pollCall()) {
       call.discard();
     }
+    deferredCalls.forEach(Call::discard);
+    deferredCalls.clear();
     listeners.discardWaitingReplies();
   }
 
@@ -170,13 +208,30 @@ public final class ServiceStack {
   }
 
   private @Nullable Call pollCall() {
-    return continuations.isEmpty() ? queue.poll() : continuations.poll();
+    if (!continuations.isEmpty()) {
+      return continuations.poll();
+    }
+    return deferredCalls.isEmpty() || handlerTimeBudget.isSuspended()
+        ? queue.poll()
+        : deferredCalls.poll();
+  }
+
+  private void containAbandonedModule() {
+    InstalledModule stuckModule = guard.takeAbandonedModule();
+    if (stuckModule != null) {
+      stuckModule.getBudget().endHandler(getNanos());
+      contain(stuckModule, new ContractViolation("a handler did not return in time"));
+    }
   }
 
   private void dispatch(Call call, Handler handler) {
     InstalledModule module = handler.module();
     if (module.isRevoked()) {
       call.discard();
+      return;
+    }
+    if (module.isSupervised() && handlerTimeBudget.isSuspended()) {
+      deferredCalls.add(call.redirect(handler));
       return;
     }
     Throwable failure = module.invoke(handler.target(), call);

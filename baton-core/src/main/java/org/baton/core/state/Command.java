@@ -119,6 +119,9 @@ public sealed interface Command {
 
   record AbortSwap(String swapId, String reason) implements Command {}
 
+  /** Replaces an instance on all members, because it has failed on one. */
+  record RestartModule(ModuleKind kind, long instanceId) implements Command {}
+
   /** An installation is faulty for the whole group, which therefore installs its fallback. */
   record ReportFault(ModuleKind kind, long installationId, String reason) implements Command {}
 

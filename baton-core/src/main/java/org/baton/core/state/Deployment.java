@@ -6,10 +6,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
-import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 
 /**
@@ -18,10 +18,10 @@ import org.baton.api.SwapRequest;
  * @param lastModuleId the last id given to a module instance
  * @param installations one per {@link ModuleKind}, in its order
  * @param foundingModules the last resort when a module and its predecessor have both failed
- * @param rollbackModules what the last completed swap replaced
+ * @param rollbackModules what the last swap replaced, unless it has been rolled back
  * @param jarProposals the last completed request for each retained jar, oldest first. Its
- *     authorization is the operator's signature on the jar, which a joiner verifies
- * @param history the most recent swaps, oldest first
+ *     authorization is the operator's signature on the jar, which each member verifies unless it
+ *     joined later
  * @param stallCount recent recoveries that the order module caused
  * @param stallExpiry the checkpoints left until {@code stallCount} returns to 0
  */
@@ -32,13 +32,11 @@ public record Deployment(
     List<ModuleSpec> rollbackModules,
     List<SwapProposal> jarProposals,
     Optional<PendingSwap> pendingSwap,
-    List<SwapRecord> history,
+    SwapHistory history,
     int stallCount,
     int stallExpiry) {
   /** Fixed modules have the ids up to this one. */
   public static final long LAST_FIXED_MODULE_ID = 32;
-
-  static final int MAX_HISTORY = 128;
 
   static Deployment found(List<ModuleSpec> modules) {
     List<ModuleSpec> sorted =
@@ -59,7 +57,7 @@ public record Deployment(
         List.of(),
         List.of(),
         Optional.empty(),
-        List.of(),
+        SwapHistory.EMPTY,
         0,
         0);
   }
@@ -95,15 +93,18 @@ public record Deployment(
     return hashes;
   }
 
+  /** Returns the hashes of the retained jars that a completed swap has installed. */
+  public Set<String> getAcceptedJarHashes() {
+    return jarProposals.stream()
+        .flatMap(it -> it.listJarHashes().stream())
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the completed and the pending request that name the jar with this hash. */
   public List<SwapRequest> listJarRequests(String hash) {
     return Stream.concat(jarProposals.stream(), pendingSwap.map(PendingSwap::proposal).stream())
         .filter(proposal -> proposal.listJarHashes().contains(hash))
         .map(SwapProposal::toRequest)
         .toList();
-  }
-
-  public Optional<SwapRecord> findSwap(String swapId) {
-    return history.stream().filter(swap -> swap.id().equals(swapId)).findAny();
   }
 }

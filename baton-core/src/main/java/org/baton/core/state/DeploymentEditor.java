@@ -28,7 +28,7 @@ final class DeploymentEditor {
   private final Consumer<SwapRecord> events;
   private final List<ModuleSpec> foundingModules;
   private final Map<ModuleKind, Installation> installations = new EnumMap<>(ModuleKind.class);
-  private List<SwapRecord> history;
+  private SwapHistory history;
   private List<ModuleSpec> rollbackModules;
   private List<SwapProposal> jarProposals;
   private @Nullable PendingSwap swap;
@@ -63,13 +63,19 @@ final class DeploymentEditor {
         stallExpiry);
   }
 
-  /** Gives a module a new instance, because its roster has changed. */
+  /** Gives a module a new instance. */
   void restart(ModuleKind kind) {
     Installation current = getInstallation(kind);
     installations.put(
         kind,
         new Installation(
             current.spec(), current.fallback(), current.installationId(), ++lastModuleId));
+  }
+
+  void restartModule(Command.RestartModule request) {
+    if (getInstallation(request.kind()).instanceId() == request.instanceId()) {
+      restart(request.kind());
+    }
   }
 
   /** Gives a running trial new instances. Its approvals stand. */
@@ -80,8 +86,7 @@ final class DeploymentEditor {
   }
 
   void startSwap(SwapProposal proposal) {
-    if (history.stream().anyMatch(record -> record.id().equals(proposal.id()))
-        || isPending(proposal.id())) {
+    if (history.findRecord(proposal, orderedIndex).isPresent()) {
       return;
     }
     List<ModuleSpec> modules =
@@ -133,11 +138,38 @@ final class DeploymentEditor {
       record(pending, SwapRecord.State.VALIDATED, "");
       return;
     }
-    rollbackModules =
-        pending.modules().stream().map(m -> getInstallation(m.kind()).spec()).toList();
-    pending.modules().forEach(module -> install(module, getInstallation(module.kind()).spec()));
+    if (pending.proposal().mode() == SwapRequest.Mode.ROLLBACK) {
+      pending.modules().forEach(this::reinstall);
+    } else {
+      replaceModules(pending.modules());
+    }
     updateJarProposals(pending.proposal());
     record(pending, SwapRecord.State.COMPLETED, "");
+  }
+
+  /** A module that replaces itself keeps its predecessor as the target of a rollback. */
+  private void replaceModules(List<ModuleSpec> modules) {
+    List<ModuleSpec> replacedModules = new ArrayList<>();
+    for (ModuleSpec module : modules) {
+      Installation current = getInstallation(module.kind());
+      if (module.equals(current.spec())) {
+        install(module, current.fallback());
+      } else {
+        install(module, current.spec());
+        replacedModules.add(current.spec());
+      }
+    }
+    if (!replacedModules.isEmpty()) {
+      rollbackModules = List.copyOf(replacedModules);
+    }
+  }
+
+  /** Installs an earlier module, and forgets the current one, so that no rollback returns to it. */
+  private void reinstall(ModuleSpec module) {
+    install(
+        module,
+        foundingModules.stream().filter(m -> m.kind() == module.kind()).findAny().orElseThrow());
+    rollbackModules = rollbackModules.stream().filter(m -> m.kind() != module.kind()).toList();
   }
 
   private void updateJarProposals(SwapProposal completed) {
@@ -159,10 +191,10 @@ final class DeploymentEditor {
     if (fault.installationId() < failed.installationId()) {
       return;
     }
-    ModuleSpec lastResort =
-        foundingModules.stream().filter(m -> m.kind() == fault.kind()).findAny().orElseThrow();
-    install(failed.fallback(), lastResort);
-    rollbackModules = rollbackModules.stream().filter(m -> m.kind() != fault.kind()).toList();
+    if (swap != null && swap.modules().contains(failed.spec())) {
+      abortSwap(new Command.AbortSwap(swap.getId(), "the group has rolled back " + failed.spec()));
+    }
+    reinstall(failed.fallback());
     record(
         new SwapRecord(
             "automatic-" + lastModuleId,
@@ -170,7 +202,9 @@ final class DeploymentEditor {
             List.of(failed.fallback()),
             SwapRecord.State.ROLLED_BACK,
             orderedIndex,
-            failed.spec() + " failed: " + fault.reason()));
+            failed.spec() + " failed: " + fault.reason()),
+        SwapRequest.Mode.ROLLBACK,
+        SwapProposal.UNSIGNED);
   }
 
   void recordOrderStall() {
@@ -210,17 +244,16 @@ final class DeploymentEditor {
   }
 
   private void record(PendingSwap subject, SwapRecord.State state, String reason) {
-    String requester = subject.proposal().requester();
+    SwapProposal proposal = subject.proposal();
     record(
-        new SwapRecord(subject.getId(), requester, subject.modules(), state, orderedIndex, reason));
+        new SwapRecord(
+            proposal.id(), proposal.requester(), subject.modules(), state, orderedIndex, reason),
+        proposal.mode(),
+        proposal.expiryMillis());
   }
 
-  private void record(SwapRecord record) {
-    List<SwapRecord> records = new ArrayList<>(history);
-    records.removeIf(earlier -> earlier.id().equals(record.id()));
-    records.add(record);
-    int forgottenCount = Math.max(records.size() - Deployment.MAX_HISTORY, 0);
-    history = List.copyOf(records.subList(forgottenCount, records.size()));
+  private void record(SwapRecord record, SwapRequest.Mode mode, long expiryMillis) {
+    history = history.addEntry(new SwapHistory.Entry(record, mode, expiryMillis));
     events.accept(record);
   }
 }

@@ -58,6 +58,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.StartSwap start -> editor.startSwap(start.proposal());
         case Command.ApproveSwap approval -> editor.approveSwap(approval, current.membership());
         case Command.AbortSwap abort -> editor.abortSwap(abort);
+        case Command.RestartModule request -> editor.restartModule(request);
         case Command.ReportFault fault -> editor.rollBack(fault);
       }
     }
@@ -67,6 +68,8 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     if (recovered || !membership.equals(current.membership())) {
       editor.restart(ModuleKind.RELIABLE_MULTICAST);
       editor.restart(ModuleKind.TOTAL_ORDER);
+    }
+    if (membership.epoch() != current.getEpoch()) {
       editor.restartTrial();
     }
     editor.advanceSwap(membership.voters());

@@ -19,7 +19,8 @@ import org.baton.spi.service.Randomness;
  *
  * <p>Running time follows the platform's clock, except when the protocol thread wakes much later
  * than it had planned. That excess was a pause of this member, and is left out, so that no module
- * mistakes its own pause for another member's silence.
+ * mistakes its own pause for another member's silence. Time in the handlers of swappable modules is
+ * no pause: leaving it out would let them postpone every timeout.
  */
 public final class ClockModule implements ProtocolModule, Clock {
   private static final long MAX_OVERSLEEP_NANOS = MILLISECONDS.toNanos(20);
@@ -74,10 +75,15 @@ public final class ClockModule implements ProtocolModule, Clock {
     alarms.add(alarm);
   }
 
-  /** Reads the platform's clock. Called between handlers. */
-  public void advance() {
+  /**
+   * Reads the platform's clock. Called between handlers.
+   *
+   * @param handlerNanos the time in swappable modules since the previous call
+   */
+  public void advance(long handlerNanos) {
     long nowNanos = platform.nanoTime();
-    runningNanos += Math.min(nowNanos - platformNanos, getSleepNanos() + MAX_OVERSLEEP_NANOS);
+    runningNanos +=
+        Math.min(nowNanos - platformNanos, getSleepNanos() + handlerNanos + MAX_OVERSLEEP_NANOS);
     platformNanos = nowNanos;
   }
 

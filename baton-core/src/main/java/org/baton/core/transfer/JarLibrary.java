@@ -3,6 +3,7 @@ package org.baton.core.transfer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,6 +62,12 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
   private final JarStore jars;
   private final Map<CodeKey, Code> codes = new LinkedHashMap<>();
   private final Map<String, List<ModuleSpec>> pinnedModules = new TreeMap<>();
+
+  /**
+   * The jars that the group accepted before this member joined, perhaps under another authority.
+   */
+  private final Set<String> inheritedJarHashes = new HashSet<>();
+
   private Set<ModuleSpec> retainedModules = new LinkedHashSet<>();
   private @Nullable Deployment deployment;
 
@@ -105,7 +112,9 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
     runInBackground(
         () -> platform.getModuleLoader().authorize(proposal.toRequest()),
         _ -> results.onAuthorized(proposal.id()),
-        failure -> results.onAuthorizationFailed(proposal.id(), describeFailure(failure)));
+        failure ->
+            results.onAuthorizationFailed(
+                proposal.id(), describeFailure(failure), failure instanceof ModuleLoader.Expired));
   }
 
   /** Tells whether the group retains the jar with this hash. */
@@ -173,11 +182,15 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
     code.loading = true;
     String hash = code.spec.artifactHash();
     List<SwapRequest> requests = deployment == null ? List.of() : deployment.listJarRequests(hash);
+    boolean needsSignature = jar != null && !inheritedJarHashes.contains(hash);
     runInBackground(
-        () ->
-            platform
-                .getModuleLoader()
-                .load(code.spec, jar == null ? null : readJar(hash, jar), requests),
+        () -> {
+          ModuleLoader loader = platform.getModuleLoader();
+          if (needsSignature) {
+            loader.verifyJar(hash, requests);
+          }
+          return loader.load(code.spec, jar == null ? null : readJar(hash, jar));
+        },
         factory -> finishLoading(code, factory),
         failure -> {
           failLoading(code, describeFailure(failure));
@@ -232,7 +245,11 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
     /** Every member holds every retained jar, so that a rollback survives any minority's crash. */
     @Override
     public void onState(GroupState state, Roster roster) {
+      if (deployment == null) {
+        inheritedJarHashes.addAll(state.deployment().getAcceptedJarHashes());
+      }
       deployment = state.deployment();
+      inheritedJarHashes.retainAll(deployment.getAcceptedJarHashes());
       retainedModules = deployment.getRetainedModules();
       jars.setGroup(roster, deployment.pendingSwap());
       dropUnusedCode();

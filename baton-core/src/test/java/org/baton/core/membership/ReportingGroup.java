@@ -61,6 +61,7 @@ final class ReportingGroup {
             false,
             List.of(),
             List.of(),
+            List.of(),
             Optional.empty(),
             new DiskStatus(0, List.of(), false));
   }

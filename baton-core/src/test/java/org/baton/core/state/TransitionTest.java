@@ -134,6 +134,44 @@ class TransitionTest {
     assertThat(getStates()).containsExactly(State.COMPLETED, State.ROLLED_BACK);
   }
 
+  @Test
+  void faultAfterARollbackDoesNotReinstallTheRolledBackModule() {
+    run("a", SwapRequest.Mode.SWAP, NEW_ORDER);
+    run("b", SwapRequest.Mode.SWAP, ModuleSpec.of(ModuleKind.TOTAL_ORDER, "newest"));
+    run("back", SwapRequest.Mode.ROLLBACK);
+
+    reportOrderFault();
+
+    assertThat(getOrder()).isEqualTo(OLD_ORDER);
+  }
+
+  @Test
+  void automaticRollbackAbortsASwapToTheFailedModule() {
+    run("a", SwapRequest.Mode.SWAP, NEW_ORDER);
+    start("b", SwapRequest.Mode.SWAP, NEW_ORDER);
+
+    reportOrderFault();
+
+    assertThat(getStates()).containsExactly(State.COMPLETED, State.ABORTED, State.ROLLED_BACK);
+  }
+
+  @Test
+  void roleChangeDoesNotRestartATrial() {
+    start("a", SwapRequest.Mode.SWAP, NEW_ORDER);
+    approve("a", false, 1, 2, 3, 4, 5);
+    PendingSwap before = state.deployment().pendingSwap().orElseThrow();
+
+    apply(new Command.ChangeRoles(state.getEpoch(), 1, List.of(3L), List.of()));
+
+    assertThat(state.membership().roles().demoted()).hasSize(1);
+    assertThat(state.deployment().pendingSwap()).contains(before);
+  }
+
+  private void reportOrderFault() {
+    Installation order = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER);
+    apply(new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.installationId(), "it threw"));
+  }
+
   private void run(String id, SwapRequest.Mode mode, ModuleSpec... modules) {
     start(id, mode, modules);
     approve(id, false, 1, 2, 3, 4, 5);
@@ -141,7 +179,10 @@ class TransitionTest {
   }
 
   private void start(String id, SwapRequest.Mode mode, ModuleSpec... modules) {
-    apply(new Command.StartSwap(new SwapProposal(id, mode, List.of(modules), "", "operator", 1)));
+    apply(
+        new Command.StartSwap(
+            new SwapProposal(
+                id, mode, List.of(modules), "", "operator", 1, SwapProposal.UNSIGNED)));
   }
 
   private void approve(String id, boolean trial, long... voterIds) {
@@ -167,6 +208,6 @@ class TransitionTest {
   }
 
   private List<State> getStates() {
-    return state.deployment().history().stream().map(SwapRecord::state).toList();
+    return state.deployment().history().listRecords().stream().map(SwapRecord::state).toList();
   }
 }

@@ -49,8 +49,7 @@ class JarLibraryTest {
     }
 
     @Override
-    public ModuleFactory load(ModuleSpec requested, Artifact artifact, List<SwapRequest> requests)
-        throws Refused {
+    public ModuleFactory load(ModuleSpec requested, Artifact artifact) throws Refused {
       loadCount++;
       if (refusing) {
         throw new Refused("wrong SPI version");
@@ -60,7 +59,14 @@ class JarLibraryTest {
     }
 
     @Override
-    public Optional<String> authorize(SwapRequest request) throws Refused {
+    public void verifyJar(String hash, List<SwapRequest> requests) throws Refused {
+      if (refusing) {
+        throw new Refused("unsigned jar");
+      }
+    }
+
+    @Override
+    public Optional<Grant> authorize(SwapRequest request) throws Refused {
       if (refusing) {
         throw new Refused("unsigned");
       }
@@ -83,7 +89,7 @@ class JarLibraryTest {
     }
 
     @Override
-    public void onAuthorizationFailed(String swapId, String reason) {
+    public void onAuthorizationFailed(String swapId, String reason, boolean expired) {
       results.add(reason);
     }
   }
@@ -123,7 +129,8 @@ class JarLibraryTest {
   }
 
   private SwapProposal createProposal() {
-    return new SwapProposal("id", SwapRequest.Mode.SWAP, List.of(spec), "", "operator", 1);
+    return new SwapProposal(
+        "id", SwapRequest.Mode.SWAP, List.of(spec), "", "operator", 1, SwapProposal.UNSIGNED);
   }
 
   private void notifyState(boolean swapPending, List<ModuleSpec> rollbackModules) {
@@ -138,7 +145,7 @@ class JarLibraryTest {
             List.of(),
             Optional.of(new PendingSwap(createProposal(), List.of(spec), List.of(), 0))
                 .filter(_ -> swapPending),
-            List.of(),
+            initial.history(),
             0,
             0);
     GroupState state = FakeNetwork.createState(voters, List.of(), deployment);
@@ -218,6 +225,16 @@ class JarLibraryTest {
 
     initiator.library.unpinJars("id");
     assertThat(loadOnLiveMembers(spec)).singleElement().asString().contains("no member can supply");
+  }
+
+  @Test
+  void jarOfAPendingSwapIsNotLoadedWithoutASignature() {
+    addMembers(1);
+    members.getFirst().refusing = true;
+    startSwap();
+
+    assertThat(loadOnLiveMembers(spec)).containsExactly("unsigned jar");
+    assertThat(members.getFirst().loadCount).isZero();
   }
 
   @Test

@@ -50,31 +50,32 @@ public final class JarModuleLoader implements ModuleLoader {
   }
 
   @Override
-  public ModuleFactory load(
-      ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests) throws Refused {
-    ModuleFactory factory = loadFactory(spec, artifact, requests);
+  public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
+    ModuleFactory factory = loadFactory(spec, artifact);
     DetachedInstance.linkConstructor(config, spec, factory);
     return factory;
   }
 
-  private ModuleFactory loadFactory(
-      ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests) throws Refused {
+  private ModuleFactory loadFactory(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
     if (!spec.hasArtifact()) {
       return Factories.loadFromClassPath().find(spec);
     }
     if (artifact == null || !artifact.getHash().equals(spec.artifactHash())) {
       throw new Refused("the jar with hash " + spec.artifactHash() + " is missing");
     }
-    if (credentials.isPresent()) {
-      RequestSignature.verifyJar(
-          artifact.getHash(), requests, credentials.get().get(), config.group());
-    }
     JarContents contents = JarContents.read(artifact.copyBytes());
     return Factories.loadFromJar(contents, artifact.getHash(), INITIALIZATION_TIMEOUT).find(spec);
   }
 
   @Override
-  public Optional<String> authorize(SwapRequest request) throws Refused {
+  public void verifyJar(String hash, List<SwapRequest> requests) throws Refused {
+    if (credentials.isPresent()) {
+      RequestSignature.verifyJar(hash, requests, credentials.get().get(), config.group());
+    }
+  }
+
+  @Override
+  public Optional<Grant> authorize(SwapRequest request) throws Refused {
     if (credentials.isEmpty()) {
       return Optional.empty();
     }

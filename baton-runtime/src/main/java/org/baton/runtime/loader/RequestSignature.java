@@ -8,10 +8,13 @@ import java.security.cert.CertPath;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader.Expired;
+import org.baton.core.platform.ModuleLoader.Grant;
 import org.baton.core.platform.ModuleLoader.Refused;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.security.LoadedCredentials;
@@ -19,6 +22,9 @@ import org.baton.transport.security.Role;
 
 /** Creates and verifies {@link SwapRequest#authorization()}. */
 final class RequestSignature {
+  /** Bounds how far a signer with a wrong clock can advance the expiries in the swap history. */
+  private static final Duration MAX_VALIDITY = Duration.ofDays(1);
+
   private RequestSignature() {}
 
   static String sign(SwapRequest request, LoadedCredentials operator, String group, Instant expiry)
@@ -33,12 +39,17 @@ final class RequestSignature {
     return new Authorization(expiry.toEpochMilli(), chain, signature.sign()).toText();
   }
 
-  /** Returns the name of the operator of {@code group} who signed {@code request}. */
-  static String verify(SwapRequest request, LoadedCredentials trust, String group) throws Refused {
-    return verify(request, trust, group, /* checksExpiry= */ true);
+  /** Checks that an operator of {@code group} signed {@code request}, and that it is valid now. */
+  static Grant verify(SwapRequest request, LoadedCredentials trust, String group) throws Refused {
+    try {
+      return verify(request, trust, group, /* checksExpiry= */ true);
+    } catch (Refused refusal) {
+      verify(request, trust, group, /* checksExpiry= */ false);
+      throw new Expired(refusal);
+    }
   }
 
-  private static String verify(
+  private static Grant verify(
       SwapRequest request, LoadedCredentials trust, String group, boolean checksExpiry)
       throws Refused {
     try {
@@ -60,7 +71,13 @@ final class RequestSignature {
       if (checksExpiry && now.isAfter(expiry)) {
         throw new Refused("the request expired at " + expiry + "; the member's time is " + now);
       }
-      return LoadedCredentials.getCommonName(chain.getFirst());
+      if (checksExpiry && expiry.isAfter(now.plus(MAX_VALIDITY))) {
+        throw new Refused(
+            "the request expires at %s, over a day after the member's time, %s"
+                .formatted(expiry, now));
+      }
+      return new Grant(
+          LoadedCredentials.getCommonName(chain.getFirst()), authorization.expiryMillis());
     } catch (GeneralSecurityException e) {
       throw new Refused("the request is not signed by an operator: " + e.getMessage(), e);
     } catch (IllegalArgumentException | MalformedMessageException e) {
@@ -70,8 +87,8 @@ final class RequestSignature {
 
   /**
    * Checks that an operator of {@code group} signed one of {@code requests}, and that it names the
-   * jar's {@code hash}. The request and its certificate may have expired, because joiners and
-   * rollbacks load a jar long after its swap. An expired key still cannot start a swap.
+   * jar's {@code hash}. The request and its certificate may have expired, because a member may load
+   * a jar long after its swap. An expired key still cannot start a swap.
    */
   static void verifyJar(
       String hash, List<SwapRequest> requests, LoadedCredentials trust, String group)

@@ -21,13 +21,18 @@ import org.baton.api.Credentials;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader.Expired;
+import org.baton.core.platform.ModuleLoader.Grant;
 import org.baton.core.platform.ModuleLoader.Refused;
+import org.baton.spi.ModuleFactory;
 import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.Role;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthorizationTest {
   private static final String GROUP = "orders";
@@ -69,9 +74,8 @@ class AuthorizationTest {
   void acceptsWhatAnOperatorSigned() throws Refused {
     SwapRequest signed = signAs(operator);
 
-    assertThat(loader.authorize(signed.withArtifacts())).contains("release");
-    assertThat(loader.load(selectSample(jar), jar, List.of(signed)).describe().name())
-        .isEqualTo("sample");
+    assertThat(loader.authorize(signed.withArtifacts()).map(Grant::operator)).contains("release");
+    assertThat(verifyAndLoad(jar, List.of(signed)).describe().name()).isEqualTo("sample");
     assertThat(System.getProperty(EXECUTED_PROPERTY)).isEqualTo("true");
   }
 
@@ -109,6 +113,27 @@ class AuthorizationTest {
   void refusesAnExpiredRequest() {
     Instant expiry = Instant.now().minusSeconds(1);
     assertRequestRefused(SwapSigner.sign(operator, GROUP, createRequest(), expiry), "expired at");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, expired at", "25, over a day after"})
+  void onlyAValidSignatureIsRefusedForTheTimeAlone(long hoursToExpiry, String expectedCause) {
+    Instant expiry = Instant.now().plus(Duration.ofHours(hoursToExpiry));
+    SwapRequest signed = SwapSigner.sign(operator, GROUP, createRequest(), expiry);
+
+    assertThatThrownBy(() -> loader.authorize(signed))
+        .isInstanceOf(Expired.class)
+        .hasMessageContaining(expectedCause);
+    assertThatThrownBy(() -> loader.authorize(signed.withId("other")))
+        .isExactlyInstanceOf(Refused.class);
+  }
+
+  @Test
+  void grantHasTheSignedExpiry() throws Refused {
+    Instant expiry = Instant.now().plusSeconds(600);
+
+    assertThat(loader.authorize(SwapSigner.sign(operator, GROUP, createRequest(), expiry)))
+        .contains(new Grant("release", expiry.toEpochMilli()));
   }
 
   @Test
@@ -168,7 +193,7 @@ class AuthorizationTest {
           new SwapRequest(
               signed.id(), signed.mode(), List.of(spec), List.of(), signed.authorization());
 
-      assertThatThrownBy(() -> loader.load(selectSample(jar), altered, List.of(signed)))
+      assertThatThrownBy(() -> loader.load(selectSample(jar), altered))
           .hasMessageContaining("is missing");
       assertJarRefused(altered, List.of(signed), "no request names its hash");
       assertJarRefused(altered, List.of(redirected), "altered after signing");
@@ -179,7 +204,7 @@ class AuthorizationTest {
   void oneValidSignatureSufficesForAJar() throws Refused {
     List<SwapRequest> requests = List.of(signAs(foreignOperator), signAs(operator));
 
-    assertThat(loader.load(selectSample(jar), jar, requests).describe().name()).isEqualTo("sample");
+    assertThat(verifyAndLoad(jar, requests).describe().name()).isEqualTo("sample");
   }
 
   @Test
@@ -189,8 +214,7 @@ class AuthorizationTest {
     SwapRequest signed = signAs(expired);
 
     assertRequestRefused(signed, "is valid only from");
-    assertThat(loader.load(selectSample(jar), jar, List.of(signed)).describe().name())
-        .isEqualTo("sample");
+    assertThat(verifyAndLoad(jar, List.of(signed)).describe().name()).isEqualTo("sample");
   }
 
   @Test
@@ -205,7 +229,13 @@ class AuthorizationTest {
         authorities,
         Files.readString(authorities) + Files.readString(foreignOperator.authorities()));
 
-    assertThat(rotating.authorize(signed)).contains("operator");
+    assertThat(rotating.authorize(signed).map(Grant::operator)).contains("operator");
+  }
+
+  private ModuleFactory verifyAndLoad(Artifact artifact, List<SwapRequest> requests)
+      throws Refused {
+    loader.verifyJar(artifact.getHash(), requests);
+    return loader.load(selectSample(artifact), artifact);
   }
 
   private void assertSignerRefused(Credentials signer, String expectedCause) {
@@ -222,7 +252,7 @@ class AuthorizationTest {
 
   private void assertJarRefused(
       Artifact refusedJar, List<SwapRequest> requests, String expectedCause) {
-    assertThatThrownBy(() -> loader.load(selectSample(refusedJar), refusedJar, requests))
+    assertThatThrownBy(() -> verifyAndLoad(refusedJar, requests))
         .isInstanceOf(Refused.class)
         .hasMessageContaining(expectedCause);
     assertThat(System.getProperty(EXECUTED_PROPERTY)).isNull();

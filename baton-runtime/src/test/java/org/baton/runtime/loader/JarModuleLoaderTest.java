@@ -61,8 +61,7 @@ class JarModuleLoaderTest {
         .extracting(ModuleDescription::name)
         .contains("sequencer");
     for (ModuleDescription module : JarModuleLoader.listModules()) {
-      ModuleFactory factory =
-          loader.load(ModuleSpec.of(module.kind(), module.name()), null, List.of());
+      ModuleFactory factory = loader.load(ModuleSpec.of(module.kind(), module.name()), null);
       assertThat(factory.describe()).isEqualTo(module);
     }
   }
@@ -147,23 +146,18 @@ class JarModuleLoaderTest {
   @Test
   void refusesAnUnknownNameOrAWrongKindWithTheNamesThatExist() {
     assertThatThrownBy(
-            () ->
-                loader.load(
-                    validJar.selectModule(ModuleKind.TOTAL_ORDER, "other"), validJar, List.of()))
+            () -> loader.load(validJar.selectModule(ModuleKind.TOTAL_ORDER, "other"), validJar))
         .hasMessage(
             "the jar has no TOTAL_ORDER module named 'other'; it has [sample (TOTAL_ORDER)]");
     assertThatThrownBy(
-            () ->
-                loader.load(
-                    ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "sequencer"), null, List.of()))
+            () -> loader.load(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "sequencer"), null))
         .isInstanceOf(Refused.class)
         .hasMessageContainingAll("no FAILURE_DETECTOR module", "sequencer (TOTAL_ORDER)");
   }
 
   @Test
   void refusesAJarWithAnotherHash() {
-    assertThatThrownBy(
-            () -> loader.load(selectSample(validJar), new Artifact(new byte[1]), List.of()))
+    assertThatThrownBy(() -> loader.load(selectSample(validJar), new Artifact(new byte[1])))
         .hasMessage("the jar with hash " + validJar.getHash() + " is missing");
   }
 
@@ -248,7 +242,7 @@ class JarModuleLoaderTest {
   }
 
   private ModuleFactory load(Artifact jar) throws Refused {
-    return loader.load(selectSample(jar), jar, List.of());
+    return loader.load(selectSample(jar), jar);
   }
 
   private void assertRefused(Artifact jar, String... expectedParts) {

@@ -54,8 +54,7 @@ public final class ModuleCatalog implements ModuleLoader {
   }
 
   @Override
-  public ModuleFactory load(
-      ModuleSpec spec, @Nullable Artifact artifact, List<SwapRequest> requests) throws Refused {
+  public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
     String hash = artifact == null ? CLASS_PATH : artifact.getHash();
     if (!hash.equals(spec.artifactHash())) {
       throw new IllegalStateException(spec + " was loaded from the jar '" + hash + "'");
@@ -70,7 +69,10 @@ public final class ModuleCatalog implements ModuleLoader {
   }
 
   @Override
-  public Optional<String> authorize(SwapRequest request) {
+  public void verifyJar(String hash, List<SwapRequest> requests) {}
+
+  @Override
+  public Optional<Grant> authorize(SwapRequest request) {
     return Optional.empty();
   }
 }

@@ -23,12 +23,14 @@ import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Platform;
 import org.baton.core.platform.SharedMemory;
 import org.baton.core.stack.AbandonedThreadError;
+import org.baton.core.stack.HandlerTimeBudget;
 import org.jspecify.annotations.Nullable;
 
 /** The platform of one incarnation of a member. It can be paused, starved of CPU and crashed. */
 public final class SimulatedProcess implements Platform, Network {
   /** How long a handler that never returns stalls its member before the thread is replaced. */
-  private static final long WATCHDOG_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long WATCHDOG_TIMEOUT_NANOS =
+      HandlerTimeBudget.MAX_HANDLER_NANOS + MILLISECONDS.toNanos(100);
 
   private static final long MAX_INBOX_BYTES = 16 << 20;
   private static final long NEVER = Long.MAX_VALUE;

@@ -1,0 +1,76 @@
+package org.baton.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRecord.State;
+import org.baton.api.SwapRequest;
+import org.baton.spi.codec.Codec;
+import org.junit.jupiter.api.Test;
+
+class SwapHistoryTest {
+  private final List<SwapProposal> proposals = new ArrayList<>();
+  private ModuleSpec module = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "order");
+  private SwapHistory history = SwapHistory.EMPTY;
+
+  @Test
+  void noSignedRequestStartsTwiceInAnyOrderOfExpiries() {
+    Random random = new Random(1);
+    for (int i = 0; i < 2000; i++) {
+      addRequest(random.nextBoolean() ? State.COMPLETED : State.ABORTED, 1 + random.nextInt(500));
+    }
+
+    assertThat(history.entries()).hasSize(SwapHistory.MAX_CHANGES + SwapHistory.MAX_OTHER_ENTRIES);
+    assertThat(proposals).allMatch(proposal -> history.findRecord(proposal, 0).isPresent());
+  }
+
+  @Test
+  void signerWhoseClockIsAheadDoesNotBlockOthers() {
+    addRequest(State.ABORTED, 1_000_000);
+    for (int expiryMillis = 1; expiryMillis < 1000; expiryMillis++) {
+      addRequest(State.ABORTED, expiryMillis);
+    }
+
+    assertThat(history.findRecord(createProposal(1000), 0)).isEmpty();
+  }
+
+  @Test
+  void pendingRequestIsNeverForgotten() {
+    addRequest(State.PREPARING, 1);
+    for (int i = 0; i < 2 * SwapHistory.MAX_OTHER_ENTRIES; i++) {
+      addRequest(State.REJECTED, 2);
+    }
+
+    assertThat(history.listRecords().getFirst().state()).isEqualTo(State.PREPARING);
+  }
+
+  @Test
+  void largeRequestsShortenTheHistory() {
+    int parameterBytes = 12_000;
+    module = module.withParameters(Map.of("name", "x".repeat(parameterBytes)));
+    for (int i = 0; i < 200; i++) {
+      addRequest(State.COMPLETED, 1);
+    }
+
+    assertThat(Codec.of(SwapHistory.class).encode(history).length)
+        .isLessThan(SwapHistory.MAX_CATEGORY_BYTES + 2 * parameterBytes);
+  }
+
+  private SwapProposal createProposal(long expiryMillis) {
+    String id = "swap-" + proposals.size();
+    return new SwapProposal(id, SwapRequest.Mode.SWAP, List.of(module), "", "", 1, expiryMillis);
+  }
+
+  private void addRequest(State state, long expiryMillis) {
+    SwapProposal proposal = createProposal(expiryMillis);
+    proposals.add(proposal);
+    SwapRecord swap = new SwapRecord(proposal.id(), "", proposal.modules(), state, 0, "");
+    history = history.addEntry(new SwapHistory.Entry(swap, proposal.mode(), expiryMillis));
+  }
+}

@@ -1,0 +1,116 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRecord.State;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.Cluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What repeated requests, reused ids and rollbacks do. */
+final class SwapRequestTest {
+  private static final ModuleSpec FIRST = ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "grid");
+  private static final ModuleSpec SECOND = ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "direct");
+  private static final ModuleSpec MISSING = ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "missing");
+  private static final SwapRequest REQUEST = SwapRequest.of(FIRST).withId("CHG-1");
+
+  @Test
+  void idOfAnotherRequestIsRejected() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          SwapRecord completed = submit(cluster, REQUEST);
+          for (SwapRequest other :
+              List.of(SwapRequest.rollback(), SwapRequest.of(SECOND), REQUEST.asDryRun())) {
+            SwapRecord outcome = submit(cluster, other.withId(REQUEST.id()));
+            assertThat(outcome.state()).isEqualTo(State.REJECTED);
+            assertThat(outcome.reason()).contains("CHG-1", "another request");
+          }
+
+          assertThat(submit(cluster, REQUEST)).isEqualTo(completed);
+          assertThat(Scripts.getLeader(cluster).getStatus().swaps()).containsExactly(completed);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneOfTwoConcurrentRequestsWithOneIdIsRejected(int secondMemberIndex) {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          SwapRequest other = SwapRequest.of(SECOND).withId(REQUEST.id());
+          CompletableFuture<SwapRecord> first = cluster.getMembers().getFirst().swap(REQUEST);
+          CompletableFuture<SwapRecord> second =
+              cluster.getMembers().get(secondMemberIndex).swap(other);
+
+          assertThat(Stream.of(first, second).map(future -> cluster.await(future).state()))
+              .containsExactlyInAnyOrder(State.COMPLETED, State.REJECTED);
+        });
+  }
+
+  @Test
+  void failedRequestsDisplaceNoCompletedSwap() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          SwapRecord completed = submit(cluster, REQUEST);
+          SwapRecord rollback = rollBack(cluster);
+          for (int i = 0; i < 130; i++) {
+            submit(cluster, cluster.createSwap(SwapRequest.Mode.DRY_RUN, List.of(MISSING)));
+          }
+
+          assertThat(submit(cluster, REQUEST)).isEqualTo(completed);
+          assertThat(getModules(cluster)).doesNotContain(FIRST);
+          assertThat(Scripts.getLeader(cluster).getStatus().swaps())
+              .startsWith(completed, rollback)
+              .hasSize(2 + 128);
+        });
+  }
+
+  @Test
+  void rollbackSkipsASwapThatChangedNothing() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          Stream.of(FIRST, SECOND, SECOND).forEach(module -> Scripts.swap(cluster, module));
+
+          assertThat(rollBack(cluster).modules()).containsExactly(FIRST);
+          assertThat(getModules(cluster)).contains(FIRST);
+        });
+  }
+
+  @Test
+  void secondRollbackIsRejected() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          Stream.of(FIRST, SECOND).forEach(module -> Scripts.swap(cluster, module));
+
+          assertThat(rollBack(cluster).state()).isEqualTo(State.COMPLETED);
+          assertThat(rollBack(cluster).state()).isEqualTo(State.REJECTED);
+          assertThat(getModules(cluster)).contains(FIRST);
+        });
+  }
+
+  private static SwapRecord rollBack(Cluster cluster) {
+    return submit(cluster, cluster.createSwap(SwapRequest.Mode.ROLLBACK, List.of()));
+  }
+
+  private static SwapRecord submit(Cluster cluster, SwapRequest request) {
+    return cluster.await(cluster.getMembers().getLast().swap(request));
+  }
+
+  private static List<ModuleSpec> getModules(Cluster cluster) {
+    cluster.runFor(Duration.ofSeconds(1));
+    return Scripts.getLeader(cluster).getStatus().modules();
+  }
+}

@@ -1,0 +1,142 @@
+package org.baton.simulator.kit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.simulator.Scripts;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults count against an installation, and only those of several hosts roll it back. */
+final class FaultAccountingTest {
+  private static final Duration ONSET = Duration.ofSeconds(6);
+  private static final Duration ROLLBACK_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Set<Peer> runningMembers = new HashSet<>();
+  private Predicate<Peer> isFaulty = _ -> false;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"heartbeat", "host-shared", "sequencer", "rotating-sequencer"})
+  void faultOnOneHostMovesItsRolesAndRollsNothingBack(String name) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(3),
+        cluster -> {
+          cluster.forbidEvictions();
+          installThrowingModule(cluster, name);
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          isFaulty = member -> member.host().equals(leader.getSelf().host());
+          cluster.runFor(Duration.ofSeconds(20));
+
+          assertThat(cluster.listSwapOutcomes()).hasSize(1);
+          assertThat(leader.getStatus().roles().demoted()).hasSize(2).allMatch(isFaulty);
+          assertThat(leader.getStatus().counters()).containsEntry("module_faults", 3L);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"heartbeat", "striped-tree", "sequencer"})
+  void memberRestartsAModuleAfterATransientFault(String name) {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          installThrowingModule(cluster, name);
+          SimulatedMember faulty = Scripts.listOrdinary(cluster).getFirst();
+          isFaulty = faulty.getSelf()::equals;
+          cluster.runFor(Duration.ofSeconds(3));
+          isFaulty = _ -> false;
+          runningMembers.clear();
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(cluster.listSwapOutcomes()).hasSize(1);
+          assertThat(runningMembers).hasSize(4);
+          assertThat(faulty.getStatus().roles().demoted()).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 9", "9, 3", "9, 1", "2, 2", "1, 1"})
+  void faultThatFollowsTheLeaderIsRolledBack(int memberCount, int hostCount) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(memberCount).withHostCount(hostCount),
+        cluster -> {
+          List<ModuleSpec> founding = getModules(cluster);
+          installThrowingModule(cluster, "sequencer");
+          isFaulty = member -> member.equals(Scripts.getLeader(cluster).getSelf());
+
+          Scripts.awaitCondition(
+              cluster, () -> getModules(cluster).equals(founding), ROLLBACK_TIMEOUT);
+          assertThat(cluster.sumCounter("module_faults")).isEqualTo(Math.min(memberCount, 2));
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ORDERS_NOTHING", "DROPS_BLOCKS", "THROWS"})
+  void moduleThatWasInstalledTwiceIsRolledBack(FaultyModule faulty) {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          List<ModuleSpec> founding = getModules(cluster);
+          installUntilOnset(cluster, faulty, 2);
+          Scripts.awaitCondition(
+              cluster, () -> getModules(cluster).equals(founding), ROLLBACK_TIMEOUT);
+        });
+  }
+
+  @Test
+  void frequentNewInstancesDoNotHideAFault() {
+    Scripts.assertPasses(
+        6,
+        cluster -> {
+          List<ModuleSpec> founding = getModules(cluster);
+          installUntilOnset(cluster, FaultyModule.DROPS_BLOCKS, 1);
+          for (int joinCount = 0; joinCount < 10; joinCount++) {
+            cluster.getFaults().join();
+            cluster.runFor(Duration.ofSeconds(1));
+          }
+          assertThat(getModules(cluster)).isEqualTo(founding);
+        });
+  }
+
+  private static void installUntilOnset(Cluster cluster, FaultyModule faulty, int swapCount) {
+    Artifact jar = cluster.getCatalog().createJar(List.of(faulty));
+    ModuleSpec module =
+        jar.selectModule(faulty.describe().kind(), faulty.name())
+            .withParameters(Map.of(FaultyModule.ONSET_PARAMETER, Long.toString(ONSET.toMillis())));
+    for (int swapIndex = 0; swapIndex < swapCount; swapIndex++) {
+      Scripts.swap(cluster, module, jar);
+    }
+    cluster.runFor(ONSET.minusNanos(cluster.getWorld().getNanos()));
+    assertThat(getModules(cluster)).contains(module);
+  }
+
+  private void installThrowingModule(Cluster cluster, String name) {
+    InstrumentedModule.install(cluster, List.of(new InstrumentedModule(name, this::throwIfFaulty)));
+  }
+
+  private void throwIfFaulty(Peer self) {
+    if (isFaulty.test(self)) {
+      throw new IllegalStateException("planted exception");
+    }
+    runningMembers.add(self);
+  }
+
+  private static List<ModuleSpec> getModules(Cluster cluster) {
+    return Scripts.getLeader(cluster).getStatus().modules();
+  }
+}
