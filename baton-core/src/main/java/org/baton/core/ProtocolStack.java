@@ -25,9 +25,7 @@ import org.baton.core.replacement.SwappableServices;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.ModuleBindings;
-import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.ServiceStack;
-import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.SwapProposal;
@@ -47,13 +45,9 @@ public final class ProtocolStack implements Network.Receiver {
   private final OutboxModule outbox;
   private final MembershipModule membership;
   private final ReplacementModule replacement;
-  private long lastModuleId;
   private boolean closed;
 
-  /**
-   * Installs the fixed modules, except those that the caller adds with {@link #install}. Their
-   * order gives them their ids, which are part of the wire format.
-   */
+  /** Installs the fixed modules, except those that the caller adds with {@link #install}. */
   public ProtocolStack(LocalMember local, ApplicationPort application) {
     this.local = local;
     services = new ServiceStack(local.platform()::nanoTime);
@@ -62,25 +56,27 @@ public final class ProtocolStack implements Network.Receiver {
     }
     clock =
         install(
-            "clock",
+            FixedModule.CLOCK,
             context -> new ClockModule(context, local.platform(), local.config().batchInterval()));
     transport =
         install(
-            "transport",
+            FixedModule.TRANSPORT,
             context -> {
               context.subscribe(Group.SERVICE, new StandbyLinks(local.platform().getNetwork()));
               return new TransportModule(context, local);
             });
-    store = install("block-store", context -> new BlockStoreModule(context, local, true));
-    install("log", context -> new ReplicatedLog(context, local, true));
-    delivery = install("delivery", context -> new DeliveryModule(context, local, application));
-    outbox = install("outbox", context -> new OutboxModule(context, local, application));
+    store = install(FixedModule.BLOCK_STORE, context -> new BlockStoreModule(context, local, true));
+    install(FixedModule.LOG, context -> new ReplicatedLog(context, local, true));
+    delivery =
+        install(FixedModule.DELIVERY, context -> new DeliveryModule(context, local, application));
+    outbox = install(FixedModule.OUTBOX, context -> new OutboxModule(context, local, application));
     MembershipModule members =
-        install("membership", context -> new MembershipModule(context, local, application));
+        install(
+            FixedModule.MEMBERSHIP, context -> new MembershipModule(context, local, application));
     membership = members;
     replacement =
         install(
-            "replacement",
+            FixedModule.REPLACEMENT,
             context ->
                 new ReplacementModule(context, local, services, application, members::terminate));
   }
@@ -90,11 +86,8 @@ public final class ProtocolStack implements Network.Receiver {
    * LocalDisk}.
    */
   public <M extends ProtocolModule> M install(
-      String name, Function<FixedModuleContext, M> constructor) {
-    if (lastModuleId == Deployment.LAST_FIXED_MODULE_ID) {
-      throw new IllegalStateException("no fixed module id is left for " + name);
-    }
-    return services.install(new ModuleIdentity(++lastModuleId, name), constructor);
+      FixedModule module, Function<FixedModuleContext, M> constructor) {
+    return services.install(module.getIdentity(), constructor);
   }
 
   /** Starts the installed modules. One of them must found or join a group. */

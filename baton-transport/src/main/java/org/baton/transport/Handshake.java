@@ -21,7 +21,7 @@ import org.baton.transport.security.Role;
  * <pre>
  * hello: magic(4) version(2) purpose(1) expected-id(8) group peer
  * reply: magic(4) status(1), then a peer if accepted, and otherwise a reason
- * peer:  id(8) name host address
+ * peer:  id(8) name host address shared-memory-id(8)
  * </pre>
  *
  * A hello's first two fields and the layout of a refusal are the same in every version.

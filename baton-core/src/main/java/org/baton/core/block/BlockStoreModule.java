@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.system.BulkChannel;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ContractViolation;
@@ -73,10 +74,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.clock = context.require(Clock.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.events = context.getNotifier(Lanes.SERVICE);
-    this.channel = new BulkChannel<>(context, BlockFrame.class, this::onFrame);
+    this.channel = new BulkChannel<>(context, ChannelIds.BLOCKS, BlockFrame.class, this::onFrame);
     this.writer = new LaneWriter(context, local, this::onWritten);
     var announcements =
-        new Channel<>(context, Cut.class, (source, cut) -> demand(cut, source.id()));
+        new Channel<>(
+            context,
+            ChannelIds.BLOCK_ANNOUNCEMENTS,
+            Cut.class,
+            (source, cut) -> demand(cut, source.id()));
     this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
     this.shared =
         new SharedBlocks(context, local, channel.getModuleId(), this::onFound, announcements);

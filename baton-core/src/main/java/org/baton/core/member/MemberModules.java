@@ -1,6 +1,7 @@
 package org.baton.core.member;
 
 import java.util.concurrent.Executor;
+import org.baton.core.FixedModule;
 import org.baton.core.ProtocolStack;
 import org.baton.core.archive.ArchiveModule;
 import org.baton.core.delivery.ApplicationPort;
@@ -22,24 +23,25 @@ record MemberModules(
     RestartModule restart,
     DiagnosticsModule diagnostics) {
 
-  /** The order of installation gives the modules their ids, which are part of the wire format. */
   static MemberModules install(
       LocalMember local, ApplicationPort port, DeliveryQueue deliveryQueue, Lifecycle lifecycle) {
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
     ProtocolStack stack = new ProtocolStack(local, port);
-    StatusPublisher statusPublisher = stack.install("status-publisher", StatusPublisher::new);
+    StatusPublisher statusPublisher =
+        stack.install(FixedModule.STATUS_PUBLISHER, StatusPublisher::new);
     StateTransfer stateTransfer =
         stack.install(
-            "state-transfer",
+            FixedModule.STATE_TRANSFER,
             context ->
                 new StateTransfer(
                     context, local, protocolExecutor, deliveryQueue, lifecycle::failWith));
     JarLibrary library =
-        stack.install("jar-library", context -> new JarLibrary(context, local, protocolExecutor));
+        stack.install(
+            FixedModule.JAR_LIBRARY, context -> new JarLibrary(context, local, protocolExecutor));
     MembershipModule membership = stack.getMembership();
     ArchiveModule archive =
         stack.install(
-            "archive",
+            FixedModule.ARCHIVE,
             context ->
                 new ArchiveModule(
                     context,
@@ -51,7 +53,7 @@ record MemberModules(
                     membership::terminate));
     RestartModule restart =
         stack.install(
-            "restart",
+            FixedModule.RESTART,
             context ->
                 new RestartModule(
                     context,
@@ -62,7 +64,7 @@ record MemberModules(
                     archive));
     DiagnosticsModule diagnostics =
         stack.install(
-            "diagnostics",
+            FixedModule.DIAGNOSTICS,
             context ->
                 new DiagnosticsModule(
                     context, local, membership.getInspector(), stack::describeModules));

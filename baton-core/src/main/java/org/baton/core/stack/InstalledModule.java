@@ -2,6 +2,7 @@ package org.baton.core.stack;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ final class InstalledModule implements FixedModuleContext {
   private final List<Declaration> providers = new ArrayList<>();
   private final List<Declaration> subscriptions = new ArrayList<>();
   private final List<Declaration> listeners = new ArrayList<>();
+  private final IntObjectHashMap<Declaration> listenersById = new IntObjectHashMap<>();
   private @Nullable ProtocolModule instance;
   private HandlerGuard.@Nullable Execution execution;
   private Phase phase = Phase.DECLARING;
@@ -67,6 +69,18 @@ final class InstalledModule implements FixedModuleContext {
   public <R> Listener<R> listen(Service<?, R, ?> service, R handler) {
     listeners.add(new Declaration(declare(service), createHandler(service.replies(), handler)));
     return new Listener<>(identity.id(), listeners.size() - 1);
+  }
+
+  @Override
+  public <R> Listener<R> listen(Service<?, R, ?> service, int id, R handler) {
+    if (id < 1 || id > Short.MAX_VALUE || listenersById.containsKey(id)) {
+      throw new ContractViolation(
+          "%s uses the listener id %d, which must be unique and from 1 to %d"
+              .formatted(this, id, Short.MAX_VALUE));
+    }
+    listenersById.put(
+        id, new Declaration(declare(service), createHandler(service.replies(), handler)));
+    return new Listener<>(identity.id(), -id);
   }
 
   @Override
@@ -190,17 +204,21 @@ final class InstalledModule implements FixedModuleContext {
   }
 
   boolean owns(Listener<?> listener) {
-    return listener.moduleId() == getId()
-        && listener.index() >= 0
-        && listener.index() < listeners.size();
+    return listener.moduleId() == getId() && findDeclaration(listener.index()) != null;
   }
 
   @Nullable Handler findListener(int index, Class<?> replyType) {
-    if (index < 0 || index >= listeners.size()) {
-      return null;
+    Declaration listener = findDeclaration(index);
+    return listener != null && listener.route().getService().replies() == replyType
+        ? listener.handler()
+        : null;
+  }
+
+  private @Nullable Declaration findDeclaration(int listenerIndex) {
+    if (listenerIndex < 0) {
+      return listenersById.get(-listenerIndex);
     }
-    Declaration listener = listeners.get(index);
-    return listener.route().getService().replies() == replyType ? listener.handler() : null;
+    return listenerIndex < listeners.size() ? listeners.get(listenerIndex) : null;
   }
 
   void reportFault(Throwable cause) {

@@ -25,10 +25,6 @@ public final class BulkChannel<H> {
   private final Codec<H> codec;
   private final Listener<BulkTransport.Receiver> listener;
 
-  public BulkChannel(ModuleContext context, Class<H> headerType, Handler<H> handler) {
-    this(context, ChannelIds.BLOCKS, headerType, handler);
-  }
-
   /** {@code id} is one of {@link ChannelIds}. */
   public BulkChannel(ModuleContext context, int id, Class<H> headerType, Handler<H> handler) {
     Codec<H> headerCodec = Codec.of(headerType);

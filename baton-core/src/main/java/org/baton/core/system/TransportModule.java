@@ -23,7 +23,7 @@ import org.baton.spi.service.Transport;
  * <pre>
  * size   field
  *    8   the listener's module id
- *    2   the listener's index
+ *    2   the listener's index: the negated id of a channel that has one
  *    4   for a bulk frame, the length of its header; otherwise -1
  *  ...   the message, or the header and then the body
  * </pre>

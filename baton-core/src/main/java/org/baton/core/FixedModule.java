@@ -1,0 +1,34 @@
+package org.baton.core;
+
+import java.util.Locale;
+import java.util.Objects;
+import org.baton.core.stack.ModuleIdentity;
+import org.baton.core.state.Deployment;
+
+/** The fixed modules. Their ids are on the wire, so never change or reuse one. */
+public enum FixedModule {
+  CLOCK(1),
+  TRANSPORT(2),
+  BLOCK_STORE(3),
+  LOG(4),
+  DELIVERY(5),
+  OUTBOX(6),
+  MEMBERSHIP(7),
+  REPLACEMENT(8),
+  STATUS_PUBLISHER(9),
+  STATE_TRANSFER(10),
+  JAR_LIBRARY(11),
+  ARCHIVE(12),
+  RESTART(13),
+  DIAGNOSTICS(14);
+
+  private final long id;
+
+  FixedModule(long id) {
+    this.id = Objects.checkIndex(id, Deployment.LAST_FIXED_MODULE_ID + 1);
+  }
+
+  public ModuleIdentity getIdentity() {
+    return new ModuleIdentity(id, name().toLowerCase(Locale.ROOT).replace('_', '-'));
+  }
+}
