@@ -236,7 +236,7 @@ public final class Cluster {
   }
 
   /** Founds the group, and starts the other members within 100 ms. */
-  void startInitialMembers() {
+  public void startInitialMembers() {
     startMember(0);
     for (int index = 1; index < settings.memberCount(); index++) {
       runFor(Duration.ofNanos(random.nextLong(MILLISECONDS.toNanos(100) / settings.memberCount())));
@@ -273,7 +273,8 @@ public final class Cluster {
     long id = random.getGenerator().nextLong() | 1;
 
     // One member in seven shares no memory with its host, like one in a container of its own.
-    long sharedMemoryId = nodeIndex % 7 == 6 ? 0 : config.host().hashCode();
+    // With costs, its additional copy of the traffic would overload a healthy host.
+    long sharedMemoryId = nodeIndex % 7 == 6 && !world.hasCosts() ? 0 : config.host().hashCode();
     Peer self =
         new Peer(id, config.name(), config.host(), config.advertisedAddress(), sharedMemoryId);
     SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config, founder);

@@ -3,6 +3,7 @@ package org.baton.simulator.disk;
 import static java.util.Objects.requireNonNull;
 
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -34,6 +35,7 @@ public final class SimulatedDisk implements Disk {
   private Runnable interruptListener = () -> {};
   private int powerLossCount;
   private int openFileCount;
+  private long writtenBytes;
 
   private static final class Content {
     byte[] bytes = new byte[0];
@@ -157,6 +159,10 @@ public final class SimulatedDisk implements Disk {
     return files.values().stream().mapToLong(content -> content.size).sum();
   }
 
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
   public int getOpenFileCount() {
     return openFileCount;
   }
@@ -275,6 +281,7 @@ public final class SimulatedDisk implements Disk {
         }
         source.get(content.bytes, content.size, length);
         content.size += length;
+        writtenBytes += length;
         if (source.hasRemaining()) {
           throw new IOException("No space left on device");
         }

@@ -34,6 +34,11 @@ public final class SerialExecutor implements Executor {
     busyUntilNanos = Math.max(busyUntilNanos, events.getNanos()) + nanos;
   }
 
+  /** Starts no further task before {@code timeNanos}. */
+  void occupyUntil(long timeNanos) {
+    busyUntilNanos = Math.max(busyUntilNanos, timeNanos);
+  }
+
   /** Cancels the time that was charged and has not elapsed yet. */
   public void cancelConsumedTime() {
     busyUntilNanos = 0;

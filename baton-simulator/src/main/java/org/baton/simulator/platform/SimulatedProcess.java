@@ -54,6 +54,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final SerialExecutor backgroundThread;
   private @Nullable SharedMemory sharedMemory;
   private @Nullable StackMember member;
+  private ProcessCosts costs = ProcessCosts.NONE;
   private long inboxBytes;
   private long wakeupNanos = NEVER;
   private long alarmNanos = NEVER;
@@ -90,6 +91,7 @@ public final class SimulatedProcess implements Platform, Network {
   /** Starts to listen, and to drive the member that was created on this platform. */
   public void start(StackMember startedMember) {
     member = startedMember;
+    costs = world.createCosts(this);
     world.getNetwork().attach(this);
   }
 
@@ -125,11 +127,25 @@ public final class SimulatedProcess implements Platform, Network {
   /** Makes the calling handler take {@code nanos}, unless the watchdog abandons it first. */
   public void occupyProtocolThread(long nanos) {
     if (nanos < WATCHDOG_TIMEOUT_NANOS) {
-      handlerEndNanos = getThreadNanos() + nanos;
-      busyUntilNanos = handlerEndNanos;
+      advanceThreadTo(getThreadNanos() + nanos);
     } else {
       requireNonNull(requireNonNull(member).getGuard().getCurrentExecution()).tryAbandon();
     }
+  }
+
+  /** Charges the cost of one message to the delivery thread. */
+  public void chargeDelivery() {
+    deliveryThread.occupyUntil(costs.chargeDelivery(events.getNanos()));
+  }
+
+  /** Returns the bytes that were ever appended to the files of its disk. */
+  public long countWrittenBytes() {
+    return disk == null ? 0 : disk.getFiles().getWrittenBytes();
+  }
+
+  private void advanceThreadTo(long timeNanos) {
+    handlerEndNanos = timeNanos;
+    busyUntilNanos = Math.max(busyUntilNanos, timeNanos);
   }
 
   private long getThreadNanos() {
@@ -146,6 +162,7 @@ public final class SimulatedProcess implements Platform, Network {
     crashed = true;
     silent = isSilent;
     resultThread.stop();
+    costs.onProcessEnded();
     if (disk != null) {
       disk.interruptTasks();
       if (isSilent) {
@@ -185,13 +202,14 @@ public final class SimulatedProcess implements Platform, Network {
     return silent;
   }
 
-  boolean isListening() {
+  public boolean isListening() {
     return !crashed && !shutDown;
   }
 
   void receive(Frame frame) {
     if (inboxBytes < MAX_INBOX_BYTES || frame.priority() == Priority.CONTROL) {
       inboxBytes += frame.getByteCount();
+      costs.onFrameArrived(frame);
       handleNetworkEvent(() -> deliverFrame(frame));
     }
   }
@@ -205,6 +223,8 @@ public final class SimulatedProcess implements Platform, Network {
   private void deliverFrame(Frame frame) {
     int byteCount = frame.getByteCount();
     inboxBytes -= byteCount;
+    costs.onFrameRead(frame);
+    advanceThreadTo(costs.chargeFrame(frame, getThreadNanos()));
     world.getTrace().updateHash(self.id() + 31L * Arrays.hashCode(frame.header()) + byteCount);
     ByteBuf buffer = allocator.heapBuffer(byteCount, byteCount);
     buffer.writeBytes(frame.header()).writeBytes(frame.body());
@@ -244,11 +264,12 @@ public final class SimulatedProcess implements Platform, Network {
     StackMember running = requireNonNull(member);
     world.setActiveGuard(running.getGuard());
     world.getTrace().setActiveMember(crashed ? null : name);
+    advanceThreadTo(costs.chargeWakeUp(getThreadNanos()));
     try {
       for (int count = inbox.size(); count > 0 && !shutDown; count--) {
         inbox.remove().run();
       }
-      busyUntilNanos = events.getNanos() + 1000 + random.nextLong(20_000 + maxStallNanos);
+      busyUntilNanos = getThreadNanos() + 1000 + random.nextLong(20_000 + maxStallNanos);
       if (!shutDown) {
         setAlarm(running.runOnce());
       }
@@ -315,12 +336,14 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public Executor getProtocolExecutor() {
-    return task -> {
-      if (!shutDown) {
-        inbox.add(task);
-        wakeAfter(drawTaskDelayNanos());
-      }
-    };
+    return task -> costs.runAfterWrites(() -> addProtocolTask(task));
+  }
+
+  private void addProtocolTask(Runnable task) {
+    if (!shutDown) {
+      inbox.add(task);
+      wakeAfter(drawTaskDelayNanos());
+    }
   }
 
   @Override
@@ -373,6 +396,7 @@ public final class SimulatedProcess implements Platform, Network {
     }
     shutDown = true;
     inbox.clear();
+    costs.onProcessEnded();
     backgroundThread.stop();
     if (!crashed) {
       world.getNetwork().resetConnections(this);
@@ -390,6 +414,7 @@ public final class SimulatedProcess implements Platform, Network {
       throw new IllegalArgumentException(
           "the frame has " + frame.getByteCount() + " bytes; the limit is " + MAX_FRAME_BYTES);
     }
+    advanceThreadTo(costs.chargeFrame(frame, getThreadNanos()));
     if (events.getNanos() < handlerEndNanos) {
       events.scheduleAt(handlerEndNanos, () -> transmit(frame));
     } else {
@@ -399,13 +424,20 @@ public final class SimulatedProcess implements Platform, Network {
 
   private void transmit(Frame frame) {
     if (isListening()) {
-      world.getNetwork().send(frame);
+      costs.transmitFrame(frame, world.getNetwork()::send);
     }
   }
 
   /** Frames in transit still arrive, which the network contract allows. */
   @Override
-  public void disconnect(Peer peer) {}
+  public void disconnect(Peer peer) {
+    costs.closeConnections(peer);
+  }
+
+  @Override
+  public void setStandbyPeers(List<Peer> peers) {
+    peers.forEach(costs::openConnections);
+  }
 
   @Override
   public ByteBufAllocator getAllocator() {

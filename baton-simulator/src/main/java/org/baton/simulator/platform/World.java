@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.baton.core.stack.HandlerGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class World {
   private final SimulatedNetwork network;
   private final Map<Long, HostMemory> hostMemories = new HashMap<>();
   private volatile @Nullable HandlerGuard activeGuard;
+  private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
@@ -59,6 +61,19 @@ public final class World {
   /** Limits how long a thread takes to wake. Background tasks take up to 20 times as long. */
   public void setMaxTaskDelayNanos(long delayNanos) {
     maxTaskDelayNanos = delayNanos;
+  }
+
+  /** Charges the work of every process that starts from now on. */
+  public void setCosts(Function<SimulatedProcess, ProcessCosts> factory) {
+    costFactory = factory;
+  }
+
+  public boolean hasCosts() {
+    return costFactory != null;
+  }
+
+  ProcessCosts createCosts(SimulatedProcess process) {
+    return costFactory == null ? ProcessCosts.NONE : costFactory.apply(process);
   }
 
   void setActiveGuard(HandlerGuard guard) {
