@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.baton.api.ArchiveMember;
 import org.baton.api.MemberConfig;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -75,6 +76,31 @@ final class DurabilityTest {
           cluster.runFor(Duration.ofMillis(1500));
           assertAccepts(cluster, hung.getFirst());
           assertThat(listArchiving(cluster)).hasSize(3).doesNotContainAnyElementsOf(hung);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hungDiskMakesTheOtherArchiveMembersUnsafeToStop(boolean idle) {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember observer = cluster.listActive().getFirst();
+          SimulatedMember hung = cluster.listActive().getLast();
+          if (idle) {
+            cluster.getWorkload().stop();
+          }
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(observer.getStatus().archive().memberStates())
+              .hasSize(3)
+              .allMatch(it -> it.state() == ArchiveMember.State.SYNCED && it.safeToStop());
+          cluster.getFaults().hangDisk(hung, FOREVER);
+          cluster.runFor(Duration.ofSeconds(idle ? 7 : 2));
+          for (ArchiveMember member : observer.getStatus().archive().memberStates()) {
+            boolean isHung = member.member().equals(hung.getSelf());
+            assertThat(member.state().isSyncing()).isNotEqualTo(isHung);
+            assertThat(member.safeToStop()).isEqualTo(isHung);
+          }
         });
   }
 

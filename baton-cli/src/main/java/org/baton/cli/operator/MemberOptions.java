@@ -74,7 +74,8 @@ final class MemberOptions {
   @Option(
       names = "--archive-members",
       paramLabel = "N",
-      description = "With --found: how many members archive the messages. Default: 3.")
+      description =
+          "With --found: how many members archive the messages. Default: one per host, from 3 to 7.")
   private @Nullable Integer archiveMembers;
 
   @Option(

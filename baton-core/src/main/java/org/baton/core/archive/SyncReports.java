@@ -1,5 +1,7 @@
 package org.baton.core.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,20 +33,22 @@ final class SyncReports {
     Command.ReportSync report;
 
     /** When a slot started to wait for this archive, or the archive last advanced. */
-    long waitingSince = NEVER;
+    long waitingSince;
 
     /** Orders the requests for the snapshot turn. */
     long snapshotTicket = NEVER;
 
     boolean removed;
 
-    Progress(Command.ReportSync report) {
-      this.report = report;
+    Progress(long memberId, long checkpointCount) {
+      report =
+          new Command.ReportSync(memberId, 0, ArchivePosition.ORIGIN, State.NO_SNAPSHOT, false);
+      waitingSince = checkpointCount;
     }
   }
 
   private final Map<Long, Progress> progressById = new HashMap<>();
-  private Set<Long> archivingIds = Set.of();
+
   private long checkpointCount;
   private long lastArchivedSlot;
   private long lastSnapshotTicket;
@@ -69,11 +73,8 @@ final class SyncReports {
   }
 
   private void recordReport(Command.ReportSync report) {
-    if (!archivingIds.contains(report.memberId())) {
-      return;
-    }
-    Progress progress = progressById.computeIfAbsent(report.memberId(), _ -> new Progress(report));
-    if (report.version() < progress.report.version()) {
+    Progress progress = progressById.get(report.memberId());
+    if (progress == null || report.version() < progress.report.version()) {
       return;
     }
     if (report.position().slotIndex() >= lastArchivedSlot) {
@@ -88,16 +89,18 @@ final class SyncReports {
     updateSnapshotTurn();
   }
 
-  /** Forgets the members that no longer archive. */
+  /** Follows the members that archive according to {@code durability}, and no others. */
   void update(Durability durability, Roster roster) {
-    archivingIds = durability.collectArchivingIds();
+    Set<Long> archivingIds = durability.collectArchivingIds();
+    archivingIds.forEach(
+        id -> progressById.computeIfAbsent(id, _ -> new Progress(id, checkpointCount)));
     progressById.keySet().retainAll(archivingIds);
     progressById.forEach((id, progress) -> progress.removed = roster.getRank(id) < 0);
     updateSnapshotTurn();
   }
 
   boolean isArchiving(long memberId) {
-    return archivingIds.contains(memberId);
+    return progressById.containsKey(memberId);
   }
 
   /** Returns the last slot that a majority of each set of archive members has synced. */
@@ -124,12 +127,8 @@ final class SyncReports {
     return progress == null ? 0 : progress.report.version();
   }
 
-  /** A member that has not reported yet has just been chosen, or this member has just joined. */
   State getState(long memberId) {
-    Progress progress = progressById.get(memberId);
-    if (progress == null) {
-      return State.STALLED;
-    }
+    Progress progress = requireNonNull(progressById.get(memberId));
     if (progress.removed || progress.report.state() == State.FAILED) {
       return State.FAILED;
     }

@@ -100,14 +100,14 @@ final class Leadership {
     }
     if (nowNanos >= nextCheckpointNanos) {
       nextCheckpointNanos = nowNanos + CHECKPOINT_INTERVAL_NANOS;
-      submitCheckpoint(state, roster, nowNanos);
+      submitCheckpoint(roster, nowNanos);
     }
     if (health.hasMajorityContact() && !evictionPolicy.isOwnLinkFaulty(nowNanos)) {
       changeView(state, roster, nowNanos);
     }
   }
 
-  private void submitCheckpoint(GroupState state, Roster roster, long nowNanos) {
+  private void submitCheckpoint(Roster roster, long nowNanos) {
 
     BacklogPolicy.Assessment backlog = backlogPolicy.assess(roster, nowNanos);
     LagPolicy.Assessment lag = lagPolicy.assess(roster, nowNanos, lanes.getStatistics());
