@@ -98,6 +98,19 @@ class BlockingWaitTest extends GroupTestBase {
   }
 
   @Test
+  void actionThatWaitsForAResultOfTheSameBatchMakesProgress() {
+    group.startMembers(1);
+    Member member = group.addPausableMember().getMember();
+    CompletableFuture<Void> resume = group.pauseMember(member);
+    CompletableFuture<SendResult> first = member.multicast(PAYLOAD);
+    CompletableFuture<Void> result =
+        first.thenRun(CompletableFuture.allOf(member.multicast(PAYLOAD))::join);
+    resume.complete(null);
+
+    assertThat(result).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
   void callbackThatWaitsForItsOwnReturnGetsAnExceptionWithTheThreadName() {
     List<Throwable> errors = new CopyOnWriteArrayList<>();
     var application =

@@ -5,10 +5,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.baton.api.Member;
@@ -34,6 +37,7 @@ final class SendQueue {
   private final Executor resultExecutor;
   private final Supplier<ThreadRole> threadRole;
   private final Runnable waitGuard = this::prepareWait;
+  private final Queue<PendingResult> queuedResults = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedResultCount = new AtomicLong();
   private final Runnable wakeConsumer;
   private final QueueDelayLimit delay;
@@ -183,7 +187,7 @@ final class SendQueue {
     unacceptedBytes -= runs.releaseRuns(sequence);
     runs.trimFreeChunks(clock.getAsLong());
     delay.recordAccepted(acceptedSequence);
-    completeResults(sequence, SendResult.Accepted::new);
+    queueResults(sequence);
     notifyAll();
   }
 
@@ -191,19 +195,39 @@ final class SendQueue {
   synchronized void terminate() {
     close();
     runs.discardAll();
-    completeResults(lastSequence, SendResult.Unknown::new);
+    queueResults(lastSequence);
   }
 
-  private void completeResults(long sequence, Function<MessageId, SendResult> createResult) {
+  private void queueResults(long sequence) {
+    List<PendingResult> batch = new ArrayList<>();
     while (!pendingResults.isEmpty() && pendingResults.getFirst().id().sequence() <= sequence) {
-      PendingResult pending = pendingResults.removeFirst();
-      queuedResultCount.incrementAndGet();
-      // One task for each future, so that another thread can continue after a blocked action.
-      resultExecutor.execute(
-          () -> {
-            releaseResultCapacity();
-            pending.future().complete(createResult.apply(pending.id()));
-          });
+      batch.add(pendingResults.removeFirst());
+    }
+    if (!batch.isEmpty()) {
+      queuedResultCount.addAndGet(batch.size());
+      queuedResults.addAll(batch);
+      long lastQueuedSequence = batch.getLast().id().sequence();
+      resultExecutor.execute(() -> completeResults(lastQueuedSequence));
+    }
+  }
+
+  /** Runs on the result thread, and completes the queued futures up to {@code sequence}. */
+  private void completeResults(long sequence) {
+    PendingResult result = queuedResults.peek();
+    if (result == null || result.id().sequence() > sequence) {
+      return;
+    }
+    if (result.id().sequence() < sequence) {
+      // If an action blocks, the thread that takes over finds this task.
+      resultExecutor.execute(() -> completeResults(sequence));
+    }
+    long completedSequence = 0;
+    while (completedSequence < sequence && (result = queuedResults.poll()) != null) {
+      MessageId id = result.id();
+      completedSequence = id.sequence();
+      releaseResultCapacity();
+      boolean accepted = completedSequence <= acceptedSequence;
+      result.future().complete(accepted ? new SendResult.Accepted(id) : new SendResult.Unknown(id));
     }
   }
 
