@@ -69,6 +69,13 @@ Later runs against that report, alternated within each row pair. Other work kept
 
 With `--json`, the last pair had medians of 0.89 and 0.75 s. No run had 400 live members.
 
+## A group that accepts nothing
+
+With a module that ordered nothing, `status` said healthy: every member answered pings, and none lagged.
+Checking each known cause would miss the next one, so members measure the symptom. An unchanged index is not enough, because an idle
+group has one too. A member's own sends are not enough, because the contacted member may send nothing. Each member therefore reports how long
+its sends have waited, and the longest wait counts while no message is delivered. One starved sender is no stall.
+
 ## The server and the page
 
 The first server was the JDK's. Its only limit on connections is a JVM-wide property, and at that limit it

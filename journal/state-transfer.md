@@ -39,6 +39,24 @@ A hazard found on paper: a duplicated first request can reach a donor after its 
 or expired, and start a second one. Each chunk therefore names its snapshot, and the receiver keeps
 to the first name that it sees.
 
+## A slow `takeSnapshot`
+
+With a callback of 12 s, the joiner gave up after 2 s and blocked a second donor, and then a third. Two laggards
+throttle every sender. A longer timeout would only move the limit, and slow the recovery from a dead donor. The donor's protocol
+thread now answers each repeated request with `Preparing` while the callback runs.
+
+That alone would get the one donor evicted at 10 s of lag. Options for excusing it:
+
+| Option | Result |
+| --- | --- |
+| A flag while the callback runs | On paper: evicted when it returns, with all its lag |
+| Excused until it has caught up | On paper: an overloaded member never catches up, so one snapshot would end its flow control |
+| **A delay that grows during the callback, and then shrinks by a quarter of the elapsed time** | Subtracted from the lag, and added to the senders' credit |
+
+In the simulator, with applications that are half busy and callbacks of 5 to 25 s, one member takes a snapshot and no other sees a latency
+of 100 ms. Both additions are needed. Without the credit, an overloaded group of 1,000 messages/s delivered 350 in the 2 s after the
+donor resumed. Without a check of retained bytes, an excused donor stayed past the retention limit.
+
 ## Measurements
 
 Donor and joiner in one JVM with a 96 MiB heap, loopback without TLS, on a 32-core machine with a

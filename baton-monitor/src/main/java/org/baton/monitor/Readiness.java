@@ -1,10 +1,11 @@
 package org.baton.monitor;
 
 import java.util.Optional;
+import org.baton.core.diagnostics.Stall;
 import org.baton.core.membership.MemberHealth;
 import org.baton.runtime.admin.MemberReport;
 
-/** A member is ready if it is in a majority and caught up. */
+/** A member is ready if it is caught up, in a majority that accepts messages. */
 final class Readiness {
   private Readiness() {}
 
@@ -16,6 +17,9 @@ final class Readiness {
     }
     if (!report.status().hasMajority()) {
       return Optional.of("the member cannot reach a majority");
+    }
+    if (report.diagnostics().stall().isPresent()) {
+      return report.diagnostics().stall().map(Stall::formatDescription);
     }
     MemberHealth health = report.diagnostics().findHealth(report.member()).orElse(null);
     if (health == null) {

@@ -40,6 +40,11 @@ public interface ApplicationPort {
   /** Returns the index of the last consumed message, even in the middle of a slot. */
   long getConsumedIndex();
 
+  /** Returns the part of the application's lag that its snapshots explain. */
+  long getSnapshotDelayNanos();
+
+  AcceptanceMonitor getAcceptanceMonitor();
+
   /** Tells whether the application has its state: it founded the group or restored a snapshot. */
   boolean isRestored();
 

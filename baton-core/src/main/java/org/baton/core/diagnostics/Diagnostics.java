@@ -22,7 +22,8 @@ public record Diagnostics(
     List<Suspicion> suspicions,
     Optional<Swap> swap,
     List<ModuleBindings> modules,
-    List<GroupEvent> events) {
+    List<GroupEvent> events,
+    Optional<Stall> stall) {
   /** Whose health is fetched from a coordinator. Only {@code GROUP} lists the other members. */
   public enum Coverage {
     NONE,

@@ -1,5 +1,6 @@
 package org.baton.core.diagnostics;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.View;
+import org.baton.core.delivery.AcceptanceMonitor;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
@@ -48,10 +50,13 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
 
   private final Clock clock;
   private final Supplier<List<ModuleBindings>> describeModules;
+  private final AcceptanceMonitor acceptanceMonitor;
   private final HealthQueries queries;
   private final EventLog eventLog;
   private final Counters.Counter checkpointCount;
   private final Counters.Counter throttledCheckpointCount;
+  private long executedSlot;
+  private boolean throttled;
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
   private @Nullable View unannouncedView;
@@ -62,8 +67,10 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
       ModuleContext context,
       LocalMember local,
       HealthInspector inspector,
+      AcceptanceMonitor acceptanceMonitor,
       Supplier<List<ModuleBindings>> describeModules) {
     this.clock = context.require(Clock.SERVICE);
+    this.acceptanceMonitor = acceptanceMonitor;
     this.describeModules = describeModules;
     this.queries = new HealthQueries(context, local.self(), inspector);
     this.eventLog = new EventLog(local);
@@ -105,6 +112,7 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
+    executedSlot = slot.getSlotIndex();
     if (swapCompletedInSlot != null) {
       Swap swap =
           new Swap(swapCompletedInSlot.id(), swapCompletedInSlot.modules(), SwapPhase.ACTIVATION);
@@ -116,7 +124,8 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     checkpointCount.increment();
-    throttledCheckpointCount.add(checkpoint.throttled() ? 1 : 0);
+    throttled = checkpoint.throttled();
+    throttledCheckpointCount.add(throttled ? 1 : 0);
   }
 
   /** New and changed records are at the end of the history, which is usually unchanged. */
@@ -179,7 +188,20 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
         health.map(GroupHealth::suspicions).orElse(List.of()),
         Optional.ofNullable(swap),
         describeModules.get(),
-        eventLog.listEvents());
+        eventLog.listEvents(),
+        findStall(health.map(GroupHealth::maxSendWaitNanos).orElse(0L)));
+  }
+
+  private Optional<Stall> findStall(long maxSendWaitNanos) {
+    long durationMillis = NANOSECONDS.toMillis(acceptanceMonitor.getStallNanos(maxSendWaitNanos));
+    if (durationMillis < Stall.MIN_DURATION_MILLIS) {
+      return Optional.empty();
+    }
+    if (acceptanceMonitor.getDeliveredSlot() < executedSlot) {
+      return Optional.of(new Stall(Stall.Cause.DURABILITY, durationMillis));
+    }
+    return Optional.of(
+        new Stall(throttled ? Stall.Cause.THROTTLING : Stall.Cause.ORDER, durationMillis));
   }
 
   private static Role getRole(Peer member, Roster roster) {

@@ -20,6 +20,7 @@ import org.baton.core.block.BlockReader;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.restart.RecoveryPort;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.transfer.SnapshotDelay;
 import org.baton.core.transfer.SnapshotPort;
 import org.baton.core.transfer.SnapshotPosition;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private final Peer self;
   private final Application application;
   private final Executor executor;
+  private final SnapshotDelay snapshotDelay;
   private final Observer observer;
   private final Application filter = new CallbackFilter();
   private final Runnable stepTask = this::runNextStep;
@@ -71,11 +73,17 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private SnapshotPosition position = new SnapshotPosition(0, 0);
   private boolean joined;
 
-  DeliveryQueue(Peer self, Application application, Executor executor, Observer observer) {
+  DeliveryQueue(
+      Peer self,
+      Application application,
+      Executor executor,
+      SnapshotDelay snapshotDelay,
+      Observer observer) {
     this.self = self;
 
     this.application = application;
     this.executor = executor;
+    this.snapshotDelay = snapshotDelay;
     this.observer = observer;
   }
 
@@ -104,6 +112,11 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
       long minSlot, BiConsumer<Application, SnapshotPosition> task) {
     snapshotRequests.add(new SnapshotRequest(minSlot, task));
     wakeIfIdle();
+  }
+
+  @Override
+  public long getSnapshotDelayNanos() {
+    return snapshotDelay.getNanos();
   }
 
   @Override
@@ -177,6 +190,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   /** One step per task lets the simulator pass virtual time between two slots. */
   private void runNextStep() {
+    snapshotDelay.setTakingSnapshot(false);
     Step step = pollStep();
     if (step == null) {
       return;
@@ -212,6 +226,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     for (int i = 0; i < snapshotRequests.size(); i++) {
       if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
         SnapshotRequest request = snapshotRequests.remove(i);
+        snapshotDelay.setTakingSnapshot(true);
         return () -> request.task().accept(application, position);
       }
     }

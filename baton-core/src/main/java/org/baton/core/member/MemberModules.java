@@ -67,7 +67,11 @@ record MemberModules(
             FixedModule.DIAGNOSTICS,
             context ->
                 new DiagnosticsModule(
-                    context, local, membership.getInspector(), stack::describeModules));
+                    context,
+                    local,
+                    membership.getInspector(),
+                    port.getAcceptanceMonitor(),
+                    stack::describeModules));
     return new MemberModules(
         stack, statusPublisher, stateTransfer, library, archive, restart, diagnostics);
   }

@@ -9,6 +9,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.Termination;
 import org.baton.core.ProtocolStack;
 import org.baton.core.block.SealedRun;
+import org.baton.core.delivery.AcceptanceMonitor;
 import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.diagnostics.LatencyHistogram;
@@ -27,6 +28,7 @@ final class StackDriver {
   private final SendQueue sendQueue;
   private final DeliveryQueue deliveryQueue;
   private final Lifecycle lifecycle;
+  private final AcceptanceMonitor acceptanceMonitor;
   private final MemberModules modules;
   private final ProtocolStack stack;
   private final SwapRequests swapRequests;
@@ -45,6 +47,7 @@ final class StackDriver {
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.lifecycle = lifecycle;
+    this.acceptanceMonitor = new AcceptanceMonitor(platform::nanoTime);
     this.modules = MemberModules.install(local, new Port(), deliveryQueue, lifecycle);
     this.stack = modules.stack();
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
@@ -105,7 +108,9 @@ final class StackDriver {
   }
 
   private long runStack() {
-    sendLatencies.recordQueued(sendQueue.peekLastSequence());
+    long lastSequence = sendQueue.peekLastSequence();
+    sendLatencies.recordQueued(lastSequence);
+    acceptanceMonitor.recordSends(lastSequence, sendQueue.getAcceptedSequence());
     long delayNanos = stack.runOnce();
     if (leaveRequested && !leaveSubmitted && sendQueue.isFullyAccepted()) {
       leaveSubmitted = true;
@@ -160,6 +165,7 @@ final class StackDriver {
     @Override
     public void deliver(ExecutedSlot slot) {
       executedSlots.add(slot);
+      acceptanceMonitor.recordDelivered(slot);
       if (!taps.isEmpty()) {
         taps.forEach(tap -> tap.offerSlot(slot));
       }
@@ -174,6 +180,16 @@ final class StackDriver {
     @Override
     public long getConsumedIndex() {
       return deliveryQueue.getConsumedIndex();
+    }
+
+    @Override
+    public long getSnapshotDelayNanos() {
+      return deliveryQueue.getSnapshotDelayNanos();
+    }
+
+    @Override
+    public AcceptanceMonitor getAcceptanceMonitor() {
+      return acceptanceMonitor;
     }
 
     @Override

@@ -30,6 +30,7 @@ import org.baton.core.stack.HandlerGuard;
 import org.baton.core.state.Removal;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.transfer.SnapshotDelay;
 
 /**
  * A member on a {@link Platform}. The simulator and the real runtime both run this class.
@@ -64,7 +65,11 @@ public final class StackMember implements ManagedMember {
             () -> platform.getProtocolExecutor().execute(notifyStack));
     DeliveryQueue deliveryQueue =
         new DeliveryQueue(
-            self, application, platform.getDeliveryExecutor(), new DeliveryObserver());
+            self,
+            application,
+            platform.getDeliveryExecutor(),
+            new SnapshotDelay(platform::nanoTime),
+            new DeliveryObserver());
     lifecycle = new Lifecycle(local, sendQueue, deliveryQueue);
     driver = new StackDriver(local, sendQueue, deliveryQueue, lifecycle);
     modules = driver.getModules();

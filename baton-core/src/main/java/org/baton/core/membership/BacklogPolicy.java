@@ -89,7 +89,11 @@ final class BacklogPolicy {
             / 2;
     return busy.stream()
         .filter(voter -> isConsuming(voter) && getMaxBacklog(voter) >= minBacklog)
-        .mapToLong(voter -> getStatus(voter).consumedIndex() + getMaxBacklog(voter))
+        .mapToLong(
+            voter ->
+                getStatus(voter).consumedIndex()
+                    + voter.rate.getMessageCount(
+                        BACKLOG_NANOS + getStatus(voter).snapshotDelayNanos()))
         .min()
         .orElse(Long.MAX_VALUE);
   }
@@ -116,7 +120,7 @@ final class BacklogPolicy {
   }
 
   private boolean isDrainingBacklog(HealthTable.Entry voter) {
-    return lagsAt(getStatus(voter).consumedSlot(), voter) && isConsuming(voter);
+    return lags.getUnexplainedLagNanos(voter) > BUSY_LAG_NANOS && isConsuming(voter);
   }
 
   /** Waiting would not help an application that consumes nothing. */

@@ -9,6 +9,10 @@ import org.baton.api.Peer;
  *
  * @param members by member id
  * @param suspicions the latest of each recently suspected member, oldest first
+ * @param maxSendWaitNanos the longest that any member has had pending sends without an acceptance
  */
 public record GroupHealth(
-    Peer observer, Map<Long, MemberHealth> members, List<Suspicion> suspicions) {}
+    Peer observer,
+    Map<Long, MemberHealth> members,
+    List<Suspicion> suspicions,
+    long maxSendWaitNanos) {}

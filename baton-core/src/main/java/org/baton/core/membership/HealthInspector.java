@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
 import org.baton.core.membership.MemberHealth.State;
@@ -45,13 +46,25 @@ public final class HealthInspector {
   public GroupHealth inspectGroup() {
     Map<Long, MemberHealth> members = new LinkedHashMap<>();
     health.getEntries().forEach(entry -> members.put(entry.peer.id(), describeEntry(entry)));
-    return new GroupHealth(self, members, suspicions.listSuspicions(clock.getNanos()));
+    return new GroupHealth(
+        self, members, suspicions.listSuspicions(clock.getNanos()), getMaxSendWaitNanos());
   }
 
   public GroupHealth inspectMember(long memberId) {
     HealthTable.Entry entry = health.find(memberId);
     return new GroupHealth(
-        self, entry == null ? Map.of() : Map.of(memberId, describeEntry(entry)), List.of());
+        self,
+        entry == null ? Map.of() : Map.of(memberId, describeEntry(entry)),
+        List.of(),
+        getMaxSendWaitNanos());
+  }
+
+  private long getMaxSendWaitNanos() {
+    return health.getEntries().stream()
+        .flatMap(entry -> Stream.ofNullable(entry.getFreshStatus(clock.getNanos())))
+        .mapToLong(Status::sendWaitNanos)
+        .max()
+        .orElse(0);
   }
 
   void recordSuspicions(Peer accuser, Status status) {
@@ -90,7 +103,7 @@ public final class HealthInspector {
     if (status == null) {
       return Optional.empty();
     }
-    if (getLagNanos(entry) > BacklogPolicy.BUSY_LAG_NANOS) {
+    if (lagPolicy.getUnexplainedLagNanos(entry) > BacklogPolicy.BUSY_LAG_NANOS) {
       return Optional.of(ThrottleCause.LAG);
     }
     if (status.retainedBytes() > retentionBytes) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.baton.core.block.Lanes;
 import org.baton.core.state.Removal;
+import org.baton.core.transfer.SnapshotDelay;
 import org.baton.spi.Roster;
 
 /**
@@ -65,7 +66,8 @@ final class LagPolicy {
       throttledNanos = nowNanos;
     }
     samples.putIfAbsent(executedSlot, new Sample(nowNanos, storedBytes));
-    while (nowNanos - samples.firstEntry().getValue().nanos() > 2 * EVICTION_LAG_NANOS
+    while (nowNanos - samples.firstEntry().getValue().nanos()
+            > 2 * EVICTION_LAG_NANOS + SnapshotDelay.MAX_NANOS
         && samples.size() > 1) {
       samples.pollFirstEntry();
     }
@@ -100,6 +102,7 @@ final class LagPolicy {
     long stableSlot = Long.MAX_VALUE;
     int reportingCount = 0;
     List<HealthTable.Entry> laggards = new ArrayList<>();
+    List<HealthTable.Entry> delayedBySnapshots = new ArrayList<>();
     boolean retentionExceeded = own.retainedBytes() > retentionBytes;
     List<Removal> removals = new ArrayList<>();
 
@@ -111,8 +114,10 @@ final class LagPolicy {
       } else if (status != null) {
         reportingCount++;
         retentionExceeded |= status.retainedBytes() > retentionBytes;
-        if (getLagNanos(status.consumedSlot(), entry.statusNanos) > THROTTLE_LAG_NANOS) {
+        if (getUnexplainedLagNanos(entry) > THROTTLE_LAG_NANOS) {
           laggards.add(entry);
+        } else if (status.snapshotDelayNanos() > 0) {
+          delayedBySnapshots.add(entry);
         }
       }
     }
@@ -126,7 +131,9 @@ final class LagPolicy {
     if (!majorityKeepsUp || (nowNanos < overloadEndNanos && !isBlockedByMinority(nowNanos))) {
       laggards.removeIf(entry -> entry.statusNanos - entry.consumedNanos < EVICTION_LAG_NANOS);
     }
-    if (2 * (reportingCount - laggards.size()) >= voterCount) {
+    if (voterCount > 1 && 2 * (reportingCount - laggards.size()) >= voterCount) {
+      // The retention limit applies whatever has caused the lag.
+      laggards.addAll(delayedBySnapshots);
       for (HealthTable.Entry entry : laggards) {
         findLagRemoval(entry, requireNonNull(entry.status).consumedSlot(), own)
             .filter(removal -> spendBudget(removal, toleratedCount, nowNanos))
@@ -185,7 +192,7 @@ final class LagPolicy {
       return Optional.empty();
     }
     long lagBytes = own.storedBytes() - samples.higherEntry(slotIndex).getValue().storedBytes();
-    if (lagNanos <= EVICTION_LAG_NANOS
+    if (lagNanos - requireNonNull(entry.status).snapshotDelayNanos() <= EVICTION_LAG_NANOS
         && lagBytes <= retentionBytes * EVICTION_RETENTION_FRACTION) {
       return Optional.empty();
     }
@@ -200,6 +207,12 @@ final class LagPolicy {
       evictionNanos.putIfAbsent(removal.memberId(), nowNanos);
     }
     return evictionNanos.containsKey(removal.memberId());
+  }
+
+  /** Returns the lag of the member's application, less the part that its snapshots explain. */
+  long getUnexplainedLagNanos(HealthTable.Entry entry) {
+    Status status = requireNonNull(entry.status);
+    return getLagNanos(status.consumedSlot(), entry.statusNanos) - status.snapshotDelayNanos();
   }
 
   long getLagNanos(long slotIndex, long reportNanos) {

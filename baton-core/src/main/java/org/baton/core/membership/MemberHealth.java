@@ -6,7 +6,7 @@ import java.util.Optional;
  * What a coordinator has observed of one member.
  *
  * @param lagMillis how far the member's application is behind the coordinator's log. The resolution
- *     is a checkpoint interval, and the maximum is 20 s.
+ *     is a checkpoint interval, and the maximum is 80 s.
  * @param silenceMillis the time since the coordinator's last frame from the member
  * @param throttleCause present if the member has made senders wait in the last few seconds
  */

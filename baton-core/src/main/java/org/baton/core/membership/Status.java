@@ -10,6 +10,8 @@ import org.baton.spi.service.Round;
  * What each member tells the coordinators several times a second.
  *
  * @param entryEpoch the epoch that admitted the member; it holds no slot of an earlier one
+ * @param snapshotDelayNanos the part of the application's lag that its snapshots explain
+ * @param sendWaitNanos how long the member has had pending sends without an acceptance
  * @param writtenPosition the last block of the member's own lane
  * @param ready the member has its application state and its modules
  * @param overloaded the member's application keeps falling behind
@@ -27,6 +29,8 @@ record Status(
     long executedSlot,
     long consumedSlot,
     long consumedIndex,
+    long snapshotDelayNanos,
+    long sendWaitNanos,
     long writtenPosition,
     long retainedBytes,
     boolean ready,

@@ -144,7 +144,9 @@ final class StatusReporter implements FailureDetector.Events {
 
   void recordExecuted(long slotIndex) {
     executionGauge.update(log.getDecidedIndex(), slotIndex, clock.getNanos());
-    consumptionGauge.update(getDurableSlot(), application.getConsumedSlot(), clock.getNanos());
+    if (application.getSnapshotDelayNanos() == 0) {
+      consumptionGauge.update(getDurableSlot(), application.getConsumedSlot(), clock.getNanos());
+    }
   }
 
   void startLeaving() {
@@ -223,6 +225,8 @@ final class StatusReporter implements FailureDetector.Events {
         group.getExecutedSlot(),
         getEffectiveConsumedSlot(),
         application.getConsumedIndex(),
+        application.getSnapshotDelayNanos(),
+        application.getAcceptanceMonitor().getSendWaitNanos(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
         application.isRestored() && replacement.isRunningCurrentModules(),

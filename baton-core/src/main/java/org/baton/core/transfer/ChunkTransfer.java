@@ -41,6 +41,11 @@ final class ChunkTransfer {
     /** Returns the content to serve for {@code key}, or null if there is none. */
     @Nullable Content findContent(ContentKey key);
 
+    /** Tells whether a receiver should wait for {@code content}, which has no chunk yet. */
+    default boolean isPreparing(Content content) {
+      return false;
+    }
+
     /** The content is complete, or has failed. Either ends its download. */
     void onSettled(Content content);
   }
@@ -50,6 +55,8 @@ final class ChunkTransfer {
   record Request(long downloadId, ContentKey key, List<Integer> chunkIndices) implements Control {}
 
   record Unavailable(long downloadId, String reason) implements Control {}
+
+  record Preparing(long downloadId) implements Control {}
 
   record ChunkHeader(long downloadId, ContentKey key, int chunkIndex, int checksum) {}
 
@@ -98,7 +105,7 @@ final class ChunkTransfer {
   }
 
   /** Starts to download the missing chunks of {@code content}, replacing an earlier download. */
-  void startDownload(
+  Download startDownload(
       Content content, Peer source, long stallTimeoutNanos, Download.FailureHandler onFailure) {
     cancelDownload(content);
     Download download =
@@ -107,6 +114,7 @@ final class ChunkTransfer {
     downloads.put(download.getId(), download);
     download.requestNewChunks(control);
     timer.scheduleIfIdle(TICK_NANOS);
+    return download;
   }
 
   void cancelDownload(Content content) {
@@ -123,6 +131,12 @@ final class ChunkTransfer {
   private void onControl(Peer source, Control message) {
     switch (message) {
       case Request request -> onRequest(source, request);
+      case Preparing(long downloadId) -> {
+        Download download = findDownload(source, downloadId);
+        if (download != null) {
+          download.recordAnswer(clock.getNanos());
+        }
+      }
       case Unavailable unavailable -> {
         Download download = findDownload(source, unavailable.downloadId());
         if (download != null) {
@@ -141,6 +155,9 @@ final class ChunkTransfer {
     if (content == null) {
       control.send(receiver, new Unavailable(request.downloadId(), "it does not hold the content"));
       return;
+    }
+    if (owner.isPreparing(content)) {
+      control.send(receiver, new Preparing(request.downloadId()));
     }
     for (int chunkIndex : request.chunkIndices()) {
       WaitingRequest waiting = new WaitingRequest(receiver, request.downloadId(), chunkIndex);

@@ -39,6 +39,7 @@ final class Download {
 
   private int requestedEnd;
   private int retryCount;
+  private boolean answered;
   private long progressNanos;
   private long retryNanos;
 
@@ -81,7 +82,18 @@ final class Download {
 
   void recordProgress(ContentKey key, long nowNanos) {
     resolvedKey = key;
+    answered = true;
     restartTimeouts(nowNanos);
+  }
+
+  /** The source has no chunk yet, but is preparing the content. */
+  void recordAnswer(long nowNanos) {
+    answered = true;
+    progressNanos = nowNanos;
+  }
+
+  boolean isAnswered() {
+    return answered;
   }
 
   boolean isStalled(long nowNanos) {

@@ -26,6 +26,7 @@ final class SnapshotDonor {
     long slotIndex;
 
     long requestedNanos;
+    boolean taken;
     volatile boolean expired;
 
     Entry(Content content, long slotIndex) {
@@ -73,6 +74,16 @@ final class SnapshotDonor {
     return entry.content;
   }
 
+  /**
+   * Tells whether {@code content} waits for a {@code takeSnapshot} that is slow, but does not hang.
+   */
+  boolean isPreparing(Content content) {
+    long delayNanos = application.getSnapshotDelayNanos();
+    return delayNanos > 0
+        && delayNanos < SnapshotDelay.MAX_NANOS
+        && entries.values().stream().anyMatch(entry -> entry.content == content && !entry.taken);
+  }
+
   /** A joiner queues every slot after {@code minSlot}, so any later snapshot suits it. */
   private Entry findOrTakeSnapshot(long minSlot) {
     for (Entry entry : entries.values()) {
@@ -97,13 +108,14 @@ final class SnapshotDonor {
     try {
       Snapshot snapshot = local.takeSnapshot(state);
       protocolExecutor.execute(() -> writeSnapshot(entry, position, snapshot));
-    } catch (RuntimeException cause) {
+    } catch (Throwable cause) {
       protocolExecutor.execute(() -> entry.content.failProduction(cause));
     }
   }
 
   private void writeSnapshot(Entry entry, SnapshotPosition position, Snapshot snapshot) {
     takenSnapshots.increment();
+    entry.taken = true;
     entry.slotIndex = position.slotIndex();
     entry.content.produce(
         output -> {

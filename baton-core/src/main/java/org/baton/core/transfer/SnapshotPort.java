@@ -12,6 +12,9 @@ public interface SnapshotPort {
   /** Runs {@code task} on the delivery thread, once the state includes {@code minSlot}. */
   void runBetweenSlots(long minSlot, BiConsumer<Application, SnapshotPosition> task);
 
+  /** See {@link SnapshotDelay}. */
+  long getSnapshotDelayNanos();
+
   /** Restores a complete snapshot on the delivery thread, and closes it. Called at most once. */
   void restore(SnapshotPosition position, InputStream snapshot);
 }

@@ -42,7 +42,7 @@ public final class StateTransfer implements ProtocolModule {
   private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(128);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
-  private record Attempt(Peer donor, Content content) {}
+  private record Attempt(Peer donor, Content content, Download download) {}
 
   private final SnapshotPort application;
   private final Consumer<String> failMember;
@@ -85,8 +85,9 @@ public final class StateTransfer implements ProtocolModule {
   private void startAttempt() {
     Peer source = selectDonor(requireNonNull(roster));
     Content content = transfer.createContent(new ContentKey.AnySnapshot(entrySlot));
-    attempt = new Attempt(source, content);
-    transfer.startDownload(content, source, stallTimeoutNanos, this::replaceDonor);
+    Download download =
+        transfer.startDownload(content, source, stallTimeoutNanos, this::replaceDonor);
+    attempt = new Attempt(source, content, download);
   }
 
   /** Prefers an eligible voter, and among those one without the work of a coordinator. */
@@ -144,6 +145,11 @@ public final class StateTransfer implements ProtocolModule {
     }
 
     @Override
+    public boolean isPreparing(Content content) {
+      return donor.isPreparing(content);
+    }
+
+    @Override
     public void onSettled(Content content) {
       if (attempt == null || attempt.content() != content) {
         return;
@@ -176,9 +182,9 @@ public final class StateTransfer implements ProtocolModule {
       }
     }
 
-    /** A suspicion may be a short pause, which is no reason to discard a partial snapshot. */
+    /** A suspicion may be a short pause, which is no reason to discard a donor's work. */
     private static boolean isWorthAwaiting(Attempt current, Roster newRoster) {
-      return current.content().isReceived(0)
+      return current.download().isAnswered()
           ? newRoster.isVoter(current.donor().id())
           : newRoster.isEligible(current.donor());
     }

@@ -14,6 +14,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.delivery.EventSlots;
+import org.baton.core.transfer.SnapshotDelay;
 import org.baton.core.transfer.SnapshotPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +66,9 @@ class DeliveryQueueTest {
   }
 
   private DeliveryQueue createQueue(boolean founder) {
-    DeliveryQueue queue = new DeliveryQueue(SELF, new Recorder(), tasks::add, new Recorder());
+    DeliveryQueue queue =
+        new DeliveryQueue(
+            SELF, new Recorder(), tasks::add, new SnapshotDelay(() -> 0), new Recorder());
     if (founder) {
       queue.skipRestore();
     }

@@ -53,6 +53,8 @@ final class ReportingGroup {
             consumedIndex,
             0,
             0,
+            0,
+            0,
             true,
             false,
             false,

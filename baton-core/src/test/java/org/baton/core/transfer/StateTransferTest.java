@@ -44,6 +44,7 @@ class StateTransferTest {
     long slotIndex = ENTRY_SLOT;
     Snapshot snapshot = output -> output.write(state);
     boolean deliveryBlocked;
+    boolean outOfMemory;
 
     @Override
     public boolean isRestored() {
@@ -56,6 +57,11 @@ class StateTransferTest {
         slotIndex = Math.max(slotIndex, minSlot);
         member.schedule(0, () -> task.accept(this, new SnapshotPosition(slotIndex, 99)));
       }
+    }
+
+    @Override
+    public long getSnapshotDelayNanos() {
+      return 0;
     }
 
     @Override
@@ -75,6 +81,9 @@ class StateTransferTest {
 
     @Override
     public Snapshot takeSnapshot() {
+      if (outOfMemory) {
+        throw new OutOfMemoryError("Required array length is too large");
+      }
       return snapshot;
     }
   }
@@ -154,13 +163,15 @@ class StateTransferTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"crash", "removal", "blocked delivery", "exception", "disk full"})
+  @ValueSource(
+      strings = {"crash", "removal", "blocked delivery", "exception", "error", "disk full"})
   void failedDonorIsReplaced(String fault) {
     TestMember coordinator = createDonor(20 * Spool.CHUNK_BYTES);
     TestMember donor = createDonor(20 * Spool.CHUNK_BYTES);
     TestMember joiner = startJoiner(ENTRY_SLOT, coordinator, donor);
     switch (fault) {
       case "blocked delivery" -> donor.deliveryBlocked = true;
+      case "error" -> donor.outOfMemory = true;
       case "disk full" -> donor.member.diskFull = true;
       case "exception" ->
           donor.snapshot =

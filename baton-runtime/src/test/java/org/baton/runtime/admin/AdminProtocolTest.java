@@ -43,7 +43,13 @@ class AdminProtocolTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Diagnostics NO_DIAGNOSTICS =
       new Diagnostics(
-          Optional.empty(), List.of(), List.of(), Optional.empty(), List.of(), List.of());
+          Optional.empty(),
+          List.of(),
+          List.of(),
+          Optional.empty(),
+          List.of(),
+          List.of(),
+          Optional.empty());
   private static final SwapRequest REQUEST = SwapRequest.rollback();
 
   private final List<Thread> pollers = new ArrayList<>();

@@ -1,0 +1,25 @@
+package org.baton.core.diagnostics;
+
+/** The group has accepted no message for {@code durationMillis}, and is not merely idle. */
+public record Stall(Cause cause, long durationMillis) {
+  /** The group recovers from a crash within this time. */
+  static final long MIN_DURATION_MILLIS = 5000;
+
+  public enum Cause {
+    ORDER,
+    DURABILITY,
+    THROTTLING
+  }
+
+  /** Returns a sentence that names no member or address. */
+  public String formatDescription() {
+    return "the group has accepted nothing for "
+        + durationMillis / 1000
+        + " s, because "
+        + switch (cause) {
+          case ORDER -> "messages are not being ordered";
+          case DURABILITY -> "too few archive members sync";
+          case THROTTLING -> "senders are throttled";
+        };
+  }
+}
