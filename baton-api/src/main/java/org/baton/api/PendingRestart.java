@@ -8,10 +8,12 @@ import java.util.Optional;
  *
  * @param generation the last generation that any answering member knows
  * @param voters the members of the last view, and of any view that was prepared to follow it
- * @param missingVoters those of them for which no data directory has answered
- * @param missingArchives the archive members for which no intact archive has answered
- * @param longestArchive the answering member with the longest archive, if any has one
- * @param longestIndex the index of the last message in that archive
+ * @param missingVoters those of them for which no intact data directory has answered
+ * @param missingArchives the archive members for which no intact archive has answered, and the
+ *     former ones too if the history is incomplete without them
+ * @param longestArchive the answering member that restarts the group, if any has a snapshot
+ * @param longestIndex the index of the last message that the answering archives hold between them
+ * @param unmetRequirement what the restart waits for, as a message for an operator
  */
 public record PendingRestart(
     long generation,
@@ -19,4 +21,5 @@ public record PendingRestart(
     List<Peer> missingVoters,
     List<Peer> missingArchives,
     Optional<Peer> longestArchive,
-    long longestIndex) {}
+    long longestIndex,
+    String unmetRequirement) {}

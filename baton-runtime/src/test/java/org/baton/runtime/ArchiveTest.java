@@ -25,6 +25,8 @@ import org.baton.runtime.disk.FileDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups with data directories. Closing a member stands for a crash. */
 class ArchiveTest extends GroupTestBase {
@@ -52,9 +54,14 @@ class ArchiveTest extends GroupTestBase {
 
       waitForView(members);
       assertSameDeliveries(members, messageCount);
+      Restart restart =
+          members.getFirst().getMember().getStatus().archive().restart().orElseThrow();
+      assertThat(restart.recoveredIndex()).isEqualTo(messageCount);
+      assertThat(restart.forced()).isFalse();
+      assertThat(members)
+          .filteredOn(member -> restart.equals(member.restart))
+          .hasSizeGreaterThan(members.size() / 2);
       for (RecordingApplication member : members) {
-        assertThat(member.restart.recoveredIndex()).isEqualTo(messageCount);
-        assertThat(member.restart.forced()).isFalse();
         assertThat(member.view.id()).isGreaterThan(lastViewId);
       }
       Member resolver = members.getFirst().getMember();
@@ -73,11 +80,12 @@ class ArchiveTest extends GroupTestBase {
     crash(members.subList(1, 3));
 
     RecordingApplication returned = group.restartMember(members.get(1));
+    RecordingApplication last = group.restartMember(members.get(2));
 
     assertThat(members.getFirst().termination.join().cause())
         .isEqualTo(Termination.Cause.RESTARTED);
     List<RecordingApplication> restarted =
-        List.of(group.restartMember(members.getFirst()), returned);
+        List.of(group.restartMember(members.getFirst()), returned, last);
     waitForView(restarted);
     sendAndAwaitAcceptance(returned.getMember(), 1);
     assertSameDeliveries(restarted, 101);
@@ -151,14 +159,26 @@ class ArchiveTest extends GroupTestBase {
     RecordingApplication memoryOnly = new RecordingApplication();
     group.startMember(memoryOnly, "127.0.0.1:0");
     assertFailure(memoryOnly, "this member needs a data directory");
+  }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void founderWithoutAnIntactViewRecordKeepsItsHistory(boolean deleted) throws Exception {
+    RecordingApplication first = group.addMember(new RecordingApplication());
     sendAndAwaitAcceptance(first.getMember(), 1);
     crash(List.of(first));
     Path viewFile = group.getDataDirectory(first).resolve("view");
-    Files.write(viewFile, new byte[100]);
-    assertFailure(group.restartMember(first, Baton::found), "cannot use the data directory");
-    Files.delete(viewFile);
-    assertFailure(group.restartMember(first, Baton::found), "its view record is missing");
+    if (deleted) {
+      Files.delete(viewFile);
+    } else {
+      Files.write(viewFile, new byte[100]);
+    }
+
+    Member member = group.restartMember(first, Baton::found).getMember();
+    waitUntil(() -> member.getStatus().archive().pendingRestart().isPresent());
+    assertThat(member.getStatus().archive().pendingRestart().orElseThrow().unmetRequirement())
+        .contains("intact view record");
+    assertThat(member.forceRestart().join().recoveredIndex()).isEqualTo(1);
   }
 
   private List<RecordingApplication> startArchivingMembers(int count) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
+import org.baton.api.PendingRestart;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
@@ -19,6 +20,10 @@ import org.baton.simulator.platform.NodeDisk;
 final class RestartScripts {
   static final Duration FOREVER = Duration.ofHours(1);
   static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  /** A group that can restart without one of its directories. */
+  static final ClusterSettings FIVE_ARCHIVES =
+      ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(5, 1 << 20));
 
   private RestartScripts() {}
 
@@ -71,6 +76,18 @@ final class RestartScripts {
 
   static List<SimulatedMember> restart(Cluster cluster, List<SimulatedMember> members) {
     return members.stream().map(cluster.getFaults()::restart).toList();
+  }
+
+  /** Cuts the power of the running members, starts all nodes, and waits for their group. */
+  static void restartAll(Cluster cluster) {
+    losePower(cluster, cluster.listRunning());
+    restart(cluster, List.copyOf(cluster.getMembers()));
+    awaitCondition(cluster, () -> cluster.listActive().equals(cluster.getMembers()), TIMEOUT);
+    awaitFullArchive(cluster);
+  }
+
+  static PendingRestart getPendingRestart(SimulatedMember member) {
+    return member.getStatus().archive().pendingRestart().orElseThrow();
   }
 
   static NodeDisk getDisk(Cluster cluster, SimulatedMember member) {

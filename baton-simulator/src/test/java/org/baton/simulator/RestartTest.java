@@ -1,6 +1,7 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.assertNoGroupForms;
@@ -34,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The archive under faults. The checker verifies in each run that no accepted message is lost. */
+/** The archive under faults. The checker verifies in each run that no delivered message is lost. */
 final class RestartTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -159,10 +160,10 @@ final class RestartTest {
   @Test
   void longerArchiveOfAnEarlierGenerationLosesToAShorterOne() {
     runScript(
-        3,
+        FIVE_ARCHIVES,
         cluster -> {
           List<SimulatedMember> members = listArchiving(cluster);
-          List<SimulatedMember> lagging = members.subList(1, 3);
+          List<SimulatedMember> lagging = members.subList(1, 5);
           lagging.forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(2005)));
           cluster.runFor(Duration.ofSeconds(2));
           losePower(cluster, members);
@@ -261,7 +262,7 @@ final class RestartTest {
           cluster.getFaults().fillDisk(members.getFirst(), 0, Duration.ofSeconds(5));
           cluster.runFor(Duration.ofSeconds(4));
           losePower(cluster, members.subList(1, 3));
-          SimulatedMember restarted = restart(cluster, members.subList(1, 2)).getFirst();
+          SimulatedMember restarted = restart(cluster, members.subList(1, 3)).getFirst();
           awaitCondition(cluster, restarted::isActive, TIMEOUT);
         });
   }

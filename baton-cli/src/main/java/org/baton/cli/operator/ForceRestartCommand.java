@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "force-restart",
     description = {
-      "Restart a group from its longest remaining archive, when a majority is gone for good.",
+      "Restart a group from its remaining archives, when required directories are gone for good.",
       "Without --accept-loss-after, it only reports what would be lost."
     },
     exitCodeList = {
@@ -79,6 +79,7 @@ final class ForceRestartCommand extends AdminCommand {
   static List<List<?>> describePendingRestart(PendingRestart pending) {
     return List.of(
         List.of("waiting to restart", "after generation " + pending.generation()),
+        List.of("cause", pending.unmetRequirement()),
         List.of("last members", Console.formatList(pending.voters())),
         List.of("missing members", Console.formatList(pending.missingVoters())),
         List.of("missing archives", Console.formatList(pending.missingArchives())),

@@ -5,11 +5,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.baton.api.Artifact;
 import org.baton.core.archive.storage.Archive;
-import org.baton.core.archive.storage.ArchiveState;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
 
@@ -22,22 +21,7 @@ import org.baton.core.platform.Disk;
 public record ArchiveCatalog(Disk disk) {
   private static final Pattern ARCHIVE_NAME = Pattern.compile("g(\\d{12})_(\\d{9})");
   private static final String JAR_PREFIX = "jar_";
-
-  /** An archive that has an intact snapshot. */
-  public record Restorable(Archive archive, long generation, ArchiveState state) {}
-
-  /** Verifies the archives, newest first, and returns the first one that can be restored. */
-  public Optional<Restorable> findRestorable(Consumer<String> warnings) throws IOException {
-    for (Archive archive : listArchives().reversed()) {
-      ArchiveState state = archive.inspect();
-      state.warnings().forEach(warnings);
-      state.damage().ifPresent(warnings);
-      if (state.snapshot().isPresent()) {
-        return Optional.of(new Restorable(archive, getGeneration(archive), state));
-      }
-    }
-    return Optional.empty();
-  }
+  private static final Pattern JAR_NAME = Pattern.compile(JAR_PREFIX + "(\\p{XDigit}+)");
 
   /** Returns the newest archive that has a snapshot, without verifying it. */
   Optional<Archive> findLatest() throws IOException {
@@ -49,12 +33,12 @@ public record ArchiveCatalog(Disk disk) {
     return Optional.empty();
   }
 
-  static long getGeneration(Archive archive) {
+  public static long getGeneration(Archive archive) {
     return parseName(archive, 1);
   }
 
   /** Names a new archive. */
-  Archive createArchive(long generation) throws IOException {
+  public Archive createArchive(long generation) throws IOException {
     long serial = 0;
     for (Archive archive : listArchives()) {
       serial = Math.max(serial, parseName(archive, 2));
@@ -63,16 +47,34 @@ public record ArchiveCatalog(Disk disk) {
     return new Archive(disk, String.format(Locale.ROOT, "g%012d_%09d", generation, serial + 1));
   }
 
-  void deleteArchivesBefore(Archive newest) throws IOException {
+  /** Returns false, and deletes nothing, while a forced restart may still be reverted. */
+  boolean deleteArchivesBefore(Archive newest) throws IOException {
+    long snapshotIndex = newest.listSnapshots().getLast().lastIndex();
+    if (MemberRecord.read(disk)
+        .flatMap(MemberRecord::forcedRestart)
+        .filter(it -> it.recoveredIndex() == snapshotIndex)
+        .isPresent()) {
+      return false;
+    }
     for (Archive archive : listArchives()) {
       if (archive.getName().compareTo(newest.getName()) < 0) {
         archive.delete();
       }
     }
+    return true;
   }
 
-  void writeJar(Artifact jar) throws IOException {
+  public void writeJar(Artifact jar) throws IOException {
     RecordFiles.write(disk, JAR_PREFIX + jar.getHash(), jar.copyBytes());
+  }
+
+  public List<String> listJarHashes() throws IOException {
+    return disk.listFiles().stream()
+        .map(JAR_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(it -> it.group(1))
+        .sorted()
+        .toList();
   }
 
   public Artifact readJar(String hash) throws IOException {
@@ -90,7 +92,7 @@ public record ArchiveCatalog(Disk disk) {
   }
 
   /** The numbers have a fixed width, so the order of names is that of generations, then serials. */
-  private List<Archive> listArchives() throws IOException {
+  public List<Archive> listArchives() throws IOException {
     return Archive.listAll(disk).stream()
         .filter(it -> ARCHIVE_NAME.matcher(it.getName()).matches())
         .toList();

@@ -160,8 +160,7 @@ final class ArchiveFiles {
 
   private synchronized void deleteObsoleteFiles(boolean includesSpareSnapshot) throws IOException {
     if (supersedesOthers && !onlyArchive && !archive.listSnapshots().isEmpty()) {
-      catalog.deleteArchivesBefore(archive);
-      onlyArchive = true;
+      onlyArchive = catalog.deleteArchivesBefore(archive);
     }
     if (includesSpareSnapshot) {
       archive.deleteObsoleteFiles(1);

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
+import org.baton.api.Restart;
 import org.baton.api.Roles;
 import org.baton.api.SwapRecord;
 import org.baton.api.View;
@@ -49,6 +50,8 @@ public record ArchivedSlot(
   record SwapEvent(SwapRecord swap) implements Event {}
 
   record RolesEvent(Roles roles) implements Event {}
+
+  record RestartEvent(Restart restart) implements Event {}
 
   private record RunReference(int senderIndex, int blockIndex, int runIndex) {}
 
@@ -114,6 +117,14 @@ public record ArchivedSlot(
     return eventsBefore.isEmpty() && runs.isEmpty() && eventsAfter.isEmpty() && state.isEmpty();
   }
 
+  /** Returns the swaps that the slot's own commands have started or finished. */
+  public List<SwapRecord> listSwaps() {
+    return eventsAfter.stream()
+        .filter(SwapEvent.class::isInstance)
+        .map(event -> ((SwapEvent) event).swap())
+        .toList();
+  }
+
   public long countMessages() {
     return runs.stream().mapToLong(run -> run.block().getMessageCount(run.runIndex())).sum();
   }
@@ -145,6 +156,7 @@ public record ArchivedSlot(
       case ViewEvent(View view) -> application.onView(view);
       case SwapEvent(SwapRecord swap) -> application.onSwap(swap);
       case RolesEvent(Roles roles) -> application.onRoles(roles);
+      case RestartEvent(Restart restart) -> application.onRestart(restart);
     }
   }
 
@@ -173,6 +185,11 @@ public record ArchivedSlot(
     @Override
     public void onRoles(Roles roles) {
       events.add(new RolesEvent(roles));
+    }
+
+    @Override
+    public void onRestart(Restart restart) {
+      events.add(new RestartEvent(restart));
     }
   }
 }

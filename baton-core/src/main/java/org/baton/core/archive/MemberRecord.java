@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.baton.api.Restart;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.system.LocalMember;
 import org.baton.core.system.VersionedCodec;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
@@ -20,7 +22,12 @@ import org.baton.spi.codec.MalformedMessageException;
  * @param promise the highest restart to which the earlier ones of them have agreed
  */
 public record MemberRecord(
-    String group, boolean hasState, List<Long> memberIds, Ballot promise, ViewRecord view) {
+    String group,
+    boolean hasState,
+    List<Long> memberIds,
+    Ballot promise,
+    ViewRecord view,
+    Optional<ForcedRestart> forcedRestart) {
   private static final byte FORMAT_VERSION = 4;
   private static final String FILE_NAME = "view";
   private static final VersionedCodec<MemberRecord> CODEC =
@@ -32,8 +39,22 @@ public record MemberRecord(
   /** One member's attempt to start a generation. */
   public record Ballot(long generation, long founderId) {}
 
-  static MemberRecord create(String group, boolean hasState, long memberId, ViewRecord view) {
-    return new MemberRecord(group, hasState, List.of(memberId), new Ballot(0, 0), view);
+  /**
+   * A generation that this directory's member has forced, and in which it is the only voter. Unless
+   * it has archived a message or a swap, the next start reverts to {@code replacedView}. An
+   * interrupted forced restart therefore outranks nothing.
+   */
+  public record ForcedRestart(long generation, long recoveredIndex, ViewRecord replacedView) {}
+
+  /** Creates a record without identities. */
+  public static MemberRecord create(LocalMember local, ViewRecord view) {
+    return new MemberRecord(
+        local.config().group(),
+        local.hasState(),
+        List.of(),
+        new Ballot(0, 0),
+        view,
+        Optional.empty());
   }
 
   public static Optional<MemberRecord> read(Disk disk) throws IOException {
@@ -62,19 +83,30 @@ public record MemberRecord(
   }
 
   MemberRecord withPromise(Ballot ballot) {
-    return new MemberRecord(group, hasState, memberIds, ballot, view);
+    return new MemberRecord(group, hasState, memberIds, ballot, view, forcedRestart);
   }
 
-  MemberRecord withView(long memberId, ViewRecord next) {
+  MemberRecord beginForcedRestart(Restart restart) {
+    ForcedRestart forced = new ForcedRestart(restart.generation(), restart.recoveredIndex(), view);
+    return new MemberRecord(group, hasState, memberIds, promise, view, Optional.of(forced));
+  }
+
+  public MemberRecord revertForcedRestart() {
+    ViewRecord replaced = forcedRestart.orElseThrow().replacedView();
+    return new MemberRecord(group, hasState, memberIds, promise, replaced, Optional.empty());
+  }
+
+  MemberRecord withView(List<Long> addedIds, ViewRecord next) {
     List<Long> ids = new ArrayList<>(memberIds);
-    if (!ids.contains(memberId)) {
-      ids.add(memberId);
-    }
+    addedIds.stream().filter(id -> !memberIds.contains(id)).forEach(ids::add);
     if (ids.size() > RECENT_ID_COUNT) {
       List<Long> listedIds = new ArrayList<>(DurableView.listIds(next.listVoters()));
       listedIds.addAll(DurableView.listIds(next.listArchiveMembers()));
       ids.subList(0, ids.size() - RECENT_ID_COUNT).retainAll(listedIds);
     }
-    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next);
+    Optional<ForcedRestart> forced =
+        forcedRestart.filter(
+            it -> it.generation() == next.version().generation() && next.listVoters().size() == 1);
+    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next, forced);
   }
 }

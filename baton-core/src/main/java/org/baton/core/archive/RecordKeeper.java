@@ -1,10 +1,12 @@
 package org.baton.core.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.baton.api.Restart;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -67,17 +69,31 @@ public final class RecordKeeper {
     }
   }
 
-  /** Records {@code view} unless the directory already knows a later one. */
-  void recordView(ViewRecord view) {
-    long memberId = local.self().id();
-    if (latest == null) {
-      latest = MemberRecord.create(local.config().group(), local.hasState(), memberId, view);
-    } else if (view.version().isAfter(latest.view().version())
-        || (view.version().equals(latest.view().version())
-            && !latest.memberIds().contains(memberId))) {
-      latest = latest.withView(memberId, view);
+  /** Tells whether this directory has promised no later generation than that of {@code view}. */
+  public boolean canAccept(ViewRecord view) {
+    return latest == null
+        || (latest.view().groupId() == view.groupId()
+            && latest.getFencedGeneration() <= view.version().generation());
+  }
+
+  /** Records {@code view} for {@code memberIds}, unless the directory already knows a later one. */
+  public void recordView(ViewRecord view, List<Long> memberIds) {
+    MemberRecord current = latest == null ? MemberRecord.create(local, view) : latest;
+    if (!current.view().version().isAfter(view.version())) {
+      latest = current.withView(memberIds, view);
+      writeIfChanged();
     }
+  }
+
+  void recordView(ViewRecord view) {
+    recordView(view, List.of(local.self().id()));
+  }
+
+  /** Returns true once the directory would revert {@code restart} after a crash. */
+  public boolean beginForcedRestart(Restart restart) {
+    latest = requireNonNull(latest).beginForcedRestart(restart);
     writeIfChanged();
+    return latest.equals(synced);
   }
 
   /** Returns the revision that is on disk along with this member's identity, or 0. */

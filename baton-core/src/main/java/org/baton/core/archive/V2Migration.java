@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.baton.api.Compression;
 import org.baton.api.Departure;
@@ -52,7 +53,8 @@ final class V2Migration {
         old.hasState(),
         old.memberIds(),
         new MemberRecord.Ballot(old.promise().generation(), old.promise().founderId()),
-        toViewRecord(old.view()));
+        toViewRecord(old.view()),
+        Optional.empty());
   }
 
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {
@@ -213,13 +215,14 @@ final class V2Migration {
         old.groupId(),
         new ViewRecord.Version(old.generation(), old.revision()),
         old.epoch(),
-        mapList(old.views(), view -> toDurableView(view, old.generation())),
+        mapList(old.views(), V2Migration::toDurableView),
         toPeers(old.departed()),
         List.of());
   }
 
-  private static DurableView toDurableView(V2.DurableView old, long generation) {
-    return new DurableView(toPeers(old.voters()), toPeers(old.archiveMembers()), generation, 0);
+  /** The generation is unknown, because a record may have inherited the view. */
+  private static DurableView toDurableView(V2.DurableView old) {
+    return new DurableView(toPeers(old.voters()), toPeers(old.archiveMembers()), 0, 0);
   }
 
   private static List<Peer> toPeers(List<V2.Peer> old) {

@@ -52,6 +52,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final Map<Long, Long> lanePositions = new HashMap<>();
   private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
   private @Nullable Current current;
+  private Optional<EpochStart.RestartNotice> restartNotice = Optional.empty();
   private long executedSlot;
   private long stableSlot;
 
@@ -73,6 +74,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   public void enter(EpochStart start) {
     if (current == null) {
       executedSlot = start.slotIndex();
+      restartNotice = start.restartNotice();
       enterEpoch(start);
     }
   }
@@ -160,7 +162,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
     }
     View view = epoch.epochStart().getView();
     Roles roles = epoch.state().membership().roles();
-    return List.of(app -> app.onView(view), app -> app.onRoles(roles));
+    Optional<EpochStart.RestartNotice> notice = restartNotice;
+    restartNotice = Optional.empty();
+    return List.of(
+        app -> notice.ifPresent(it -> it.deliverTo(app)),
+        app -> app.onView(view),
+        app -> app.onRoles(roles));
   }
 
   private List<ExecutedSlot.DeliveredRun> orderBlocks(Cut cut) {
@@ -194,6 +201,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     for (SwapRecord swap : transition.swapEvents()) {
       applicationEvents.add(app -> app.onSwap(swap));
     }
+    restartNotice = restartNotice.map(notice -> notice.addSwaps(transition.swapEvents()));
     GroupState state = transition.state();
     Membership membership = state.membership();
     if (membership.epoch() != before.state().getEpoch()) {
@@ -208,7 +216,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     } else if (!state.equals(before.state())) {
       publish(new Current(before.epochStart(), state, before.roster()));
     }
-    return applicationEvents;
+    return restartNotice.isPresent() ? List.of() : applicationEvents;
   }
 
   private void endEpoch(Slot slot, Current before, GroupState state) {
@@ -237,7 +245,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
             positions,
             sequences,
             viewChanged ? membership.epoch() : before.epochStart().viewId(),
-            viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex()));
+            viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(),
+            restartNotice));
     if (dropsOwnRuns) {
       events.onRunsDropped();
     }

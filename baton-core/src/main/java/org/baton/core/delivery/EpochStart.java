@@ -2,8 +2,13 @@ package org.baton.core.delivery;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.api.Application;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.api.Restart;
+import org.baton.api.SwapRecord;
 import org.baton.api.View;
 import org.baton.core.state.GroupState;
 import org.baton.spi.service.Round;
@@ -18,6 +23,7 @@ import org.baton.spi.service.Round;
  * @param senderSequences the last delivered message of each voter, by member id
  * @param viewId the epoch in which the voters last changed, or 0 in a provisional generation
  * @param viewIndex the index of the last message before that epoch
+ * @param restartNotice present from a restart up to the epoch that announces the first view
  */
 public record EpochStart(
     long slotIndex,
@@ -27,7 +33,46 @@ public record EpochStart(
     Map<Long, Long> lanePositions,
     Map<Long, Long> senderSequences,
     long viewId,
-    long viewIndex) {
+    long viewIndex,
+    Optional<RestartNotice> restartNotice) {
+  /**
+   * What the application learns just before the first view after a restart. A provisional
+   * generation makes no callback, because the next restart may discard it.
+   *
+   * @param swaps the events of the swap that the restart aborted, and of any swap since
+   */
+  public record RestartNotice(Restart restart, List<SwapRecord> swaps) {
+    RestartNotice addSwaps(List<SwapRecord> later) {
+      return new RestartNotice(restart, Stream.concat(swaps.stream(), later.stream()).toList());
+    }
+
+    void deliverTo(Application application) {
+      application.onRestart(restart);
+      swaps.forEach(application::onSwap);
+    }
+  }
+
+  /** Creates the start of an epoch that announces no restart. */
+  public EpochStart(
+      long slotIndex,
+      Round slotRound,
+      long orderedIndex,
+      GroupState state,
+      Map<Long, Long> lanePositions,
+      Map<Long, Long> senderSequences,
+      long viewId,
+      long viewIndex) {
+    this(
+        slotIndex,
+        slotRound,
+        orderedIndex,
+        state,
+        lanePositions,
+        senderSequences,
+        viewId,
+        viewIndex,
+        Optional.empty());
+  }
 
   public static EpochStart found(Peer founder, List<ModuleSpec> modules) {
     return new EpochStart(
@@ -35,9 +80,11 @@ public record EpochStart(
   }
 
   /** Starts a provisional generation, which has no view yet. */
-  public static EpochStart startGeneration(GroupState state, long recoveredIndex) {
+  public static EpochStart startGeneration(GroupState state, Optional<RestartNotice> notice) {
+    long recoveredIndex = notice.map(it -> it.restart().recoveredIndex()).orElse(0L);
     Round round = Round.firstOf(state.getEpoch() - 1);
-    return new EpochStart(0, round, recoveredIndex, state, Map.of(), Map.of(), 0, recoveredIndex);
+    return new EpochStart(
+        0, round, recoveredIndex, state, Map.of(), Map.of(), 0, recoveredIndex, notice);
   }
 
   public View getView() {

@@ -66,7 +66,6 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private volatile boolean restored;
   private volatile boolean stopped;
   private volatile long consumedSlot;
-  private volatile @Nullable Restart unannouncedRestart;
 
   // Confined to the delivery thread.
   private final BlockReader reader = new BlockReader();
@@ -146,11 +145,6 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
           onRestored.run();
         };
     wakeIfIdle();
-  }
-
-  @Override
-  public void announceRestart(Restart restart) {
-    unannouncedRestart = restart;
   }
 
   /** Suppresses every callback that has not started, except {@link Application#onTerminated}. */
@@ -253,7 +247,6 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     @Override
     public void onMessage(Message message) {
       if (!stopped) {
-        deliverRestart();
         application.onMessage(message);
         consumedIndex.setOpaque(message.index());
       }
@@ -264,7 +257,6 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
       if (stopped) {
         return;
       }
-      deliverRestart();
       if (joined || !view.members().contains(self)) {
         application.onView(view);
         return;
@@ -273,6 +265,13 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
       observer.onJoining();
       application.onView(view);
       observer.onJoined(view);
+    }
+
+    @Override
+    public void onRestart(Restart restart) {
+      if (!stopped) {
+        application.onRestart(restart);
+      }
     }
 
     @Override
@@ -286,14 +285,6 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     public void onRoles(Roles roles) {
       if (!stopped) {
         application.onRoles(roles);
-      }
-    }
-
-    private void deliverRestart() {
-      Restart restart = unannouncedRestart;
-      if (restart != null) {
-        unannouncedRestart = null;
-        application.onRestart(restart);
       }
     }
   }

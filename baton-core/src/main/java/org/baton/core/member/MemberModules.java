@@ -58,6 +58,7 @@ record MemberModules(
                 new RestartModule(
                     context,
                     local,
+                    protocolExecutor,
                     new Startup(
                         context, local, protocolExecutor, deliveryQueue, membership, library),
                     membership,
@@ -81,5 +82,6 @@ record MemberModules(
     stateTransfer.close();
     library.close();
     archive.close();
+    restart.close();
   }
 }

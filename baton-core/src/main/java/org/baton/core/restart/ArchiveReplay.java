@@ -16,11 +16,10 @@ import org.baton.api.Artifact;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
-import org.baton.core.archive.ArchiveCatalog;
+import org.baton.api.SwapRecord;
 import org.baton.core.archive.ArchivedSlot;
 import org.baton.core.archive.SnapshotHeader;
 import org.baton.core.archive.storage.ArchivePosition;
-import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 import org.baton.core.platform.Disk;
@@ -30,44 +29,42 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.Transition;
 import org.baton.core.state.ViewRecord;
-import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /**
  * Restores an archive into the application, and derives the state in which the next generation
  * starts. The replay runs on the delivery thread; the results are read after it.
  */
 final class ArchiveReplay implements RecoveryPort.Replay {
-  private static final Logger LOG = PlainTextLogger.getLogger(ArchiveReplay.class);
-
-  private final ArchiveCatalog catalog;
-  private final ArchiveCatalog.Restorable source;
+  private final DataDirectory directory;
+  private final StoredHistory history;
   private final Map<Long, Long> senderSequences = new HashMap<>();
   private final List<Artifact> jars = new ArrayList<>();
+  private List<SwapRecord> abortedSwaps = List.of();
   private @Nullable GroupState lastState;
 
-  ArchiveReplay(Disk disk, ArchiveCatalog.Restorable source) {
-    this.catalog = new ArchiveCatalog(disk);
-    this.source = source;
+  ArchiveReplay(Disk disk, StoredHistory history) {
+    this.directory = new DataDirectory(disk);
+    this.history = history;
   }
 
   @Override
   public long replayTo(Application application) throws IOException {
-    ArchivePosition snapshot = source.state().snapshot().orElseThrow();
-    try (InputStream input = source.archive().openSnapshot(snapshot)) {
+    ArchivePosition position = history.extents().getFirst().start();
+    try (InputStream input = directory.openSnapshot(history.extents().getFirst())) {
       SnapshotHeader header = SnapshotHeader.readFrom(input);
       lastState = header.state();
       senderSequences.putAll(header.senderSequences());
-      application.restore(snapshot.lastIndex(), input);
+      application.restore(position.lastIndex(), input);
     }
-    ArchivePosition end = source.state().end();
-    if (end.isAfter(snapshot)) {
-      replayEntries(snapshot, end, application);
+    for (Inventory.Extent extent : history.extents()) {
+      directory.readEntries(
+          extent, position, (slot, index) -> replaySlot(slot, index, application));
+      position = extent.end();
     }
-    abortPendingSwap(application, end.lastIndex());
+    abortPendingSwap(position.lastIndex());
     readJars();
-    return end.lastIndex();
+    return position.lastIndex();
   }
 
   List<Artifact> getJars() {
@@ -89,50 +86,35 @@ final class ArchiveReplay implements RecoveryPort.Replay {
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);
-    return EpochStart.startGeneration(first, restart.recoveredIndex());
+    return EpochStart.startGeneration(
+        first, Optional.of(new EpochStart.RestartNotice(restart, abortedSwaps)));
   }
 
-  /** Stops at {@code end}, because a damaged archive cannot be read beyond it. */
-  private void replayEntries(ArchivePosition start, ArchivePosition end, Application application)
-      throws IOException {
-    try (ArchiveReader reader = source.archive().readAfterSlot(start.slotIndex())) {
-      for (ArchivePosition position = start; end.isAfter(position); ) {
-        ArchiveReader.Entry entry = reader.readNext();
-        if (entry == null) {
-          throw new IOException("the archive now ends at " + position + ", before " + end);
-        }
-        ArchivedSlot slot = ArchivedSlot.decode(entry);
-        slot.replayTo(application, position.lastIndex());
-        for (DeliveredRun run : slot.runs()) {
-          long firstSequence = run.block().getFirstSequence(run.runIndex());
-          senderSequences.put(
-              run.sender().id(), firstSequence + run.block().getMessageCount(run.runIndex()) - 1);
-        }
-        lastState = slot.state().orElse(lastState);
-        position = entry.position();
-      }
+  private void replaySlot(ArchivedSlot slot, long previousIndex, Application application) {
+    slot.replayTo(application, previousIndex);
+    for (DeliveredRun run : slot.runs()) {
+      long firstSequence = run.block().getFirstSequence(run.runIndex());
+      senderSequences.put(
+          run.sender().id(), firstSequence + run.block().getMessageCount(run.runIndex()) - 1);
     }
+    lastState = slot.state().orElse(lastState);
   }
 
-  private void abortPendingSwap(Application application, long lastIndex) {
+  private void abortPendingSwap(long lastIndex) {
     GroupState last = requireNonNull(lastState);
     PendingSwap swap = last.deployment().pendingSwap().orElse(null);
     if (swap != null) {
       Command abort = new Command.AbortSwap(swap.getId(), "the group restarted from disk");
       Transition transition = Transition.apply(last, List.of(abort), lastIndex, _ -> 0);
-      transition.swapEvents().forEach(application::onSwap);
+      abortedSwaps = transition.swapEvents();
       lastState = transition.state();
     }
   }
 
-  /** Without its jar a module fails to load, and the group installs its fallback. */
+  /** If no directory had its jar, a module fails to load, and the group installs its fallback. */
   private void readJars() {
     for (String hash : requireNonNull(lastState).deployment().getRetainedJarHashes()) {
-      try {
-        jars.add(catalog.readJar(hash));
-      } catch (IOException e) {
-        LOG.error("the archive lacks a module's jar: {}", e.getMessage());
-      }
+      directory.readJar(hash).ifPresent(jars::add);
     }
   }
 

@@ -2,46 +2,58 @@ package org.baton.core.restart;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
-import org.baton.api.PendingRestart;
+import org.baton.api.Restart;
 import org.baton.core.archive.MemberRecord;
 import org.baton.core.archive.RecordKeeper;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.restart.RestartMessage.Proposal;
+import org.baton.core.state.DurableView;
+import org.baton.core.state.ViewRecord;
+import org.baton.spi.service.Channel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attempt of the member with the longest archive to win the next generation. Its ballot is the
- * first phase of Paxos. The second phase is the commit of the generation's first view.
+ * One member's attempt to win the next generation, as an instance of Paxos. Its ballot fences a
+ * {@link RestartQuorum}. Its proposal then makes their history as durable as a delivered message,
+ * and outranks every earlier attempt, so that the history may be replayed.
  */
 final class Candidacy {
   /**
-   * How long a quorum waits for the other directories. They may hold later messages, and they
-   * expose a directory that was restored from an old copy.
+   * How long a quorum waits for the other directories, and a forced restart for any. They expose a
+   * second fault, or an old copy from the time when its member was alone.
    */
   private static final long GRACE_NANOS = SECONDS.toNanos(2);
 
   /** A forced generation outranks any that the missing members may have reached on their own. */
   private static final long FORCED_GENERATION_STEP = 1000;
 
-  /** What the candidate does next. */
-  enum Step {
-    WAIT,
-    COLLECT_PROMISES,
-    FOUND,
-    FOUND_BY_FORCE
-  }
+  /** A generation that this member may start. {@code record} is the highest that it knows. */
+  record Decision(Restart restart, ArchiveReplay replay, ViewRecord record) {}
 
   private final Peer self;
   private final RecordKeeper records;
+  private final HistoryCopier copier;
+  private final Channel<RestartMessage> channel;
   private MemberRecord.@Nullable Ballot ballot;
+  private @Nullable Proposal proposal;
   private OptionalLong quorumNanos = OptionalLong.empty();
   private OptionalLong forcedNanos = OptionalLong.empty();
+  private Optional<String> unmetRequirement = Optional.empty();
 
-  Candidacy(Peer self, RecordKeeper records) {
+  Candidacy(
+      Peer self, RecordKeeper records, HistoryCopier copier, Channel<RestartMessage> channel) {
     this.self = self;
     this.records = records;
+    this.copier = copier;
+    this.channel = channel;
   }
 
   /** Returns the ballot to ask others for, once this member has synced its own promise. */
@@ -49,64 +61,178 @@ final class Candidacy {
     return records.getSynced().map(MemberRecord::promise).filter(promise -> promise.equals(ballot));
   }
 
+  Optional<String> getUnmetRequirement() {
+    return unmetRequirement;
+  }
+
   void force(long nowNanos) {
-    ballot = null;
+    withdraw();
     forcedNanos = OptionalLong.of(nowNanos);
   }
 
   void withdraw() {
     ballot = null;
+    proposal = null;
     quorumNanos = OptionalLong.empty();
     forcedNanos = OptionalLong.empty();
+    unmetRequirement = Optional.empty();
   }
 
   /** Tells whether a restart has been both possible and necessary for long enough. */
-  boolean isRestartDue(Census census, long nowNanos) {
-    if (!census.hasQuorum(_ -> true) || census.hasSurvivingMajority()) {
+  boolean isRestartDue(RestartQuorum answering, long nowNanos) {
+    unmetRequirement = answering.findUnmetRequirement();
+    if (unmetRequirement.isPresent() || answering.table().hasSurvivingMajority()) {
       quorumNanos = OptionalLong.empty();
       return false;
     }
     quorumNanos = OptionalLong.of(quorumNanos.orElse(nowNanos));
-    PendingRestart summary = census.summarize();
-    return (summary.missingVoters().isEmpty() && summary.missingArchives().isEmpty())
-        || nowNanos - quorumNanos.getAsLong() >= GRACE_NANOS;
+    return answering.isUnanimous() || nowNanos - quorumNanos.getAsLong() >= GRACE_NANOS;
   }
 
-  /** Runs on a waiting member. */
-  Step advance(Census census, long nowNanos) {
-    if (!isRestartDue(census, nowNanos) && forcedNanos.isEmpty()) {
-      return Step.WAIT;
+  /** Takes the next step, on a waiting member. */
+  Optional<Decision> advance(RestartQuorum answering, long nowNanos) {
+    StatusTable table = answering.table();
+    if (proposal != null) {
+      return advanceProposal(proposal, table);
     }
-    MemberRecord.Ballot own = raiseBallot(census);
-    Predicate<Standing> hasPromised =
-        standing -> standing.phase() == Standing.Phase.WAITING && standing.promise().equals(own);
+    if (!isRestartDue(answering, nowNanos) && forcedNanos.isEmpty()) {
+      return Optional.empty();
+    }
+    channel.send(table.listMembers(RestartStatus::isStalled), new RestartMessage.Stop());
+    MemberRecord.Ballot own = raiseBallot(table);
     if (getBallot().isEmpty()) {
-      return Step.COLLECT_PROMISES;
+      return Optional.empty();
     }
-    if (census.hasQuorum(hasPromised)) {
-      return Step.FOUND;
+    RestartQuorum fenced =
+        new RestartQuorum(table, it -> it.hasAnswered(own), answering.silentSeeds());
+    Optional<String> unmetByPromises = fenced.findUnmetRequirement();
+    if (unmetByPromises.isEmpty()) {
+      proposal = createProposal(table, own);
+      return advanceProposal(proposal, table);
     }
+    unmetRequirement = unmetRequirement.or(() -> unmetByPromises);
     boolean isForceDue =
         forcedNanos.isPresent()
             && nowNanos - forcedNanos.getAsLong() >= GRACE_NANOS
-            && census.listMembers(hasPromised.negate()).isEmpty();
-    return isForceDue ? Step.FOUND_BY_FORCE : Step.COLLECT_PROMISES;
+            && table.listMembers(fenced.hasAnswered().negate()).isEmpty();
+    return isForceDue ? advanceForcedRestart(own, fenced) : Optional.empty();
+  }
+
+  /**
+   * Records {@code offered} unless this directory has promised a later generation. A directory that
+   * has lost its identities answers for them again from then on, because it has caught up.
+   */
+  void acceptProposal(Proposal offered) {
+    ViewRecord record = offered.record();
+    if (!records.canAccept(record)) {
+      return;
+    }
+    Set<Long> ownIds = new LinkedHashSet<>();
+    records.getLatest().map(MemberRecord::memberIds).ifPresent(ownIds::addAll);
+    for (List<Peer> members : List.of(record.listVoters(), record.listArchiveMembers())) {
+      members.stream()
+          .filter(member -> Tally.isSuccessor(self, member, members))
+          .forEach(member -> ownIds.add(member.id()));
+    }
+    boolean isArchiveMember =
+        offered.listArchiveSets().stream()
+            .flatMap(List::stream)
+            .anyMatch(it -> ownIds.contains(it.id()));
+    if (!isArchiveMember || copier.copyTail(offered.history())) {
+      records.recordView(record, List.copyOf(ownIds));
+    }
+  }
+
+  /** Starts again with a new ballot if the end of the available history has changed. */
+  private Optional<Decision> advanceProposal(Proposal original, StatusTable table) {
+    ViewRecord record = original.record();
+    long generation = record.version().generation();
+    ArchivePosition end = original.history().end();
+    PooledHistory history =
+        table
+            .findHistory()
+            .filter(
+                it -> it.generation() == original.history().generation() && it.end().equals(end))
+            .orElse(null);
+    if (history == null || table.getFencedGeneration() > generation) {
+      ballot = null;
+      proposal = null;
+      return Optional.empty();
+    }
+    Proposal current = new Proposal(record, history);
+    List<Peer> pending = table.listMembers(it -> !it.hasRecorded(record));
+    channel.send(pending.stream().filter(it -> !it.equals(self)).toList(), current);
+    acceptProposal(current);
+
+    Set<Long> acceptedIds = table.collectIds(it -> it.hasRecorded(record));
+    Optional<ArchiveReplay> replay =
+        pending.contains(self) ? Optional.empty() : copier.prepareReplay(history);
+    if (replay.isPresent() && current.isCommittedBy(acceptedIds)) {
+      Restart restart = new Restart(generation, end.lastIndex(), false, List.of());
+      return Optional.of(new Decision(restart, replay.get(), record));
+    }
+    List<Peer> missing =
+        Stream.concat(record.listVoters().stream(), record.listArchiveMembers().stream())
+            .distinct()
+            .filter(it -> !acceptedIds.contains(it.id()))
+            .toList();
+    unmetRequirement =
+        Optional.of(
+            "the restart is not yet stored by "
+                + RestartQuorum.formatNames(missing.isEmpty() ? List.of(self) : missing));
+    return Optional.empty();
+  }
+
+  private Optional<Decision> advanceForcedRestart(MemberRecord.Ballot own, RestartQuorum fenced) {
+    Optional<PooledHistory> history = fenced.table().findHistory();
+    Optional<ArchiveReplay> replay = history.flatMap(copier::prepareReplay);
+    if (replay.isEmpty()) {
+      return Optional.empty();
+    }
+    Restart restart =
+        new Restart(
+            own.generation(),
+            history.orElseThrow().end().lastIndex(),
+            true,
+            fenced.listMissingArchives());
+    return records.beginForcedRestart(restart)
+        ? Optional.of(new Decision(restart, replay.get(), fenced.table().getRecord()))
+        : Optional.empty();
+  }
+
+  /** Repeats the views of the highest record under the ballot's generation. */
+  private static Proposal createProposal(StatusTable table, MemberRecord.Ballot own) {
+    ViewRecord highest = table.getRecord();
+    PooledHistory history = table.findHistory().orElseThrow();
+    List<DurableView> views = new ArrayList<>();
+    for (DurableView view : highest.views()) {
+      long generation = view.generation() > 0 ? view.generation() : history.generation();
+      views.add(new DurableView(view.voters(), view.archiveMembers(), generation, view.minIndex()));
+    }
+    ViewRecord record =
+        new ViewRecord(
+            highest.groupId(),
+            new ViewRecord.Version(own.generation(), 0),
+            highest.epoch(),
+            views,
+            highest.departed(),
+            highest.formerArchiveMembers());
+    return new Proposal(record, history);
   }
 
   /** Keeps the ballot unless another member has used its generation, or a later one. */
-  private MemberRecord.Ballot raiseBallot(Census census) {
+  private MemberRecord.Ballot raiseBallot(StatusTable table) {
     MemberRecord.Ballot current = ballot;
     long fenced =
         Math.max(
-            census.getFencedGeneration(), records.getLatest().orElseThrow().getFencedGeneration());
+            table.getFencedGeneration(), records.getLatest().orElseThrow().getFencedGeneration());
     if (current != null
         && fenced <= current.generation()
-        && census
+        && table
             .listMembers(
-                it ->
-                    it.getFencedGeneration() == current.generation()
-                        && !it.promise().equals(current))
-            .isEmpty()) {
+                it -> it.getFencedGeneration() == current.generation() && !it.hasAnswered(current))
+            .isEmpty()
+        && table.getRecord().version().generation() < current.generation()) {
       return current;
     }
     ballot =

@@ -1,51 +1,84 @@
 package org.baton.core.restart;
 
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
-import org.baton.core.platform.Network;
+import org.baton.core.admission.SeedAddresses;
+import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 
 /**
- * Chooses whom to ask in each round. In a large group only the member with the longest archive asks
- * everyone, which keeps the number of connections linear.
+ * Chooses whom to ask in each round. In a large group only the candidate asks everyone, which keeps
+ * the number of connections linear.
  */
 final class Contacts {
   private static final int MAX_FULL_MESH_SIZE = 16;
+  private static final int ROUNDS_PER_LOOKUP = 10;
 
   private final Peer self;
-  private final List<String> seeds;
+  private final SeedAddresses seeds;
+
+  /** The advertised address of the member that has answered at each address of a seed. */
+  private final Map<String, String> seedMembers = new HashMap<>();
+
   private int roundCount;
 
   Contacts(LocalMember local) {
     this.self = local.self();
-    this.seeds = local.config().seeds();
+    this.seeds = new SeedAddresses(local);
   }
 
-  List<Peer> selectNext(Census census, boolean everyone) {
-    // A member that was heard is addressed by its id, which reuses its connection.
-    Map<String, Peer> heard = new LinkedHashMap<>();
-    census.listMembers(_ -> true).forEach(member -> heard.put(member.address(), member));
-    Set<String> known = new LinkedHashSet<>(seeds);
-    census.getRecord().listVoters().forEach(voter -> known.add(voter.address()));
-    known.addAll(heard.keySet());
+  /** Returns the addresses to ask in this round. */
+  Set<String> selectNext(StatusTable table, boolean everyone) {
+    startRound();
+    ViewRecord record = table.getRecord();
+    Set<String> known = new LinkedHashSet<>(listSilentAddresses(table));
+    Stream.of(record.listVoters(), record.formerArchiveMembers(), table.listMembers(_ -> true))
+        .flatMap(List::stream)
+        .forEach(member -> known.add(member.address()));
 
     Set<String> selected = new LinkedHashSet<>();
     if (everyone || known.size() <= MAX_FULL_MESH_SIZE) {
       selected.addAll(known);
     } else {
-      selected.add(List.copyOf(known).get(roundCount++ % known.size()));
+      selected.add(List.copyOf(known).get(roundCount % known.size()));
     }
-    census.getRecord().listArchiveMembers().forEach(member -> selected.add(member.address()));
-    census.listReferrals().forEach(member -> selected.add(member.address()));
+    record.listArchiveMembers().forEach(member -> selected.add(member.address()));
+    table.listReferrals().forEach(member -> selected.add(member.address()));
     selected.remove(self.address());
-    return selected.stream()
-        .map(
-            address ->
-                heard.getOrDefault(address, new Peer(Network.ANY_ID, address, address, address)))
+    return selected;
+  }
+
+  /** Returns the addresses that a member without a record reports to in this round. */
+  List<String> selectSeeds() {
+    startRound();
+    return roundCount % ROUNDS_PER_LOOKUP == 0 ? seeds.listAddresses() : List.of();
+  }
+
+  private void startRound() {
+    if (roundCount++ % ROUNDS_PER_LOOKUP == 0) {
+      seeds.resolveAll();
+    }
+  }
+
+  void recordSeedAnswer(String seedAddress, Peer member) {
+    seedMembers.put(seedAddress, member.address());
+  }
+
+  /** Includes the seeds whose names do not resolve. */
+  List<String> listSilentSeeds(StatusTable table) {
+    return Stream.concat(seeds.listUnresolved().stream(), listSilentAddresses(table).stream())
+        .toList();
+  }
+
+  /** Returns the addresses of seeds at which no member has answered lately. */
+  List<String> listSilentAddresses(StatusTable table) {
+    return seeds.listAddresses().stream()
+        .filter(address -> table.findMember(seedMembers.getOrDefault(address, address)).isEmpty())
         .toList();
   }
 }

@@ -2,7 +2,6 @@ package org.baton.core.restart;
 
 import java.io.IOException;
 import org.baton.api.Application;
-import org.baton.api.Restart;
 
 /** The application, as the start of a generation sees it. No method blocks. */
 public interface RecoveryPort {
@@ -17,7 +16,4 @@ public interface RecoveryPort {
 
   /** Runs {@code replay}, and then {@code onRestored}, on the delivery thread. */
   void replay(Replay replay, Runnable onRestored);
-
-  /** The application is told of {@code restart} before its next view or message. */
-  void announceRestart(Restart restart);
 }

@@ -1,17 +1,43 @@
 package org.baton.core.restart;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.baton.api.Peer;
 import org.baton.core.archive.MemberRecord;
+import org.baton.core.state.DurableView;
 import org.baton.core.state.ViewRecord;
 
 /** The messages with which members find a running group, or agree to restart it. */
 sealed interface RestartMessage {
-  /** Asks for an answer. A waiting receiver promises {@code ballot} if it can. */
-  record Inquiry(Standing standing, Optional<MemberRecord.Ballot> ballot)
+  /**
+   * Asks for an answer. A waiting receiver promises {@code ballot} if it can.
+   *
+   * @param seedAddress the destination, if that is a seed whose member is still unknown
+   */
+  record Inquiry(
+      RestartStatus status, Optional<MemberRecord.Ballot> ballot, Optional<String> seedAddress)
       implements RestartMessage {}
 
   /** {@code record} is present if the inquirer knew only an earlier one. */
-  record Answer(Standing standing, Optional<ViewRecord> record) implements RestartMessage {}
+  record Answer(RestartStatus status, Optional<ViewRecord> record, Optional<String> seedAddress)
+      implements RestartMessage {}
+
+  /** A waiting receiver syncs {@code record}. An archive member first copies {@code history}. */
+  record Proposal(ViewRecord record, PooledHistory history) implements RestartMessage {
+    List<List<Peer>> listArchiveSets() {
+      return record.views().stream()
+          .filter(view -> view.generation() == history.generation())
+          .map(DurableView::archiveMembers)
+          .toList();
+    }
+
+    /** Tells whether every later restart finds this proposal at one of {@code memberIds}. */
+    boolean isCommittedBy(Set<Long> memberIds) {
+      return record.hasVoterMajorities(memberIds)
+          && listArchiveSets().stream().allMatch(it -> DurableView.hasMajority(it, memberIds));
+    }
+  }
 
   /** A stalled receiver should terminate, so that its data directory can take part in a restart. */
   record Stop() implements RestartMessage {}

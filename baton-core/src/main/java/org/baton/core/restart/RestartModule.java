@@ -6,21 +6,25 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.api.ArchiveStatus;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
-import org.baton.api.Restart;
 import org.baton.api.Termination;
-import org.baton.core.archive.ArchiveCatalog;
+import org.baton.core.admission.SeedAddresses;
 import org.baton.core.archive.ArchiveModule;
 import org.baton.core.archive.MemberRecord;
 import org.baton.core.archive.RecordKeeper;
 import org.baton.core.delivery.Group;
 import org.baton.core.membership.MembershipModule;
+import org.baton.core.restart.RestartStatus.Phase;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
@@ -58,10 +62,12 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   private final Timer roundTimer;
   private final Contacts contacts;
   private final Candidacy candidacy;
-  private DirectoryContents contents = new DirectoryContents(Optional.empty(), Optional.empty());
-  private @Nullable Census census;
+  private final HistoryCopier copier;
+  private @Nullable StatusTable statuses;
   private @Nullable Durability durability;
   private @Nullable ForceRequest forceRequest;
+  private Optional<Peer> candidate = Optional.empty();
+  private boolean hasReadDirectory;
   private boolean replaying;
   private boolean entered;
   private int roundCount;
@@ -69,6 +75,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   public RestartModule(
       ModuleContext context,
       LocalMember local,
+      Executor protocolExecutor,
       Startup startup,
       MembershipModule membership,
       ArchiveModule archive) {
@@ -78,10 +85,12 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     this.archive = archive;
     this.records = archive.getRecords();
     this.clock = context.require(Clock.SERVICE);
-    this.channel = new Channel<>(context, RestartMessage.class, this::onMessage);
+    this.channel =
+        new Channel<>(context, ChannelIds.RESTART, RestartMessage.class, this::onMessage);
     this.roundTimer = new Timer(context, this::runRound);
     this.contacts = new Contacts(local);
-    this.candidacy = new Candidacy(self, records);
+    this.copier = new HistoryCopier(context, local, protocolExecutor);
+    this.candidacy = new Candidacy(self, records, copier, channel);
     context.subscribe(Group.SERVICE, this);
   }
 
@@ -90,10 +99,16 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     startup.start(
         founder,
         found -> {
-          contents = found;
-          records.adopt(found.record().orElseThrow());
+          hasReadDirectory = true;
+          copier.setInventory(found.inventory());
+          found.record().ifPresent(records::adopt);
           roundTimer.schedule(0);
         });
+  }
+
+  /** Deletes the temporary files of transfers. Called when the member terminates. */
+  public void close() {
+    copier.close();
   }
 
   /** See {@link Member#forceRestart}. One of the callbacks is called. */
@@ -103,8 +118,10 @@ public final class RestartModule implements ProtocolModule, Group.Events {
           membership.hasMajority() || replaying
               ? self + " is in a running group"
               : self + " has not started from disk; stop it, and start it with its data directory");
-    } else if (census == null) {
+    } else if (statuses == null) {
       onRefused.accept(self + " has no used data directory, or is still reading it");
+    } else if (statuses.findHistory().isEmpty()) {
+      onRefused.accept("no data directory that has answered holds an intact snapshot");
     } else if (forceRequest != null) {
       onRefused.accept("a forced restart is already in progress on " + self);
     } else {
@@ -124,7 +141,9 @@ public final class RestartModule implements ProtocolModule, Group.Events {
           archive.describeArchiveMembers());
     }
     Optional<PendingRestart> pending =
-        Optional.ofNullable(census).filter(it -> it.findActive().isEmpty()).map(Census::summarize);
+        Optional.ofNullable(statuses)
+            .filter(it -> it.findActive().isEmpty())
+            .map(it -> createQuorum(it).summarize());
     return new ArchiveStatus(entered ? 1 : 0, List.of(), 0, Optional.empty(), pending, List.of());
   }
 
@@ -132,151 +151,128 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   public void onState(GroupState state, Roster roster) {
     durability = state.durability().orElse(null);
     if (!entered && durability != null) {
-      durability.restart().ifPresent(startup::announceRestart);
       withdraw("it has joined a running group");
+      copier.close();
       roundTimer.schedule(0);
     }
     entered = true;
   }
 
-  private Standing.Phase getPhase() {
+  private Phase getPhase() {
     if (entered) {
-      return membership.hasMajority() ? Standing.Phase.RUNNING : Standing.Phase.STALLED;
+      return membership.hasMajority() ? Phase.RUNNING : Phase.STALLED;
     }
-    return replaying ? Standing.Phase.REPLAYING : Standing.Phase.WAITING;
+    return replaying ? Phase.REPLAYING : Phase.WAITING;
   }
 
   /** Returns null until this member has a record on disk. */
-  private @Nullable Census updateCensus() {
+  private @Nullable StatusTable updateStatuses() {
     MemberRecord record = records.getSynced().orElse(null);
     if (record == null) {
       return null;
     }
-    if (census == null) {
-      census = new Census(record.view());
+    if (statuses == null) {
+      statuses = new StatusTable(record.view());
     }
-    census.addRecord(record.view());
-    return census;
+    statuses.addRecord(record.view());
+    return statuses;
   }
 
-  private Standing createStanding(Census current) {
-    MemberRecord record = records.getSynced().orElseThrow();
-    Optional<Standing.ArchiveEnd> end =
-        archive.describeArchiveMembers().stream()
-            .filter(it -> it.member().equals(self))
-            .findAny()
+  private RestartStatus createStatus() {
+    return new RestartStatus(
+        getPhase(),
+        Optional.ofNullable(statuses)
+            .map(StatusTable::getRecord)
+            .map(it -> new RestartStatus.Known(it.groupId(), it.version())),
+        records
+            .getSynced()
+            .filter(_ -> !records.hasFailed())
             .map(
                 it ->
-                    new Standing.ArchiveEnd(
-                        archive.getDurablePoint().generation(), it.syncedIndex(), 0, true))
-            .or(contents::getArchiveEnd);
-    // A directory that cannot sync a promise counts as missing, so that nobody defers to it.
-    boolean usable = !records.hasFailed();
-    return new Standing(
-        record.view().groupId(),
-        getPhase(),
-        usable ? record.memberIds() : List.of(),
-        record.promise(),
-        current.getRecord().version(),
-        end.filter(_ -> usable),
-        entered ? Optional.empty() : current.findLongestArchive().map(Census.Entry::member));
+                    new RestartStatus.Recorded(it.memberIds(), it.promise(), it.view().version())),
+        entered ? Inventory.EMPTY : copier.getInventory(),
+        copier.hasFailed(),
+        entered ? Optional.empty() : candidate,
+        candidacy.getUnmetRequirement());
+  }
+
+  private RestartQuorum createQuorum(StatusTable table) {
+    return new RestartQuorum(table, _ -> true, contacts.listSilentSeeds(table));
   }
 
   private void runRound() {
     roundTimer.schedule(entered ? ENTERED_ROUND_NANOS : ROUND_NANOS);
-    Census current = updateCensus();
-    if (current == null) {
+    StatusTable table = updateStatuses();
+    if (table == null) {
+      reportToSeeds();
       return;
     }
-    current.removeExpired(clock.getNanos());
-    current.addStanding(self, createStanding(current), clock.getNanos());
-    boolean isCandidate =
-        current.findActive().isEmpty()
-            && current.findLongestArchive().filter(it -> it.member().equals(self)).isPresent();
+    table.removeExpired(clock.getNanos());
+    table.addStatus(self, createStatus(), clock.getNanos());
+    candidate = table.findCandidate().map(StatusTable.Entry::member);
+    boolean isCandidate = table.findActive().isEmpty() && candidate.equals(Optional.of(self));
     switch (getPhase()) {
-      case WAITING -> runWaiting(current, isCandidate);
-      case STALLED -> runStalled(current, isCandidate);
-      case REPLAYING, RUNNING -> runActive(current);
+      case WAITING -> runWaiting(table, isCandidate);
+      case STALLED -> runStalled(table, isCandidate);
+      case REPLAYING, RUNNING -> runActive(table);
     }
   }
 
-  private void runWaiting(Census current, boolean isCandidate) {
-    Census.Entry active = current.findActive().orElse(null);
+  private void runWaiting(StatusTable table, boolean isCandidate) {
+    Peer active = table.findActive().orElse(null);
     if (active != null) {
-      withdraw(active.member() + " is in a running group");
-      membership.getJoinClient().applyTo(active.member());
+      withdraw(active + " is in a running group");
+      membership.getJoinClient().applyTo(active);
     } else if (isCandidate) {
-      runCandidacy(current);
+      candidacy.advance(createQuorum(table), clock.getNanos()).ifPresent(this::startGeneration);
     } else {
       withdraw(
-          current
-              .findLongestArchive()
+          candidate
               .map(
                   it ->
-                      it.member()
-                          + " at "
-                          + it.member().address()
-                          + " has the longest archive; force the restart there")
+                      "%s at %s has the longest archive; force the restart there"
+                          .formatted(it, it.address()))
               .orElse("no member that has answered holds an archive"));
     }
     if (active == null && ++roundCount % ROUNDS_PER_WARNING == 0) {
-      PendingRestart pending = current.summarize();
       LOG.warn(
-          "{} waits to restart the group; missing voters: {} of {}, missing archives: {}",
+          "{} waits to restart the group: {}",
           self,
-          pending.missingVoters().size(),
-          pending.voters().size(),
-          pending.missingArchives());
+          createQuorum(table).summarize().unmetRequirement());
     }
-    inquire(current, isCandidate);
+    inquire(table, isCandidate);
   }
 
-  private void runCandidacy(Census current) {
-    Candidacy.Step step = candidacy.advance(current, clock.getNanos());
-    if (step != Candidacy.Step.WAIT) {
-      channel.send(
-          current.listMembers(it -> it.phase() == Standing.Phase.STALLED),
-          new RestartMessage.Stop());
+  private void startGeneration(Candidacy.Decision decision) {
+    replaying = true;
+    if (forceRequest != null) {
+      forceRequest.onFounding().run();
+      forceRequest = null;
     }
-    if (step == Candidacy.Step.FOUND || step == Candidacy.Step.FOUND_BY_FORCE) {
-      boolean forced = step == Candidacy.Step.FOUND_BY_FORCE;
-      ArchiveCatalog.Restorable source = contents.archive().orElseThrow();
-      Restart restart =
-          new Restart(
-              candidacy.getBallot().orElseThrow().generation(),
-              source.state().end().lastIndex(),
-              forced,
-              forced ? current.summarize().missingArchives() : List.of());
-      replaying = true;
-      if (forceRequest != null) {
-        forceRequest.onFounding().run();
-        forceRequest = null;
-      }
-      candidacy.withdraw();
-      startup.restartGroup(source, restart, current.getRecord());
-    }
+    candidacy.withdraw();
+    startup.restartGroup(decision.replay(), decision.restart(), decision.record());
   }
 
-  private void runStalled(Census current, boolean isCandidate) {
+  private void runStalled(StatusTable table, boolean isCandidate) {
     Durability own = requireNonNull(durability);
-    long generation = current.getRecord().version().generation();
+    long generation = table.getRecord().version().generation();
     if (generation > own.getGeneration()) {
       terminate("the group has restarted as generation " + generation);
     } else if (!own.established()) {
       terminate("the restart as generation " + own.getGeneration() + " lost its majority");
     } else if (!isCandidate) {
       candidacy.withdraw();
-    } else if (candidacy.isRestartDue(current, clock.getNanos())) {
+    } else if (candidacy.isRestartDue(createQuorum(table), clock.getNanos())) {
       terminate("the group has lost its majority, and restarts from this member's archive");
     }
-    inquire(current, isCandidate);
+    inquire(table, isCandidate);
   }
 
   /**
    * Until a generation is established, any later one ends it. Its founder asks everyone. The other
    * members ask too, because the founder may crash.
    */
-  private void runActive(Census current) {
+  private void runActive(StatusTable table) {
     candidacy.withdraw();
     if (durability != null && durability.established()) {
       return;
@@ -285,58 +281,82 @@ public final class RestartModule implements ProtocolModule, Group.Events {
         durability != null
             ? durability.getGeneration()
             : records.getSynced().orElseThrow().promise().generation();
-    if (current.getFencedGeneration() > generation) {
+    if (table.getFencedGeneration() > generation) {
       terminate(
           "the restart as generation "
               + generation
               + " was superseded by generation "
-              + current.getFencedGeneration());
+              + table.getFencedGeneration());
     } else {
-      inquire(current, replaying);
+      inquire(table, replaying);
     }
   }
 
-  private void inquire(Census current, boolean everyone) {
-    channel.send(
-        contacts.selectNext(current, everyone),
-        new RestartMessage.Inquiry(createStanding(current), candidacy.getBallot()));
+  private void inquire(StatusTable table, boolean everyone) {
+    RestartStatus status = createStatus();
+    Set<String> addresses = contacts.selectNext(table, everyone);
+    List<String> silentSeeds = contacts.listSilentAddresses(table);
+    for (String address : addresses) {
+      // A member that was heard is addressed by its id, which reuses its connection.
+      channel.send(
+          table.findMember(address).orElse(SeedAddresses.createDestination(address)),
+          new RestartMessage.Inquiry(
+              status, candidacy.getBallot(), Optional.of(address).filter(silentSeeds::contains)));
+    }
+  }
+
+  /** A restart may wait for this member's name, although it now has another address. */
+  private void reportToSeeds() {
+    if (!entered) {
+      channel.send(
+          contacts.selectSeeds().stream().map(SeedAddresses::createDestination).toList(),
+          new RestartMessage.Inquiry(createStatus(), Optional.empty(), Optional.empty()));
+    }
   }
 
   private void onMessage(Peer source, RestartMessage message) {
-    Census current = updateCensus();
-    if (current == null) {
+    StatusTable table = updateStatuses();
+    if (!hasReadDirectory || (entered && table == null)) {
       return;
     }
     switch (message) {
-      case RestartMessage.Inquiry(Standing standing, Optional<MemberRecord.Ballot> ballot) -> {
-        if (addStanding(current, source, standing)) {
-          ballot.filter(_ -> getPhase() == Standing.Phase.WAITING).ifPresent(records::promise);
-          Optional<ViewRecord> record =
-              Optional.of(current.getRecord())
-                  .filter(it -> it.version().isAfter(standing.knownVersion()));
-          channel.send(source, new RestartMessage.Answer(createStanding(current), record));
+      case RestartMessage.Inquiry inquiry -> answerInquiry(source, inquiry, table);
+      case RestartMessage.Answer answer -> {
+        if (table != null && table.addStatus(source, answer.status(), clock.getNanos())) {
+          answer.record().ifPresent(table::addRecord);
+          answer.seedAddress().ifPresent(address -> contacts.recordSeedAnswer(address, source));
         }
       }
-      case RestartMessage.Answer(Standing standing, Optional<ViewRecord> record) -> {
-        if (addStanding(current, source, standing)) {
-          record.ifPresent(current::addRecord);
+      case RestartMessage.Proposal proposal -> {
+        if (getPhase() == Phase.WAITING) {
+          candidacy.acceptProposal(proposal);
         }
       }
       case RestartMessage.Stop _ -> {
-        if (getPhase() == Standing.Phase.STALLED) {
+        if (getPhase() == Phase.STALLED) {
           terminate("the group has lost its majority, and " + source + " restarts it from disk");
         }
       }
     }
   }
 
-  /** Returns false for a member of another group with the same name. */
-  private boolean addStanding(Census current, Peer source, Standing standing) {
-    boolean sameGroup = standing.groupId() == current.getRecord().groupId();
-    if (sameGroup) {
-      current.addStanding(source, standing, clock.getNanos());
+  /** A directory without a record answers too, and from then on waits for the group. */
+  private void answerInquiry(
+      Peer source, RestartMessage.Inquiry inquiry, @Nullable StatusTable table) {
+    RestartStatus.Known known = inquiry.status().known().orElse(null);
+    if ((table != null && !table.addStatus(source, inquiry.status(), clock.getNanos()))
+        || known == null) {
+      return;
     }
-    return sameGroup;
+    if (getPhase() == Phase.WAITING) {
+      startup.awaitGroup(OptionalLong.empty());
+      inquiry.ballot().ifPresent(records::promise);
+    }
+    Optional<ViewRecord> record =
+        Optional.ofNullable(table)
+            .map(StatusTable::getRecord)
+            .filter(it -> it.version().isAfter(known.version()));
+    channel.send(source, new RestartMessage.Answer(createStatus(), record, inquiry.seedAddress()));
   }
 
   private void withdraw(String reason) {

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.Termination;
-import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.Group;
@@ -37,6 +36,7 @@ public final class Startup {
   private final JarLibrary library;
   private final Group group;
   private final DiskQueue diskQueue;
+  private boolean awaitingGroup;
 
   public Startup(
       ModuleContext context,
@@ -55,8 +55,8 @@ public final class Startup {
     this.group = context.require(Group.SERVICE);
   }
 
-  /** With a used data directory, even a founder joins, and {@code onUsedDirectory} is called. */
-  void start(boolean founder, Consumer<DirectoryContents> onUsedDirectory) {
+  /** With a used data directory, even a founder joins. */
+  void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead) {
     Disk disk = local.platform().getDisk().orElse(null);
     if (disk == null) {
       startAfresh(founder);
@@ -65,14 +65,11 @@ public final class Startup {
     diskQueue.run(
         () -> DirectoryContents.read(disk, local),
         contents -> {
-          if (contents.record().isEmpty()) {
-            startAfresh(founder);
+          onDirectoryRead.accept(contents);
+          if (contents.used()) {
+            awaitGroup(contents.record().stream().mapToLong(it -> it.view().groupId()).findFirst());
           } else {
-            onUsedDirectory.accept(contents);
-            membership
-                .getJoinClient()
-                .joinFromUsedDirectory(
-                    OptionalLong.of(contents.record().orElseThrow().view().groupId()));
+            startAfresh(founder);
           }
         },
         cause -> {
@@ -82,21 +79,24 @@ public final class Startup {
         });
   }
 
-  /** Replays {@code archive} to the application, and then enters the provisional generation. */
-  void restartGroup(ArchiveCatalog.Restorable archive, Restart restart, ViewRecord fenced) {
+  /** Applies for admission without a timeout, and never founds a group. Idempotent. */
+  void awaitGroup(OptionalLong groupId) {
+    if (!awaitingGroup) {
+      awaitingGroup = true;
+      membership.getJoinClient().joinFromUsedDirectory(groupId);
+    }
+  }
+
+  /** Runs {@code replay}, and then enters the provisional generation. */
+  void restartGroup(ArchiveReplay replay, Restart restart, ViewRecord fenced) {
     LOG.info("{} restarts the group from its archive: {}", local.self(), restart);
     membership.getJoinClient().stopApplying();
-    ArchiveReplay replay = new ArchiveReplay(local.platform().getDisk().orElseThrow(), archive);
     Runnable enterGeneration =
         () -> {
           replay.getJars().forEach(library::addJar);
           group.enter(replay.createEpochStart(local.self(), restart, fenced));
         };
     application.replay(replay, () -> protocolExecutor.execute(enterGeneration));
-  }
-
-  void announceRestart(Restart restart) {
-    application.announceRestart(restart);
   }
 
   private void startAfresh(boolean founder) {
@@ -118,7 +118,8 @@ public final class Startup {
       Durability durability =
           Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
       start =
-          EpochStart.startGeneration(start.state().startGeneration(self, List.of(), durability), 0);
+          EpochStart.startGeneration(
+              start.state().startGeneration(self, List.of(), durability), Optional.empty());
     }
     group.enter(start);
   }

@@ -10,4 +10,7 @@ sealed interface ContentKey {
 
   /** One snapshot of one donor. */
   record DonorSnapshot(long snapshotId) implements ContentKey {}
+
+  /** A file of a {@link FileTransfer}. */
+  record File(String encodedId) implements ContentKey {}
 }

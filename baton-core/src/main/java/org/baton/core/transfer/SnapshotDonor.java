@@ -65,7 +65,7 @@ final class SnapshotDonor {
         switch (key) {
           case ContentKey.AnySnapshot any -> findOrTakeSnapshot(any.minSlot());
           case ContentKey.DonorSnapshot exact -> entries.get(exact.snapshotId());
-          case ContentKey.Jar _ -> null;
+          case ContentKey.Jar _, ContentKey.File _ -> null;
         };
     if (entry == null) {
       return null;

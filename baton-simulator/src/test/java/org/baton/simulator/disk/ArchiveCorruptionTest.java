@@ -45,7 +45,10 @@ class ArchiveCorruptionTest {
       var fixture = new ArchiveFixture(original.disk.copy());
       fixture.disk.setContent(
           name, ByteBuffer.wrap(fixture.disk.getContent(name)).putInt(4, 2).array());
-      assertThat(fixture.recoverArchive().damage().orElse("")).contains(name);
+      ArchiveState state = fixture.recoverArchive();
+      assertThat(
+              state.snapshot().isEmpty() ? state.warnings().getFirst() : state.damage().orElse(""))
+          .contains(name);
     }
   }
 
@@ -55,7 +58,13 @@ class ArchiveCorruptionTest {
       var fixture = new ArchiveFixture(original.disk.copy());
       fixture.disk.deleteFile(name);
 
-      assertThat(fixture.recoverArchive().damage()).as("without " + name).isPresent();
+      ArchiveState state = fixture.recoverArchive();
+      if (name.endsWith(".snapshot")) {
+        assertThat(state.snapshot()).isEmpty();
+        assertThat(state.end().slotIndex()).isEqualTo(LAST_SLOT);
+      } else {
+        assertThat(state.damage()).as("without " + name).isPresent();
+      }
     }
   }
 

@@ -42,7 +42,7 @@ class ArchivePowerLossTest {
   }
 
   @Test
-  void neverPresentsPartlyDeletedArchiveAsIntact() throws IOException {
+  void neverPresentsPartlyDeletedArchiveAsRestorable() throws IOException {
     var original = new ArchiveFixture(new SimulatedDisk());
     original.writeArchive(20);
     original.writeSnapshot(10);
@@ -54,7 +54,7 @@ class ArchivePowerLossTest {
         fixture.disk.losePower(createRandom(seed, operationCount));
 
         ArchiveState state = fixture.recoverArchive();
-        assertThat(state.damage().isPresent() || state.end().slotIndex() == 20).isTrue();
+        assertThat(state.snapshot().isEmpty() || state.end().slotIndex() == 20).isTrue();
         assertThat(!deleted || fixture.disk.listFiles().isEmpty()).isTrue();
       }
     }

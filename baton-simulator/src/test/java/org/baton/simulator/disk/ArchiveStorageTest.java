@@ -157,6 +157,6 @@ class ArchiveStorageTest {
 
     assertThat(Archive.listAll(disk)).map(Archive::getName).containsExactly("g1_b");
     assertThat(RecordFiles.read(disk, "view")).contains(new byte[0]);
-    assertThat(archive.inspect().damage()).contains("archive g1 has no snapshot");
+    assertThat(archive.inspect().snapshot()).isEmpty();
   }
 }

@@ -67,17 +67,27 @@ public final class Archive {
 
   /** Starts the snapshot that includes all slots up to {@code position}. */
   public AtomicOutputStream createSnapshot(ArchivePosition position) throws IOException {
-    return new AtomicOutputStream(disk, getFileName(position, SNAPSHOT), position);
+    return new AtomicOutputStream(disk, getSnapshotName(position), position);
   }
 
   /** The stream throws {@link CorruptFileException} instead of returning a wrong byte. */
   public InputStream openSnapshot(ArchivePosition position) throws IOException {
-    return new VerifyingInputStream(RecordReader.open(disk, getFileName(position, SNAPSHOT)));
+    return new VerifyingInputStream(RecordReader.open(disk, getSnapshotName(position)));
   }
 
-  /** Reads the newest intact snapshot and all later entries, and reports how far they reach. */
+  /** Reads the newest intact snapshot and all later entries, or all entries if there is none. */
   public ArchiveState inspect() throws IOException {
     return new ArchiveInspection(this).inspectFiles();
+  }
+
+  /** Makes every readable entry durable. A writer syncs each segment before it starts the next. */
+  public void syncLastSegment() throws IOException {
+    List<ArchivePosition> segments = listSegments();
+    if (!segments.isEmpty()) {
+      try (Disk.File file = disk.openFile(getSegmentName(segments.getLast()))) {
+        file.sync();
+      }
+    }
   }
 
   /** Returns the position before the oldest retained entry. */
@@ -119,7 +129,7 @@ public final class Archive {
     }
     int obsoleteCount = Math.max(0, snapshots.size() - retainedSnapshotCount);
     for (ArchivePosition snapshot : snapshots.subList(0, obsoleteCount)) {
-      deleteDurably(getFileName(snapshot, SNAPSHOT));
+      deleteDurably(getSnapshotName(snapshot));
     }
     ArchivePosition oldestRetained = snapshots.get(obsoleteCount);
     List<ArchivePosition> segments = listSegments();
@@ -142,7 +152,7 @@ public final class Archive {
   /** Deletes the snapshots first, so that what a power loss leaves cannot pass as complete. */
   public void delete() throws IOException {
     for (ArchivePosition snapshot : listSnapshots()) {
-      deleteDurably(getFileName(snapshot, SNAPSHOT));
+      deleteDurably(getSnapshotName(snapshot));
     }
     for (Matcher file : matchFiles(disk).filter(file -> file.group(1).equals(name)).toList()) {
       disk.deleteFile(file.group());
@@ -200,6 +210,14 @@ public final class Archive {
   /** The numbers have a fixed width, so the order of names is the order of positions. */
   private static Stream<Matcher> matchFiles(Disk disk) throws IOException {
     return disk.listFiles().stream().sorted().map(FILE_NAME::matcher).filter(Matcher::matches);
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  String getSnapshotName(ArchivePosition position) {
+    return getFileName(position, SNAPSHOT);
   }
 
   String getSegmentName(ArchivePosition start) {

@@ -25,15 +25,16 @@ final class ArchiveInspection {
     List<ArchivePosition> snapshots = archive.listSnapshots();
     Optional<ArchivePosition> snapshot = findIntactSnapshot(snapshots);
     String snapshotErrors = String.join("; ", warnings);
-    if (snapshot.isPresent()) {
-      verifyEntries(snapshot.get());
-    } else if (snapshots.isEmpty()) {
-      damage = "archive " + archive.getName() + " has no snapshot";
+    Optional<ArchivePosition> start =
+        snapshot.isPresent() ? snapshot : archive.listSegments().stream().findFirst();
+    if (start.isPresent()) {
+      verifyEntries(start.get());
     }
-    if (damage == null && (snapshot.isEmpty() || snapshots.getLast().isAfter(end))) {
+    if (damage == null && !snapshots.isEmpty() && snapshots.getLast().isAfter(end)) {
       damage = snapshotErrors;
     }
-    return new ArchiveState(snapshot, end, Optional.ofNullable(damage), List.copyOf(warnings));
+    return new ArchiveState(
+        snapshot, start.orElse(end), end, Optional.ofNullable(damage), List.copyOf(warnings));
   }
 
   private Optional<ArchivePosition> findIntactSnapshot(List<ArchivePosition> snapshots)
@@ -50,9 +51,9 @@ final class ArchiveInspection {
   }
 
   /** A snapshot can be ahead of the synced entries, and is then the end. */
-  private void verifyEntries(ArchivePosition snapshot) throws ClosedChannelException {
-    end = snapshot;
-    try (ArchiveReader reader = archive.readAfterSlot(snapshot.slotIndex())) {
+  private void verifyEntries(ArchivePosition start) throws ClosedChannelException {
+    end = start;
+    try (ArchiveReader reader = archive.readAfterSlot(start.slotIndex())) {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
         end = entry.position();
       }

@@ -62,12 +62,12 @@ record RecordHeader(
     return (int) checksum.getValue();
   }
 
-  ByteBuffer encode(String fileName, long fileOffset) {
+  ByteBuffer encode(String fileName, long fileOffset, int formatVersion) {
     ByteBuffer bytes = ByteBuffer.allocate(BYTES);
     bytes.putInt(FIRST_KIND_CODE + kind.ordinal()).putInt(payloadLength);
     bytes.putLong(position.slotIndex()).putLong(position.lastIndex()).putInt(payloadChecksum);
     return bytes
-        .putInt(computeHeaderChecksum(bytes, 0, fileName, fileOffset, FORMAT_VERSION))
+        .putInt(computeHeaderChecksum(bytes, 0, fileName, fileOffset, formatVersion))
         .flip();
   }
 

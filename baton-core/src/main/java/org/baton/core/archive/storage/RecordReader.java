@@ -48,7 +48,8 @@ final class RecordReader implements Closeable {
     }
     formatVersion = readBytes(Integer.BYTES, Integer.BYTES).getInt();
     if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
-      throw createError(
+      throw CorruptFileException.ofUnknownVersion(
+          name,
           "it has format version %d, and this release reads versions %d to %d"
               .formatted(formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }

@@ -15,23 +15,31 @@ final class RecordWriter implements Closeable {
   private final Disk disk;
   private final String name;
   private final Disk.File file;
+  private final int formatVersion;
   private final List<ByteBuffer> queuedBuffers = new ArrayList<>();
   private long size;
   private boolean published;
 
-  private RecordWriter(Disk disk, String name, Disk.File file) {
+  private RecordWriter(Disk disk, String name, Disk.File file, int formatVersion) {
     this.disk = disk;
     this.name = name;
     this.file = file;
+    this.formatVersion = formatVersion;
   }
 
   static RecordWriter create(Disk disk, String name, ArchivePosition start) throws IOException {
+    return create(disk, name, start, RecordHeader.FORMAT_VERSION);
+  }
+
+  /** Only the copy of an older file has another {@code formatVersion} than the current one. */
+  static RecordWriter create(Disk disk, String name, ArchivePosition start, int formatVersion)
+      throws IOException {
     disk.deleteFile(name + TEMPORARY_SUFFIX);
-    var writer = new RecordWriter(disk, name, disk.createFile(name + TEMPORARY_SUFFIX));
+    var writer =
+        new RecordWriter(disk, name, disk.createFile(name + TEMPORARY_SUFFIX), formatVersion);
     try {
       ByteBuffer preamble = ByteBuffer.allocate(RecordHeader.PREAMBLE_BYTES);
-      writer.file.append(
-          preamble.putInt(RecordHeader.MAGIC).putInt(RecordHeader.FORMAT_VERSION).flip());
+      writer.file.append(preamble.putInt(RecordHeader.MAGIC).putInt(formatVersion).flip());
       writer.size = RecordHeader.PREAMBLE_BYTES;
       writer.appendRecord(RecordKind.START, start);
       return writer;
@@ -68,7 +76,8 @@ final class RecordWriter implements Closeable {
           "an entry of " + length + " bytes exceeds " + RecordHeader.MAX_PAYLOAD_BYTES);
     }
     int checksum = RecordHeader.computeChecksum(parts);
-    queuedBuffers.add(new RecordHeader(kind, (int) length, position, checksum).encode(name, size));
+    queuedBuffers.add(
+        new RecordHeader(kind, (int) length, position, checksum).encode(name, size, formatVersion));
     for (ByteBuffer part : parts) {
       queuedBuffers.add(part.duplicate());
     }

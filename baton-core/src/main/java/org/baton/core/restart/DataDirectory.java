@@ -1,0 +1,141 @@
+package org.baton.core.restart;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
+import org.baton.api.Artifact;
+import org.baton.core.archive.ArchiveCatalog;
+import org.baton.core.archive.ArchivedSlot;
+import org.baton.core.archive.storage.Archive;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.ArchiveReader;
+import org.baton.core.archive.storage.ArchiveState;
+import org.baton.core.archive.storage.FileCopy;
+import org.baton.core.platform.Disk;
+import org.baton.core.restart.Inventory.Extent;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
+
+/** Verifies, reads and copies the archives and jars that a restart needs. Every method blocks. */
+final class DataDirectory {
+  private static final Logger LOG = PlainTextLogger.getLogger(DataDirectory.class);
+
+  private final Disk disk;
+  private final ArchiveCatalog catalog;
+
+  DataDirectory(Disk disk) {
+    this.disk = disk;
+    this.catalog = new ArchiveCatalog(disk);
+  }
+
+  Inventory inspectFiles() throws IOException {
+    List<Extent> extents = new ArrayList<>();
+    for (Archive archive : catalog.listArchives()) {
+      // A process that crashed may have left entries that are readable, but not durable.
+      archive.syncLastSegment();
+      extents.add(inspectArchive(archive));
+    }
+    return new Inventory(
+        extents,
+        catalog.listJarHashes().stream().filter(hash -> readJar(hash).isPresent()).toList());
+  }
+
+  /** Logs why a jar is unusable. */
+  Optional<Artifact> readJar(String hash) {
+    try {
+      return Optional.of(catalog.readJar(hash));
+    } catch (IOException e) {
+      LOG.warn("data directory {}: {}", disk, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** The stream starts with a {@link SnapshotHeader}. */
+  InputStream openSnapshot(Extent extent) throws IOException {
+    return getArchive(extent).openSnapshot(extent.start());
+  }
+
+  /** Passes each entry after {@code position}, and the index of the preceding message. */
+  void readEntries(Extent extent, ArchivePosition position, ObjLongConsumer<ArchivedSlot> consumer)
+      throws IOException {
+    if (!extent.end().isAfter(position)) {
+      return;
+    }
+    try (ArchiveReader reader = getArchive(extent).readAfterSlot(position.slotIndex())) {
+      // A damaged archive cannot be read beyond its end.
+      while (extent.end().isAfter(reader.getPosition())) {
+        ArchiveReader.Entry entry = reader.readNext();
+        if (entry == null) {
+          throw new IOException(
+              "archive %s now ends at %s, before %s"
+                  .formatted(extent.archiveName(), reader.getPosition(), extent.end()));
+        }
+        consumer.accept(ArchivedSlot.decode(entry), entry.previous().lastIndex());
+      }
+    }
+  }
+
+  void exportFile(StoredFile file, OutputStream output) throws IOException {
+    switch (file) {
+      case StoredFile.Snapshot(Extent extent) ->
+          FileCopy.exportSnapshot(getArchive(extent), extent.start(), output);
+      case StoredFile.Segment(Extent extent, ArchivePosition position) ->
+          FileCopy.exportSegment(getArchive(extent), position, extent.end(), output);
+      case StoredFile.Jar(String hash) -> output.write(catalog.readJar(hash).copyBytes());
+    }
+  }
+
+  /** Stores and closes what {@link #exportFile} wrote. Returns what the directory has gained. */
+  Inventory importFile(StoredFile file, long generation, InputStream input) throws IOException {
+    try (input) {
+      if (file instanceof StoredFile.Jar(String hash)) {
+        catalog.writeJar(new Artifact(input.readAllBytes()));
+        return new Inventory(List.of(), List.of(hash));
+      }
+      return importArchive(file, catalog.createArchive(generation), input);
+    }
+  }
+
+  private Inventory importArchive(StoredFile file, Archive archive, InputStream input)
+      throws IOException {
+    try {
+      if (file instanceof StoredFile.Snapshot) {
+        FileCopy.importSnapshot(input, archive);
+      } else {
+        FileCopy.importSegment(input, archive);
+      }
+    } catch (IOException e) {
+      try (Closeable _ = archive::delete) {
+        throw e;
+      }
+    }
+    return new Inventory(List.of(inspectArchive(archive)), List.of());
+  }
+
+  void deleteArchive(Extent extent) throws IOException {
+    getArchive(extent).delete();
+  }
+
+  private Extent inspectArchive(Archive archive) throws IOException {
+    ArchiveState state = archive.inspect();
+    Stream.concat(state.warnings().stream(), state.damage().stream())
+        .forEach(fault -> LOG.warn("data directory {}: {}", disk, fault));
+    return new Extent(
+        archive.getName(),
+        ArchiveCatalog.getGeneration(archive),
+        state.snapshot().isPresent(),
+        state.start(),
+        state.end(),
+        state.damage().isPresent());
+  }
+
+  private Archive getArchive(Extent extent) {
+    return new Archive(disk, extent.archiveName());
+  }
+}

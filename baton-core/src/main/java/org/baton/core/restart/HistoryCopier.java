@@ -1,0 +1,178 @@
+package org.baton.core.restart;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.baton.core.archive.DiskQueue;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.platform.Disk;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.transfer.FileTransfer;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Copies what this member lacks of a history, one file at a time, and serves its own files. */
+final class HistoryCopier {
+  private static final Logger LOG = PlainTextLogger.getLogger(HistoryCopier.class);
+
+  private final LocalMember local;
+  private final DiskQueue diskQueue;
+  private final FileTransfer<StoredFile> transfer;
+  private Inventory inventory = Inventory.EMPTY;
+  private Inventory spooled = Inventory.EMPTY;
+  private @Nullable SpoolOverlay overlay;
+  private boolean copying;
+  private boolean failed;
+  private int failedDownloadCount;
+
+  HistoryCopier(ModuleContext context, LocalMember local, Executor protocolExecutor) {
+    this.local = local;
+    this.diskQueue =
+        new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
+    this.transfer =
+        new FileTransfer<>(
+            context,
+            local,
+            protocolExecutor,
+            StoredFile.class,
+            (file, output) -> new DataDirectory(getDisk()).exportFile(file, output));
+  }
+
+  Inventory getInventory() {
+    return inventory;
+  }
+
+  void setInventory(Inventory found) {
+    inventory = found;
+  }
+
+  /** Tells whether the last file could not be stored. */
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /**
+   * Returns true if the data directory has caught up with {@code history}, and otherwise copies
+   * files until a failure. What precedes one of its archives was already durable elsewhere.
+   */
+  boolean copyTail(PooledHistory history) {
+    Optional<ArchivePosition> localEnd =
+        inventory.listExtents(history.generation()).stream()
+            .filter(extent -> !extent.start().isAfter(history.end()))
+            .map(Inventory.Extent::end)
+            .max(Comparator.comparingLong(ArchivePosition::slotIndex));
+    List<PooledHistory.Offer> offers = history.listOffers(localEnd, inventory.jarHashes());
+    copyFile(
+        offers,
+        history,
+        getDisk(),
+        added -> {
+          // The new archive may have the name of a spooled one.
+          deleteSpooledFiles();
+          inventory = inventory.merge(added);
+          copyTail(history);
+        });
+    return offers.isEmpty();
+  }
+
+  /** Returns the replay of {@code history}, once the files that the directory lacks are spooled. */
+  Optional<ArchiveReplay> prepareReplay(PooledHistory history) {
+    if (overlay == null) {
+      overlay = new SpoolOverlay(local.platform());
+    }
+    Inventory readable = inventory.merge(spooled);
+    Optional<StoredHistory> stored =
+        StoredHistory.assemble(readable.listExtents(history.generation()));
+    List<PooledHistory.Offer> offers =
+        history.listOffers(stored.map(StoredHistory::getEnd), readable.jarHashes());
+    copyFile(
+        offers,
+        history,
+        overlay,
+        added -> {
+          spooled = spooled.merge(added);
+          prepareReplay(history);
+        });
+    if (copying) {
+      return Optional.empty();
+    }
+    if (stored.orElseThrow().getEnd().isAfter(history.end())) {
+      // The spooled files are from an earlier attempt, whose longest archive no longer answers.
+      deleteSpooledFiles();
+      return Optional.empty();
+    }
+    return Optional.of(new ArchiveReplay(overlay, stored.get()));
+  }
+
+  /** Ends all transfers, and deletes their spool files. */
+  void close() {
+    transfer.close();
+    deleteSpooledFiles();
+  }
+
+  /** Does nothing during another copy. A failed download is repeated with the next offer. */
+  private void copyFile(
+      List<PooledHistory.Offer> offers,
+      PooledHistory history,
+      Disk target,
+      Consumer<Inventory> onCopied) {
+    if (offers.isEmpty() || copying) {
+      return;
+    }
+    copying = true;
+    PooledHistory.Offer offer = offers.get(failedDownloadCount % offers.size());
+    LOG.debug("{} copies {} from {}", local.self(), offer.file(), offer.member());
+    transfer.download(
+        offer.member(),
+        offer.file(),
+        input ->
+            storeFile(
+                () ->
+                    new DataDirectory(target).importFile(offer.file(), history.generation(), input),
+                onCopied),
+        this::onDownloadFailed);
+  }
+
+  private void storeFile(Callable<Inventory> importFile, Consumer<Inventory> onStored) {
+    diskQueue.run(
+        importFile,
+        added -> {
+          copying = false;
+          failed = false;
+          onStored.accept(added);
+        },
+        cause -> {
+          if (!failed) {
+            LOG.warn("{} cannot store a file for the restart: {}", local.self(), cause.toString());
+          }
+          copying = false;
+          failed = true;
+        });
+  }
+
+  private void onDownloadFailed(String reason) {
+    LOG.warn("{} cannot download a file for the restart: {}", local.self(), reason);
+    failedDownloadCount++;
+    copying = false;
+  }
+
+  private void deleteSpooledFiles() {
+    try (SpoolOverlay _ = overlay) {
+      overlay = null;
+      spooled = Inventory.EMPTY;
+    } catch (IOException e) {
+      LOG.warn("cannot close a spool file", e);
+    }
+  }
+
+  private Disk getDisk() {
+    return local.platform().getDisk().orElseThrow();
+  }
+}

@@ -1,0 +1,47 @@
+package org.baton.core.restart;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.baton.core.archive.storage.ArchivePosition;
+
+/** What a data directory holds intact and durably. */
+record Inventory(List<Extent> extents, List<String> jarHashes) {
+  static final Inventory EMPTY = new Inventory(List.of(), List.of());
+
+  /**
+   * The entries of one archive after {@code start}, up to {@code end}. Archives hold only decided
+   * slots, so all extents of a generation are ranges of one sequence.
+   *
+   * @param hasSnapshot there is a snapshot at {@code start}
+   * @param damaged synced entries may be missing after {@code end}
+   */
+  record Extent(
+      String archiveName,
+      long generation,
+      boolean hasSnapshot,
+      ArchivePosition start,
+      ArchivePosition end,
+      boolean damaged) {
+    boolean continuesFrom(ArchivePosition position) {
+      return !start.isAfter(position) && end.isAfter(position);
+    }
+  }
+
+  List<Extent> listExtents(long generation) {
+    return extents.stream().filter(extent -> extent.generation() == generation).toList();
+  }
+
+  /** Tells whether the directory is known to have lost its last entries of {@code generation}. */
+  boolean hasLostEnd(long generation) {
+    List<Extent> all = listExtents(generation);
+    return all.stream()
+        .filter(Extent::damaged)
+        .anyMatch(damaged -> all.stream().noneMatch(it -> it.end().isAfter(damaged.end())));
+  }
+
+  Inventory merge(Inventory other) {
+    return new Inventory(
+        Stream.concat(extents.stream(), other.extents.stream()).toList(),
+        Stream.concat(jarHashes.stream(), other.jarHashes.stream()).toList());
+  }
+}

@@ -1,0 +1,61 @@
+package org.baton.core.restart;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.restart.Inventory.Extent;
+
+/** The history of {@code generation} up to {@code end}, which {@code sources} hold between them. */
+record PooledHistory(long generation, ArchivePosition end, List<Source> sources) {
+  record Source(Peer member, Inventory inventory) {}
+
+  record Offer(Peer member, StoredFile file) {}
+
+  Stream<Extent> selectExtents() {
+    return sources.stream().flatMap(it -> it.inventory().listExtents(generation).stream());
+  }
+
+  /** Returns the alternatives for the next file that a member lacks, or none. */
+  List<Offer> listOffers(Optional<ArchivePosition> localEnd, List<String> localJarHashes) {
+    if (localEnd.isEmpty()) {
+      return listNewestSnapshots();
+    }
+    if (!end.isAfter(localEnd.get())) {
+      return listFiles(
+          inventory ->
+              inventory.jarHashes().stream()
+                  .filter(hash -> !localJarHashes.contains(hash))
+                  .map(StoredFile.Jar::new));
+    }
+    List<Offer> segments =
+        listFiles(
+            inventory ->
+                inventory.listExtents(generation).stream()
+                    .filter(extent -> extent.continuesFrom(localEnd.get()))
+                    .map(extent -> new StoredFile.Segment(extent, localEnd.get())));
+    return segments.isEmpty() ? listNewestSnapshots() : segments;
+  }
+
+  private List<Offer> listNewestSnapshots() {
+    long newestSlot =
+        selectExtents()
+            .filter(Extent::hasSnapshot)
+            .mapToLong(extent -> extent.start().slotIndex())
+            .max()
+            .orElseThrow();
+    return listFiles(
+        inventory ->
+            inventory.listExtents(generation).stream()
+                .filter(extent -> extent.hasSnapshot() && extent.start().slotIndex() == newestSlot)
+                .map(StoredFile.Snapshot::new));
+  }
+
+  private List<Offer> listFiles(Function<Inventory, Stream<StoredFile>> selectFiles) {
+    return sources.stream()
+        .flatMap(it -> selectFiles.apply(it.inventory()).map(file -> new Offer(it.member(), file)))
+        .toList();
+  }
+}

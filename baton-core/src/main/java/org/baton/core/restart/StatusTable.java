@@ -1,0 +1,163 @@
+package org.baton.core.restart;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.core.restart.Inventory.Extent;
+import org.baton.core.state.DurableView;
+import org.baton.core.state.ViewRecord;
+
+/** The recent statuses of the group's members, this one included, and their highest record. */
+final class StatusTable {
+  /** Above the interval at which a stalled member inquires. */
+  private static final long EXPIRY_NANOS = MILLISECONDS.toNanos(2500);
+
+  /** A status, and when it was heard. */
+  record Entry(Peer member, RestartStatus status, long heardNanos) {}
+
+  private final Map<String, Entry> entriesByAddress = new LinkedHashMap<>();
+  private ViewRecord record;
+
+  StatusTable(ViewRecord ownRecord) {
+    record = ownRecord;
+  }
+
+  ViewRecord getRecord() {
+    return record;
+  }
+
+  void addRecord(ViewRecord other) {
+    if (other.version().isAfter(record.version())) {
+      record = other;
+    }
+  }
+
+  /** Returns false for a member of another group with the same name, and ignores it. */
+  boolean addStatus(Peer member, RestartStatus status, long nowNanos) {
+    if (status.known().filter(it -> it.groupId() != record.groupId()).isPresent()) {
+      return false;
+    }
+    entriesByAddress.put(member.address(), new Entry(member, status, nowNanos));
+    return true;
+  }
+
+  void removeExpired(long nowNanos) {
+    entriesByAddress.values().removeIf(entry -> nowNanos - entry.heardNanos() > EXPIRY_NANOS);
+  }
+
+  Stream<Entry> selectEntries(Predicate<RestartStatus> condition) {
+    return entriesByAddress.values().stream().filter(entry -> condition.test(entry.status()));
+  }
+
+  List<Peer> listMembers(Predicate<RestartStatus> condition) {
+    return selectEntries(condition).map(Entry::member).toList();
+  }
+
+  Optional<Peer> findMember(String address) {
+    return Optional.ofNullable(entriesByAddress.get(address)).map(Entry::member);
+  }
+
+  /** Returns the identities that have used the directories which meet {@code condition}. */
+  Set<Long> collectIds(Predicate<RestartStatus> condition) {
+    return selectEntries(condition)
+        .flatMap(it -> it.status().getMemberIds().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the members that others expect to restart the group. */
+  List<Peer> listReferrals() {
+    return selectEntries(_ -> true)
+        .flatMap(it -> it.status().candidate().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns a member of a generation that is running or starting, and not known to be replaced. */
+  Optional<Peer> findActive() {
+    long generation = record.version().generation();
+    return listMembers(it -> it.isActive() && it.getFencedGeneration() >= generation).stream()
+        .findFirst();
+  }
+
+  long getFencedGeneration() {
+    return selectEntries(_ -> true)
+        .mapToLong(it -> it.status().getFencedGeneration())
+        .max()
+        .orElse(0);
+  }
+
+  /** Tells whether enough voters still run, so that they need no restart to recover. */
+  boolean hasSurvivingMajority() {
+    return record.hasVoterMajorities(DurableView.collectIds(listMembers(RestartStatus::isStalled)));
+  }
+
+  /**
+   * Returns the member that should restart the group: the one with the least to copy. It stays the
+   * candidate once it has a ballot, although the others catch up with it.
+   */
+  Optional<Entry> findCandidate() {
+    Set<Long> archiveIds = DurableView.collectIds(record.listArchiveMembers());
+    long generation = findHistory().map(PooledHistory::generation).orElse(0L);
+    Predicate<RestartStatus> hasArchive =
+        it ->
+            !it.inventory().extents().isEmpty()
+                || !Collections.disjoint(archiveIds, it.getMemberIds());
+    return selectEntries(hasArchive.and(it -> it.recorded().isPresent()))
+        .max(
+            Comparator.comparing((Entry it) -> it.status().phase() == RestartStatus.Phase.WAITING)
+                .thenComparing(it -> !it.status().copyFailed())
+                .thenComparing(StatusTable::hasOwnBallot)
+                .thenComparingLong(it -> getEndSlot(it.status().inventory(), generation))
+                .thenComparingLong(it -> it.member().id()));
+  }
+
+  /**
+   * Pools the generation that the record names, or else the closest one with a snapshot. An earlier
+   * one is closer than any later one, which probably belongs to a restart that did not complete.
+   */
+  Optional<PooledHistory> findHistory() {
+    List<PooledHistory.Source> sources =
+        selectEntries(it -> !it.inventory().equals(Inventory.EMPTY))
+            .map(it -> new PooledHistory.Source(it.member(), it.status().inventory()))
+            .toList();
+    Inventory pool =
+        sources.stream()
+            .map(PooledHistory.Source::inventory)
+            .reduce(Inventory.EMPTY, Inventory::merge);
+    long maxGeneration = findArchiveGeneration().orElse(record.version().generation());
+    return pool.extents().stream()
+        .filter(Extent::hasSnapshot)
+        .map(Extent::generation)
+        .max(Comparator.comparing((Long it) -> it <= maxGeneration).thenComparingLong(it -> it))
+        .flatMap(generation -> StoredHistory.assemble(pool.listExtents(generation)))
+        .map(it -> new PooledHistory(it.getGeneration(), it.getEnd(), sources));
+  }
+
+  /** Returns the generation of the last view. A member record of format 3 does not name it. */
+  Optional<Long> findArchiveGeneration() {
+    return record.views().stream()
+        .map(DurableView::generation)
+        .filter(generation -> generation > 0)
+        .max(Comparator.naturalOrder());
+  }
+
+  private static boolean hasOwnBallot(Entry entry) {
+    return entry.status().recorded().orElseThrow().promise().founderId() == entry.member().id();
+  }
+
+  private static long getEndSlot(Inventory inventory, long generation) {
+    return StoredHistory.assemble(inventory.listExtents(generation))
+        .map(it -> it.getEnd().slotIndex())
+        .orElse(-1L);
+  }
+}

@@ -1,0 +1,84 @@
+package org.baton.core.restart;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+
+/**
+ * How the data directories of a view's voters, or of its archive members, have answered.
+ *
+ * @param intact their directories show no fault, but one may be truncated or an old copy
+ * @param faulty their directories are empty, damaged, unwritable or older than the member
+ */
+record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
+  /** A directory that lacks a member's id answers for it under the same configured name. */
+  static Tally countAnswers(
+      List<Peer> members,
+      StatusTable table,
+      Predicate<RestartStatus> hasAnswered,
+      Predicate<RestartStatus> isIntact) {
+    Set<Long> answeredIds = table.collectIds(hasAnswered);
+    Set<Long> intactIds = table.collectIds(hasAnswered.and(isIntact));
+    List<Peer> answering = table.listMembers(hasAnswered);
+    Tally tally = new Tally(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (Peer member : members) {
+      if (intactIds.contains(member.id())) {
+        tally.intact.add(member);
+      } else if (answeredIds.contains(member.id())
+          || answering.stream().anyMatch(it -> isSuccessor(it, member, members))) {
+        tally.faulty.add(member);
+      } else {
+        tally.silent.add(member);
+      }
+    }
+    return tally;
+  }
+
+  /** The address tells apart those of {@code members} that share a name. */
+  static boolean isSuccessor(Peer candidate, Peer member, List<Peer> members) {
+    return candidate.name().equals(member.name())
+        && (candidate.address().equals(member.address())
+            || members.stream()
+                .filter(it -> it.name().equals(member.name()))
+                .allMatch(it -> it.address().equals(member.address())));
+  }
+
+  /** Tells whether every majority has an answering voter outside any one host. */
+  boolean hasHostMargin() {
+    List<Peer> tolerated = listLargestHost(faulty);
+    int absentCount = silent.size() + faulty.size() - tolerated.size();
+    List<Peer> answering = Stream.concat(intact.stream(), tolerated.stream()).toList();
+    return absentCount + listLargestHost(answering).size() < getMajority();
+  }
+
+  /** Tells whether all have answered, and the faulty ones are on one host and no majority. */
+  boolean isComplete() {
+    return silent.isEmpty()
+        && listLargestHost(faulty).size() == faulty.size()
+        && faulty.size() < getMajority();
+  }
+
+  /** Tells whether all archives are intact, or every majority has one without the one fault. */
+  boolean hasArchiveMargin() {
+    return listMissing().isEmpty() || silent.size() + Math.max(faulty.size(), 1) < getMajority();
+  }
+
+  List<Peer> listMissing() {
+    return Stream.concat(silent.stream(), faulty.stream()).toList();
+  }
+
+  private int getMajority() {
+    return (intact.size() + faulty.size() + silent.size()) / 2 + 1;
+  }
+
+  private static List<Peer> listLargestHost(List<Peer> members) {
+    return members.stream().collect(Collectors.groupingBy(Peer::host)).values().stream()
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
+  }
+}

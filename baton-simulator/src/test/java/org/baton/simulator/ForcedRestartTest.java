@@ -1,0 +1,97 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.baton.api.Restart;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.junit.jupiter.api.Test;
+
+/** Forced restarts that complete, and that a crash interrupts. */
+final class ForcedRestartTest {
+  @Test
+  void interruptedForcedRestartNeverOutranksAnOrdinaryOne() {
+    interruptAtEachDiskOperation(
+        (cluster, others) -> {
+          restart(cluster, others);
+          awaitCondition(cluster, () -> cluster.listActive().size() == others.size(), TIMEOUT);
+        });
+  }
+
+  /** Both attempts choose the same generation number. */
+  @Test
+  void interruptedForcedRestartLeavesNothingInTheNextForcedOne() {
+    interruptAtEachDiskOperation(
+        (cluster, others) -> {
+          cluster.await(startAlone(cluster, others.getFirst()).forceRestart());
+          restart(cluster, others.subList(1, others.size()));
+        });
+  }
+
+  @Test
+  void forcedGenerationWithAMessageOutranksTheMissingDirectories() {
+    runScript(
+        3,
+        cluster -> {
+          losePower(cluster, cluster.listRunning());
+          SimulatedMember founder = startAlone(cluster, cluster.getMembers().getLast());
+          Restart forced = cluster.await(founder.forceRestart());
+          awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
+
+          restartAll(cluster);
+          Restart next =
+              cluster.listActive().getFirst().getStatus().archive().restart().orElseThrow();
+          assertThat(next.forced()).isFalse();
+          assertThat(next.recoveredIndex()).isGreaterThan(forced.recoveredIndex());
+        });
+  }
+
+  /**
+   * Crashes the founder of a forced restart, and lets {@code restartOthers} start a group without
+   * it. That group's messages must survive the next power loss, after which the founder is back.
+   */
+  private static void interruptAtEachDiskOperation(
+      BiConsumer<Cluster, List<SimulatedMember>> restartOthers) {
+    AtomicBoolean completed = new AtomicBoolean();
+    for (int count = 0; !completed.get(); count++) {
+      int operationCount = count;
+      runScript(
+          FIVE_ARCHIVES,
+          cluster -> {
+            List<SimulatedMember> members = cluster.listRunning();
+            cluster.getFaults().hangDisk(members.getLast(), Duration.ofMillis(305));
+            cluster.runFor(Duration.ofMillis(300));
+            losePower(cluster, members);
+
+            SimulatedMember founder = startAlone(cluster, members.getLast());
+            cluster.getFaults().crashAfterDiskOperations(founder, operationCount, true);
+            var _ = founder.forceRestart();
+            awaitCondition(cluster, () -> founder.isActive() || !founder.isRunning(), TIMEOUT);
+            completed.set(founder.getApplication().hasJoined());
+            cluster.getFaults().liftAll();
+            if (!completed.get()) {
+              restartOthers.accept(cluster, members.subList(0, 4));
+            }
+            cluster.runFor(Duration.ofSeconds(1));
+            restartAll(cluster);
+          });
+    }
+  }
+
+  private static SimulatedMember startAlone(Cluster cluster, SimulatedMember stopped) {
+    SimulatedMember member = cluster.getFaults().restart(stopped);
+    cluster.runFor(Duration.ofSeconds(1));
+    return member;
+  }
+}
