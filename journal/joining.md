@@ -46,3 +46,13 @@ address translation may not reach itself. A later answer still terminates it.
 The group id was compared after the admission, when the member could only fail, and the error advised emptying the
 directory. The request now carries the directory's group id. A seed of another group counts like one that refuses the
 handshake: it is skipped, and named if no seed is left.
+
+## All members leave at once
+
+One member sometimes waited for its whole leave timeout. Six runs with five real processes did not show it. With starved
+protocol threads, the simulator showed it within two seeds. The last voter terminated in the handler that decided the last view,
+before it had announced the decision. A removed member then still counted itself as a voter, and waited for a majority.
+
+The last voter now dismisses the members that left before it. It also waits until its view is durable, or the view is never
+announced. We did not let a leaving member give up when its peers refuse connections, because it cannot tell their
+leaves from crashes.

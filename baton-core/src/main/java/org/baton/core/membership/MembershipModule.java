@@ -305,10 +305,26 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
 
   /**
    * A joiner has nothing to hand over until it is admitted, and the only voter has no successor.
+   * The latter waits until the view that left it alone is durable, as it does before any dismissal.
    */
   private void leaveIfUnneeded() {
-    if (leaving && (roster == null || latestVoters.equals(List.of(self)))) {
+    boolean isViewPending = state != null && durableEpoch > 0 && durableEpoch < state.getEpoch();
+    if (leaving && (roster == null || (latestVoters.equals(List.of(self)) && !isViewPending))) {
+      dismissLeavers();
       depart(true, "it left");
+    }
+  }
+
+  /** After the last voter, nobody can tell the members that left before it of their removal. */
+  private void dismissLeavers() {
+    if (state != null) {
+      state.membership().departures().stream()
+          .filter(Departure::voluntary)
+          .forEach(
+              it ->
+                  channel.send(
+                      it.member(),
+                      new HealthMessage.Dismissal(true, it.reason(), archives.getDurablePoint())));
     }
   }
 
