@@ -24,6 +24,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} could not write its archive. Its log has the cause."
+      - alert: BatonCertificateExpiresThisWeek
+        expr: baton_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} opens no connection once its certificate has expired. Renew it now."
+      - alert: BatonCertificateExpiresThisMonth
+        expr: baton_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
       - alert: BatonMemberDown
         expr: up{job="baton"} == 0
         for: 1m

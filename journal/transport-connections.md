@@ -101,3 +101,40 @@ The first messages of a cold group of 20 waited about a second, while their link
 group of up to 48 now opens all links in advance, one handshake at a time per member. Together with the
 resend backoff, that raised the first second from 2,300 to 111,000 messages in one run. By itself it showed no
 gain in seconds 3 to 8. Its effect on swaps was not measured.
+
+## Connections that are open but silent
+
+A proxy that stops forwarding still acknowledges bytes, so `TCP_USER_TIMEOUT` fires only when its buffers are full. Behind a
+test proxy that keeps reading, a link carried nothing until the test gave up after 30 s, and a stalled handshake took its
+full 10 s, after which its queue was discarded.
+
+| Option | Judgement |
+| --- | --- |
+| The membership layer disconnects a silent peer | It hears control frames, so it misses a stalled bulk connection |
+| Ping after a silence | The ping queues behind bulk data on a slow path, and its delay adds to a timeout that must exceed a 1 s pause |
+| The receiver acknowledges on a timer | A coordinator would write to hundreds of connections in one tick |
+| The receiver acknowledges as it reads, if it has written nothing for 220 ms | Built. No timer at the receiver, nothing on busy two-way or idle connections, and partial frames count |
+
+Only the last was built. The timeout is 1.1 s, so a tolerated pause starts no handshake. With the 250 ms before a write
+expects an answer, that leaves about 0.9 s until an eviction.
+
+The replacement opens first, and the old connection is closed only then. A long pause therefore loses no frame. The TLS key
+limit uses the same path: it used to close first, which with an expired certificate ended a working link. A silent
+handshake gets one competitor instead of a shorter timeout, because a busy peer would otherwise never finish one.
+
+We did not expect the partition test to fail. It blocked one port only. The receiver now noticed that its acknowledgement was
+lost, and connected in the other direction. The test now blocks both ports.
+
+## Resumed TLS sessions
+
+A resumed session skips the trust manager, so an operator's ticket outlived the certificate. Turning tickets off differs by
+provider, and for the JDK's it is a property of the whole process. Instead the validity of each certificate is checked with the
+role, after every handshake. An open admin connection had the same fault, because `baton tail` never ends. Its chain is now
+verified every second, off the protocol thread.
+
+## Failed lookups
+
+`java.security` sets `networkaddress.cache.negative.ttl=10`, which overrides the system property in `bin/jvm.options`.
+`-Djava.security.properties` needs a path, which an argument file cannot give relative to itself. Netty's resolver would bypass
+`nsswitch.conf`. So Baton copies the system property to the security property. That is too late in an application that has
+already resolved a name, which must set the property itself.

@@ -25,6 +25,7 @@ import org.baton.cli.operator.StatusCommand;
 import org.baton.cli.operator.SwapCommand;
 import org.baton.cli.operator.TailCommand;
 import org.baton.runtime.admin.AdminClient;
+import org.baton.transport.NameCache;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -70,6 +71,7 @@ public final class BatonCommand {
   boolean versionRequested;
 
   public static void main(String[] arguments) {
+    NameCache.applyNegativeTtl();
     Optional<String> undecodableInput = findUndecodableInput(arguments);
     if (undecodableInput.isPresent()) {
       System.err.printf(

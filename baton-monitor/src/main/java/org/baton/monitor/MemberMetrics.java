@@ -34,6 +34,7 @@ final class MemberMetrics {
   /** The entries of {@link MemberStatus#counters} that are not cumulative, with their help. */
   private static final Map<String, String> GAUGE_HELP =
       Map.of(
+          "certificate_expiry_timestamp_seconds", "When the member's certificate expires.",
           "executed_slot", "The last executed slot of the log.",
           "open_connections", "The open connections to other members.",
           "queued_bytes", "The bytes that wait for a socket.",

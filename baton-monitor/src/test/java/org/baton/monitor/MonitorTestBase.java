@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Baton;
+import org.baton.api.Credentials;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
@@ -30,6 +31,7 @@ abstract class MonitorTestBase {
 
   @BeforeEach
   void startMonitor() throws IOException {
+    Baton.createCredentials(directory, "orders");
     monitor = Monitor.start(MonitorConfig.onLoopback(0));
   }
 
@@ -43,7 +45,7 @@ abstract class MonitorTestBase {
         MemberConfig.builder("orders", "127.0.0.1:0")
             .name(name)
             .dataDirectory(directory.resolve("member" + members.size()))
-            .disableSecurity()
+            .credentials(Credentials.inDirectory(directory, "member"))
             .seeds(members.stream().map(Member::getSelf).map(Peer::address).toList())
             .build();
     Member member =

@@ -29,17 +29,17 @@ import java.util.function.Consumer;
 import org.baton.api.Credentials;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Handshake.Hello;
 import org.baton.transport.Handshake.Purpose;
 import org.baton.transport.security.ReloadingCredentials;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Either end of an operator's connection to a member. Its methods block, and are thread-safe. */
 public final class AdminConnection implements AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 128 << 20;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(AdminConnection.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(AdminConnection.class);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /** An operator is no member, so the peer in its hello is a placeholder. */

@@ -9,20 +9,22 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Counters.Counter;
+import org.baton.transport.security.LoadedCredentials;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** An established connection to one incarnation. Either side sends on it, whichever opened it. */
 final class Connection extends ChannelInboundHandlerAdapter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(Connection.class);
 
   /** Firewalls and tunnels forget a flow that is idle for as little as 30 s. */
   private static final int KEEP_ALIVE_SECONDS = 20;
@@ -32,8 +34,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   final long establishedAtNanos = System.nanoTime();
 
   private final Channel channel;
+  private final FrameDecoder decoder;
   private final EventQueue events;
   private final Counters counters;
+  private final SilenceDetector silence;
+  private final Instant peerCertificateExpiry;
 
   /** The links that have sent on it: the peer's, and a seed address's if that opened it. */
   private final List<Link> links = new ArrayList<>(1);
@@ -42,6 +47,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long idleSinceNanos = establishedAtNanos;
   private long bytesUntilKeyLimit = Long.MAX_VALUE;
   private boolean used = true;
+  private boolean hasReadData;
   private boolean closing;
   private boolean aborted;
 
@@ -56,7 +62,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.priority = priority;
     this.events = events;
     this.counters = counters;
-    channel.pipeline().get(FrameDecoder.class).setMaxFrameBytes(Network.MAX_FRAME_BYTES);
+    silence = new SilenceDetector(channel.eventLoop(), () -> links.forEach(Link::scheduleFlush));
+    peerCertificateExpiry = LoadedCredentials.getExpiry(TlsContexts.getPeerCertificates(channel));
+    decoder = channel.pipeline().get(FrameDecoder.class);
+    decoder.setMaxFrameBytes(Network.MAX_FRAME_BYTES);
     SocketBackend.setKeepAlive(channel, KEEP_ALIVE_SECONDS);
   }
 
@@ -81,14 +90,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteSink sink =
         usesTls ? TlsStream.replaceHandshake(channel, buffers) : new SocketWriter(channel);
     encoder = new FrameEncoder(sink, buffers.frameOutput);
+    acknowledgeData();
     links.forEach(Link::scheduleFlush);
   }
 
   void writeFrames(SendQueue queue) {
-    used = true;
-    writeStream(output -> bytesUntilKeyLimit -= queue.drainTo(output, channel));
-    if (bytesUntilKeyLimit <= 0) {
-      sendCloseNotice(); // The next frame opens a connection with new keys.
+    if (!queue.isEmpty()) {
+      used = true;
+      silence.recordDataWritten();
+      writeStream(output -> bytesUntilKeyLimit -= queue.drainTo(output, channel));
+    }
+  }
+
+  /** Tells whether this connection is silent, or has reached the usage limit of its TLS key. */
+  boolean needsReplacement() {
+    return silence.isSilent() || bytesUntilKeyLimit <= 0;
+  }
+
+  boolean isClosing() {
+    return closing;
+  }
+
+  private void acknowledgeData() {
+    if (hasReadData && encoder != null && !closing) {
+      hasReadData = false;
+      if (silence.pollAcknowledgement()) {
+        writeStream(output -> output.writeNotice(FrameDecoder.ACKNOWLEDGEMENT));
+      }
     }
   }
 
@@ -104,17 +132,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /**
    * Starts an orderly close after {@code timeoutNanos} without traffic. This side keeps reading
-   * until the peer closes, so a frame that crosses the notice is not lost.
+   * until the peer closes, so a frame that crosses the notice is not lost. The connection stays if
+   * either side's certificate has expired, because it could not be opened again.
    */
-  void closeIfIdle(long nowNanos, long timeoutNanos) {
-    if (used || !channel.isWritable()) {
+  void closeIfIdle(long nowNanos, long timeoutNanos, Instant ownCertificateExpiry) {
+    if (used || (!closing && !channel.isWritable())) {
       used = false;
       idleSinceNanos = nowNanos;
     } else if (nowNanos - idleSinceNanos >= timeoutNanos) {
       idleSinceNanos = nowNanos;
       if (closing) {
         channel.close();
-      } else {
+      } else if (Instant.now().isBefore(ownCertificateExpiry)
+          && Instant.now().isBefore(peerCertificateExpiry)) {
         counters.add(Counter.IDLE_TIMEOUTS, 1);
         sendCloseNotice();
       }
@@ -138,10 +168,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return aborted;
   }
 
-  private void sendCloseNotice() {
+  /** Stops sending, and keeps reading until the peer closes. */
+  void sendCloseNotice() {
     if (!closing) {
       detachLinks(false);
-      writeStream(FrameEncoder::writeCloseNotice);
+      writeStream(output -> output.writeNotice(FrameDecoder.CLOSE_NOTICE));
     }
   }
 
@@ -155,9 +186,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf frame = (ByteBuf) message;
     used = true;
+    hasReadData = true;
     counters.add(Counter.FRAMES_RECEIVED, 1);
     counters.add(Counter.BYTES_RECEIVED, FrameDecoder.PREFIX_BYTES + frame.readableBytes());
     events.addFrame(this, frame);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    silence.recordRead();
+    // On a slow path, one frame can take longer than the timeout.
+    hasReadData |= decoder.getPartialFrame() != null;
+    acknowledgeData();
   }
 
   @Override

@@ -5,16 +5,16 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Network.Receiver;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Counters.Counter;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Holds the receiver's events until Netty has returned. The receiver can then call the network
  * freely, and a thread that never returns from it leaves no channel in an intermediate state.
  */
 final class EventQueue {
-  private static final Logger LOGGER = LoggerFactory.getLogger(EventQueue.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(EventQueue.class);
 
   private final ArrayDeque<Frame> controlFrames = new ArrayDeque<>();
   private final ArrayDeque<Frame> bulkFrames = new ArrayDeque<>();

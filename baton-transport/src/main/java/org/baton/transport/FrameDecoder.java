@@ -16,6 +16,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** The length that announces an orderly close: the sender writes nothing after it. */
   static final int CLOSE_NOTICE = -1;
 
+  /** The length that only shows that its sender is reading. See {@link SilenceDetector}. */
+  static final int ACKNOWLEDGEMENT = -2;
+
   /** The user event for {@link #CLOSE_NOTICE}. */
   enum Event {
     CLOSE_NOTICE_RECEIVED
@@ -106,6 +109,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   private void startFrame(ChannelHandlerContext context) {
     prefixByteCount = 0;
+    if (prefix == ACKNOWLEDGEMENT) {
+      return;
+    }
     stopped = true; // Stays set unless the frame is allocated: the stream position is then lost.
     if (prefix == CLOSE_NOTICE) {
       context.fireUserEventTriggered(Event.CLOSE_NOTICE_RECEIVED);

@@ -34,8 +34,9 @@ final class FrameEncoder {
     }
   }
 
-  void writeCloseNotice() throws IOException {
-    writePrefix(FrameDecoder.CLOSE_NOTICE);
+  /** Writes one of the negative lengths of {@link FrameDecoder}. */
+  void writeNotice(int notice) throws IOException {
+    writePrefix(notice);
     flushBatch();
   }
 

@@ -7,15 +7,18 @@ import io.netty.channel.Channel;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Handshake.PeerAbsentException;
 import org.baton.transport.Handshake.RefusedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The outbound path to one peer at one priority: a queue, and the connection that drains it. */
+/**
+ * The outbound path to one peer at one priority: a queue, and the connection that drains it. A
+ * connection or a handshake is given up for another only once that is established.
+ */
 final class Link implements Connector.Listener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(Link.class);
 
   private static final long MIN_BACKOFF_MILLIS = 2;
   private static final long MAX_BACKOFF_MILLIS = 100;
@@ -40,9 +43,13 @@ final class Link implements Connector.Listener {
   private final SendQueue queue;
   private @Nullable Connection connection;
 
-  /** True during a connection attempt, and during the backoff after a failed one. */
-  private boolean connecting;
+  /** The other connection of a simultaneous open. */
+  private @Nullable Connection spareConnection;
 
+  private int pendingAttemptCount;
+  private long attemptStartNanos;
+  private boolean isAttemptQueued;
+  private boolean isBackingOff;
   private boolean flushScheduled;
   private boolean closed;
   private long backoffMillis;
@@ -75,17 +82,32 @@ final class Link implements Connector.Listener {
     flushScheduled = false;
     if (connection != null) {
       connection.writeFrames(queue);
-    } else if (needsConnection()) {
+    }
+    if (connection != null || needsConnection()) {
       requestConnection();
     }
   }
 
-  /** Connects, unless this link is connected or connecting. */
+  /** Connects, unless this link has a usable connection. A silent attempt gets one competitor. */
   void requestConnection() {
-    if (connection == null && !connecting && !closed) {
-      connecting = true;
+    if (closed
+        || isBackingOff
+        || isAttemptQueued
+        || (connection != null && !connection.needsReplacement())) {
+      return;
+    }
+    boolean isAttemptSilent =
+        System.nanoTime() - attemptStartNanos >= SilenceDetector.TIMEOUT_NANOS;
+    if (pendingAttemptCount < (isAttemptSilent ? 2 : 1)) {
+      isAttemptQueued = true;
       table.addPendingConnect(this);
     }
+  }
+
+  void onAttemptStarted() {
+    isAttemptQueued = false;
+    pendingAttemptCount++;
+    attemptStartNanos = System.nanoTime();
   }
 
   void postponeIdleTimeout() {
@@ -99,26 +121,48 @@ final class Link implements Connector.Listener {
   }
 
   boolean isUnused() {
-    return connection == null && !connecting && !needsConnection();
+    return connection == null
+        && pendingAttemptCount == 0
+        && !isAttemptQueued
+        && !isBackingOff
+        && !needsConnection();
   }
 
   /**
    * Sends on {@code candidate} from now on, since a peer connects again only if it has lost the
-   * current connection. After a simultaneous open both work, and a change would reorder frames.
+   * current connection or is replacing it. After a simultaneous open both work, and a change would
+   * reorder frames.
    */
   void offerConnection(Connection candidate) {
-    if (connection == null
-        || candidate.establishedAtNanos - connection.establishedAtNanos > SIMULTANEOUS_OPEN_NANOS) {
-      connection = candidate;
-      candidate.addLink(this);
-      backoffMillis = 0;
-      probeDeadlineNanos = System.nanoTime();
-      scheduleFlush();
+    Connection previous = connection;
+    if (previous != null
+        && !previous.needsReplacement()
+        && candidate.establishedAtNanos - previous.establishedAtNanos <= SIMULTANEOUS_OPEN_NANOS) {
+      spareConnection = candidate;
+      return;
+    }
+    adoptConnection(candidate);
+    if (previous != null && previous.needsReplacement()) {
+      previous.sendCloseNotice();
     }
   }
 
+  private void adoptConnection(Connection next) {
+    connection = next;
+    spareConnection = null;
+    next.addLink(this);
+    backoffMillis = 0;
+    probeDeadlineNanos = System.nanoTime();
+    scheduleFlush();
+  }
+
   void onConnectionClosed(Connection closedConnection, boolean unexpected) {
-    if (closedConnection.equals(connection)) {
+    if (!closedConnection.equals(connection)) {
+      return;
+    }
+    if (!unexpected && spareConnection != null && !spareConnection.isClosing()) {
+      adoptConnection(spareConnection);
+    } else {
       connection = null;
       waitingSinceNanos = System.nanoTime();
       if (unexpected && peer.id() != Network.ANY_ID) {
@@ -130,15 +174,13 @@ final class Link implements Connector.Listener {
 
   @Override
   public void onEstablished(Channel channel, Peer remote) {
-    connecting = false;
+    pendingAttemptCount--;
     Connection established = table.addConnection(channel, remote, priority);
     if (closed) {
       established.close();
       return;
     }
-    if (connection == null) {
-      offerConnection(established);
-    }
+    offerConnection(established);
     if (peer.id() == Network.ANY_ID) {
       table.getLink(remote, priority).offerConnection(established);
     }
@@ -147,7 +189,15 @@ final class Link implements Connector.Listener {
   @Override
   public void onConnectFailure(Throwable cause) {
     LOGGER.debug("Cannot connect to {} at {}: {}", peer, peer.address(), cause.toString());
-    backoffMillis = Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+    FileDescriptors.warnIfExhausted(cause);
+    pendingAttemptCount--;
+    isBackingOff = true;
+    backoffMillis =
+        switch (cause) {
+          case PeerAbsentException _ -> MAX_BACKOFF_MILLIS;
+          case RefusedException _ -> REFUSAL_BACKOFF_MILLIS;
+          default -> Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+        };
     if (connection == null && !closed) {
       handleFailure(cause);
     }
@@ -156,10 +206,10 @@ final class Link implements Connector.Listener {
 
   private void handleFailure(Throwable cause) {
     if (cause instanceof PeerAbsentException) {
-      stopConnecting(MAX_BACKOFF_MILLIS);
+      stopConnecting();
       table.notifyReceiver(receiver -> receiver.onPeerDown(peer));
     } else if (cause instanceof RefusedException) {
-      stopConnecting(REFUSAL_BACKOFF_MILLIS);
+      stopConnecting();
       String reason = String.valueOf(cause.getMessage());
       table.notifyReceiver(receiver -> receiver.onHandshakeRefused(peer, reason));
     } else if (System.nanoTime() - waitingSinceNanos >= QUEUE_TIMEOUT_NANOS) {
@@ -167,14 +217,13 @@ final class Link implements Connector.Listener {
     }
   }
 
-  private void stopConnecting(long nextBackoffMillis) {
+  private void stopConnecting() {
     queue.discardAll();
     probeDeadlineNanos = System.nanoTime();
-    backoffMillis = nextBackoffMillis;
   }
 
   private void endBackoff() {
-    connecting = false;
+    isBackingOff = false;
     scheduleFlush();
   }
 

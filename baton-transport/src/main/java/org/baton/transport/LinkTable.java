@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import io.netty.util.collection.LongObjectHashMap;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -154,6 +155,8 @@ final class LinkTable {
         return false;
       }
       var hello = new Hello(Purpose.of(link.priority), link.peer.id(), group, self);
+      link.onAttemptStarted();
+      loop.schedule(link::scheduleFlush, SilenceDetector.TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
       connector.connect(link.peer.address(), hello, link);
     }
     return hasPendingConnects();
@@ -207,7 +210,9 @@ final class LinkTable {
   void closeIdle() {
     long nowNanos = System.nanoTime();
     long timeoutNanos = setup.settings.idleTimeout().toNanos();
-    List.copyOf(connections).forEach(connection -> connection.closeIfIdle(nowNanos, timeoutNanos));
+    Instant expiry = setup.tls == null ? Instant.MAX : setup.tls.getExpiry();
+    List.copyOf(connections)
+        .forEach(connection -> connection.closeIfIdle(nowNanos, timeoutNanos, expiry));
     closeLinks(Link::isUnused);
   }
 

@@ -18,16 +18,16 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.time.Duration;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The system interface for sockets. */
 enum SocketBackend {
   EPOLL,
   NIO;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(SocketBackend.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(SocketBackend.class);
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
   private static final int TCP_RTO_MIN_US = 45;

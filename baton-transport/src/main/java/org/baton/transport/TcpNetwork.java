@@ -6,12 +6,18 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,12 +27,12 @@ import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Network.Receiver;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Counters.Counter;
 import org.baton.transport.Handshake.Hello;
 import org.baton.transport.Handshake.Purpose;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Network} over TCP, with one connection per peer and priority. It has no I/O thread: the
@@ -35,7 +41,10 @@ import org.slf4j.LoggerFactory;
  * called from other threads.
  */
 public final class TcpNetwork implements Network, AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TcpNetwork.class);
+  /** The key in {@link #getCounters} of the Unix time at which the member's certificate expires. */
+  public static final String CERTIFICATE_EXPIRY_GAUGE = "certificate_expiry_timestamp_seconds";
+
+  private static final Logger LOGGER = PlainTextLogger.getLogger(TcpNetwork.class);
 
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
   private static final long IDLE_MEMORY_SECONDS = 2;
@@ -47,9 +56,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final EventQueue events;
   private final Channel serverChannel;
   private final int port;
+  private final ChannelGroup adminChannels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private volatile Consumer<AdminConnection> adminHandler = _ -> {};
   private @Nullable Session session;
-  private String lastRefusalReason = "";
 
   /** What exists once the member's identity is known. */
   private record Session(Peer self, Receiver receiver, LinkTable links) {}
@@ -57,10 +67,13 @@ public final class TcpNetwork implements Network, AutoCloseable {
   /**
    * Listens at the configured bind address.
    *
-   * @throws UncheckedIOException if the address cannot be bound
+   * @throws UncheckedIOException if the address cannot be bound, or too few file descriptors are
+   *     available
    * @throws IllegalArgumentException if the credentials are not those of a member of the group
    */
   public static TcpNetwork bind(MemberConfig config) {
+    FileDescriptors.checkAvailable();
+    NameCache.applyNegativeTtl();
     return new TcpNetwork(config, TransportSettings.createDefaults());
   }
 
@@ -109,6 +122,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
     if (!bound.isSuccess()) {
       throw new IOException(bound.cause().getMessage(), bound.cause());
     }
+    // Behind Netty's acceptor, which is added by a task and pauses accepting after a failure.
+    loop.execute(() -> bound.channel().pipeline().addLast(new AcceptFailureLogger()));
     return bound.channel();
   }
 
@@ -213,7 +228,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   /** Returns the transport's statistics by name. Thread-safe. */
   public Map<String, Long> getCounters() {
-    return counters.toMap();
+    Map<String, Long> values = new LinkedHashMap<>(counters.toMap());
+    if (setup.tls != null) {
+      values.put(CERTIFICATE_EXPIRY_GAUGE, setup.tls.getExpiry().getEpochSecond());
+    }
+    return values;
   }
 
   /**
@@ -244,6 +263,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
     getLinks().refreshStandbyLinks();
     if (setup.tls != null) {
       setup.tls.reloadInBackground();
+      for (Channel channel : adminChannels) {
+        setup.tls.closeUnlessOperator(channel, group);
+      }
     }
   }
 
@@ -261,10 +283,19 @@ public final class TcpNetwork implements Network, AutoCloseable {
     return getSession().links();
   }
 
+  private static final class AcceptFailureLogger extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOGGER.warn("Cannot accept a connection: {}", cause.toString());
+      FileDescriptors.warnIfExhausted(cause);
+    }
+  }
+
   private final class InboundListener implements ServerHandshake.Listener {
     @Override
     public void onAccepted(Channel channel, Hello hello) {
       if (hello.purpose() == Purpose.ADMIN) {
+        adminChannels.add(channel);
         AdminConnection.serve(channel, adminHandler);
       } else {
         Priority priority = hello.purpose().toPriority();
@@ -277,10 +308,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     public void onRefused(Channel channel, String reason, boolean isOtherGroup) {
       counters.add(Counter.HANDSHAKES_REFUSED, 1);
       counters.add(Counter.OTHER_GROUP_HANDSHAKES, isOtherGroup ? 1 : 0);
-      if (!reason.equals(lastRefusalReason)) {
-        lastRefusalReason = reason;
-        LOGGER.warn("Refused a connection from {}: {}", channel.remoteAddress(), reason);
-      }
+      LOGGER.warn("Refused a connection from {}: {}", channel.remoteAddress(), reason);
     }
   }
 }

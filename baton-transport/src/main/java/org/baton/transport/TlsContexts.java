@@ -13,22 +13,23 @@ import io.netty.handler.ssl.SslHandler;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.baton.api.Credentials;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Handshake.RefusedException;
 import org.baton.transport.security.LoadedCredentials;
 import org.baton.transport.security.ReloadingCredentials;
 import org.baton.transport.security.Role;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Mutual TLS 1.3 with the current content of a set of credential files. */
 final class TlsContexts {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TlsContexts.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(TlsContexts.class);
 
   private final ReloadingCredentials credentials;
   private final AtomicBoolean reloading = new AtomicBoolean();
@@ -66,6 +67,25 @@ final class TlsContexts {
     }
   }
 
+  /** Returns when the certificates in use expire. */
+  Instant getExpiry() {
+    return LoadedCredentials.getExpiry(contexts.source().certificateChain());
+  }
+
+  /** Closes {@code channel} if its operator could no longer connect. Does not block. */
+  void closeUnlessOperator(Channel channel, String group) {
+    List<X509Certificate> chain = getPeerCertificates(channel);
+    Workers.HANDSHAKES.execute(
+        () -> {
+          try {
+            contexts.source().verifyChain(chain, Role.OPERATOR, group);
+          } catch (CertificateException e) {
+            LOGGER.warn("Closing an admin connection: {}", e.getMessage());
+            channel.close();
+          }
+        });
+  }
+
   ChannelHandler createClientHandler(ByteBufAllocator allocator) {
     return createHandler(contexts.client(), allocator);
   }
@@ -80,13 +100,19 @@ final class TlsContexts {
     };
   }
 
-  /** Checks that the channel uses TLS, and that the peer's verified certificate has the role. */
+  /**
+   * Checks that the channel uses TLS, and that the peer's certificate is valid and has the role.
+   */
   static void checkPeerRole(Channel channel, Role role, String group) throws RefusedException {
     List<X509Certificate> chain = getPeerCertificates(channel);
     if (chain.isEmpty()) {
       throw new RefusedException("the member requires TLS with a certificate of the role " + role);
     }
     try {
+      // A resumed session skips the trust manager.
+      for (X509Certificate certificate : chain) {
+        LoadedCredentials.checkValidityPeriod(certificate, Instant.now());
+      }
       role.checkGranted(chain.getFirst(), group);
     } catch (CertificateException e) {
       throw new RefusedException(String.valueOf(e.getMessage()));

@@ -23,8 +23,8 @@ class MalformedInputTest {
   void invalidLengthClosesOnlyItsConnection(
       @ForAll @Size(max = 5) List<byte[]> validFrames, @ForAll int length, @ForAll byte[] trailer)
       throws Exception {
-    boolean isValid = length >= FrameDecoder.CLOSE_NOTICE && length <= Network.MAX_FRAME_BYTES;
-    int invalidLength = isValid ? length + Network.MAX_FRAME_BYTES + 2 : length;
+    boolean isValid = length >= FrameDecoder.ACKNOWLEDGEMENT && length <= Network.MAX_FRAME_BYTES;
+    int invalidLength = isValid ? length + Network.MAX_FRAME_BYTES + 3 : length;
     ByteBuf input = encodeFrames(validFrames).writeInt(invalidLength).writeBytes(trailer);
     try (var cluster = new TestCluster()) {
       TestNode server = cluster.addNode();

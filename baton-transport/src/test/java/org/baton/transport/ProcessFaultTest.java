@@ -103,11 +103,11 @@ class ProcessFaultTest {
         TestNode receiver = cluster.addNode();
         cluster.exchangeFrame(sender, receiver);
 
-        int port = receiver.network.getPort();
+        String ports = sender.network.getPort() + ", " + receiver.network.getPort();
         String filter =
             "add table inet partition; add chain inet partition input"
                 + " { type filter hook input priority 0; };"
-                + (" add rule inet partition input tcp dport " + port + " drop");
+                + (" add rule inet partition input tcp dport { " + ports + " } drop");
         assertThat(runCommand("nft", filter)).isTrue();
         sender.sendText(receiver.peer, "unacknowledged");
         long endNanos = System.nanoTime() + outage.toNanos();

@@ -59,6 +59,8 @@ class TlsTest {
       client.sendBulk(server.peer, new byte[1], new byte[64 << 10]);
       int expectedCount = frameCount;
       cluster.pollUntil(() -> server.frames.size() == expectedCount);
+      cluster.pollUntil(
+          () -> client.getCounter("connections_established") == 1 + expectedCount / 16);
     }
 
     assertThat(client.getCounter("connections_established")).isEqualTo(3);

@@ -19,6 +19,7 @@ import org.baton.cli.daemon.MemberDaemon;
 import org.baton.cli.daemon.SocketOptions;
 import org.baton.cli.daemon.SyntheticLoad;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.transport.security.LoadedCredentials;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -94,6 +95,10 @@ public final class MemberCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     MemberConfig config = loadSettings();
+    config
+        .credentials()
+        .map(files -> LoadedCredentials.getExpiry(LoadedCredentials.load(files).certificateChain()))
+        .ifPresent(expiry -> CertificateExpiry.warnIfDue(console, expiry));
     if (checkOnly) {
       printSettings();
       return ExitCode.OK;

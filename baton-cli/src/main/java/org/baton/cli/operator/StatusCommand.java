@@ -1,9 +1,11 @@
 package org.baton.cli.operator;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.baton.api.ArchiveStatus;
 import org.baton.api.MemberStatus;
 import org.baton.api.ModuleSpec;
@@ -13,6 +15,7 @@ import org.baton.core.membership.MemberHealth;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
+import org.baton.transport.TcpNetwork;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -43,6 +46,8 @@ public final class StatusCommand extends AdminCommand {
     lines.addAll(
         new StatusTables(showsAllRows ? Integer.MAX_VALUE : MAX_ROW_COUNT).formatTables(report));
     console.printResult(report, lines);
+    Optional.ofNullable(report.status().counters().get(TcpNetwork.CERTIFICATE_EXPIRY_GAUGE))
+        .ifPresent(seconds -> CertificateExpiry.warnIfDue(console, Instant.ofEpochSecond(seconds)));
     return checkMajority(report, "its status may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }
 

@@ -87,6 +87,14 @@ public record LoadedCredentials(
     }
   }
 
+  /** Returns the earliest expiry in {@code chain}, or {@link Instant#MAX} if it is empty. */
+  public static Instant getExpiry(List<X509Certificate> chain) {
+    return chain.stream()
+        .map(it -> it.getNotAfter().toInstant())
+        .min(Instant::compareTo)
+        .orElse(Instant.MAX);
+  }
+
   public String signatureAlgorithm() {
     return getSignatureAlgorithm(privateKey);
   }
@@ -138,7 +146,7 @@ public record LoadedCredentials(
     CertPathBuilder.getInstance("PKIX").build(parameters);
   }
 
-  private static void checkValidityPeriod(X509Certificate certificate, Instant time)
+  public static void checkValidityPeriod(X509Certificate certificate, Instant time)
       throws CertificateException {
     Instant start = certificate.getNotBefore().toInstant();
     Instant end = certificate.getNotAfter().toInstant();

@@ -3,13 +3,13 @@ package org.baton.transport.security;
 import java.security.cert.CertificateException;
 import java.util.function.Consumer;
 import org.baton.api.Credentials;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.security.LoadedCredentials.PemFiles;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Credentials that follow changes to their files. Thread-safe. */
 public final class ReloadingCredentials {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingCredentials.class);
+  private static final Logger LOGGER = PlainTextLogger.getLogger(ReloadingCredentials.class);
 
   private final Credentials files;
   private final Consumer<LoadedCredentials> validator;

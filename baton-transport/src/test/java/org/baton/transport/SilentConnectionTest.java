@@ -1,0 +1,54 @@
+package org.baton.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Connections that TCP considers healthy, but that carry nothing. */
+class SilentConnectionTest {
+  @AutoClose private final TestCluster cluster = new TestCluster();
+  private final TestNode sender = cluster.addNode();
+  private final TestNode receiver = cluster.addNode();
+
+  @Test
+  void replacesOneWayConnectionOnlyOnceItIsSilent() throws IOException {
+    try (var proxy = new StallingProxy(receiver)) {
+      for (int idleMillis : new int[] {100, 400, 1500}) {
+        sender.sendBulk(proxy.peer, new byte[1], new byte[0]);
+        cluster.pollFor(Duration.ofMillis(idleMillis));
+      }
+      assertThat(receiver.frames).hasSize(3);
+      assertThat(proxy.getConnectionCount()).isOne();
+
+      proxy.stallOpenConnections();
+      cluster.pollUntil(
+          () -> {
+            sender.sendBulk(proxy.peer, new byte[1], new byte[0]);
+            return receiver.frames.size() > 3;
+          });
+
+      assertThat(proxy.getConnectionCount()).isEqualTo(2);
+      assertThat(sender.downPeers).isEmpty();
+      receiver.sendBulk(sender.peer, new byte[1], new byte[0]);
+      cluster.pollUntil(() -> sender.frames.size() == 1);
+    }
+  }
+
+  @Test
+  void connectsAgainBeforeSilentHandshakeTimesOut() throws IOException {
+    try (var proxy = new StallingProxy(receiver)) {
+      receiver.paused = true;
+      sender.sendText(proxy.peer, "queued");
+      cluster.pollUntil(() -> proxy.getConnectionCount() == 1);
+      proxy.stallOpenConnections();
+      receiver.paused = false;
+
+      cluster.pollUntil(
+          () -> !receiver.frames.isEmpty() || sender.getCounter("connect_failures") > 0);
+      assertThat(receiver.getTexts()).containsExactly("queued");
+    }
+  }
+}
