@@ -65,14 +65,28 @@ public final class FaultInjector {
    */
   public void crashAfterDiskOperations(
       SimulatedMember member, long operationCount, boolean silent) {
+    crashAfterDiskOperations(member, operationCount, silent, () -> {});
+  }
+
+  /** Also runs {@code listener} after the crash. */
+  public void crashAfterDiskOperations(
+      SimulatedMember member, long operationCount, boolean silent, Runnable listener) {
+    Runnable crash =
+        () -> {
+          count("crash_at_disk_operation", member);
+          crash(cluster.getMembers().get(member.getIndex()), silent);
+          listener.run();
+        };
     cluster
         .getDirectories()
         .getFiles(member)
-        .interruptAfter(
-            operationCount,
-            () ->
-                cluster.schedule(
-                    0, () -> crash(cluster.getMembers().get(member.getIndex()), silent)));
+        .interruptAfter(operationCount, () -> cluster.schedule(0, crash));
+  }
+
+  /** Does not wait for the result. */
+  public void forceRestart(SimulatedMember member) {
+    count("forced_restart", member);
+    var _ = member.forceRestart();
   }
 
   private void cancelPendingCrash(SimulatedMember member) {
@@ -153,6 +167,18 @@ public final class FaultInjector {
         duration,
         () -> application.setMessageCostNanos(messageCost.toNanos()),
         () -> application.setMessageCostNanos(0));
+  }
+
+  /** Makes the application's {@code takeSnapshot} throw. */
+  public void failSnapshots(SimulatedMember member, Duration duration) {
+    SimulatedApplication application = member.getApplication();
+    applyToMember(
+        "failing_snapshots",
+        Effect.DEGRADE,
+        member,
+        duration,
+        () -> application.setFailsSnapshots(true),
+        () -> application.setFailsSnapshots(false));
   }
 
   public void blockConsumer(SimulatedMember member, Duration duration) {
@@ -272,13 +298,14 @@ public final class FaultInjector {
   /** Leaves {@code freeBytes} on the member's disk. */
   public void fillDisk(SimulatedMember member, long freeBytes, Duration duration) {
     SimulatedDisk files = cluster.getDirectories().getFiles(member);
+    long capacityBytes = files.getCapacityBytes();
     applyToMember(
         "full_disk",
         Effect.DEGRADE,
         member,
         duration,
-        () -> files.setCapacityBytes(files.getUsedBytes() + freeBytes),
-        () -> files.setCapacityBytes(Long.MAX_VALUE));
+        () -> files.setCapacityBytes(Math.min(capacityBytes, files.getUsedBytes() + freeBytes)),
+        () -> files.setCapacityBytes(capacityBytes));
   }
 
   /** Lifts every fault that has a duration, and cancels the crashes that wait for a disk. */

@@ -31,6 +31,7 @@ public final class SimulatedApplication implements Application {
   private @Nullable Termination termination;
   private long lastIndex;
   private long messageCostNanos;
+  private boolean failsSnapshots;
   private long maxLatencyNanos;
   private long joinNanos = Long.MAX_VALUE;
 
@@ -79,6 +80,10 @@ public final class SimulatedApplication implements Application {
     long latencyNanos = maxLatencyNanos;
     maxLatencyNanos = 0;
     return latencyNanos;
+  }
+
+  void setFailsSnapshots(boolean value) {
+    failsSnapshots = value;
   }
 
   void setMessageCostNanos(long nanos) {
@@ -139,6 +144,9 @@ public final class SimulatedApplication implements Application {
 
   @Override
   public Snapshot takeSnapshot() {
+    if (failsSnapshots) {
+      throw new IllegalStateException("injected failure of takeSnapshot");
+    }
     long index = lastIndex;
     cluster.print(member, "takes a snapshot at index " + index);
     cluster.reportMilestone(Milestone.SNAPSHOT_TAKEN, member);

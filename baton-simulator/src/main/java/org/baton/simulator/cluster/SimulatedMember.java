@@ -29,6 +29,7 @@ import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
 import org.baton.core.archive.MemberRecord;
+import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.member.StackMember;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
@@ -107,6 +108,10 @@ public final class SimulatedMember {
     return isRunning() && application.hasJoined() && !leaving;
   }
 
+  public boolean isArchiveMember() {
+    return getStatus().archive().members().contains(getSelf());
+  }
+
   /** Tells whether the member's application could make a call now. */
   public boolean canCall() {
     return isRunning() && !process.isPaused();
@@ -139,6 +144,10 @@ public final class SimulatedMember {
 
   public CompletableFuture<Restart> forceRestart() {
     return member.forceRestart();
+  }
+
+  public CompletableFuture<Diagnostics> collectDiagnostics() {
+    return member.collectDiagnostics(Diagnostics.Coverage.SELF);
   }
 
   void leave() {

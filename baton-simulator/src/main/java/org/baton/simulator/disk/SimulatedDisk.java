@@ -43,6 +43,10 @@ public final class SimulatedDisk implements Disk {
     int syncedSize;
   }
 
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   /** Appends fail, after a partial write, once all files together have this size. */
   public void setCapacityBytes(long value) {
     capacityBytes = value;
