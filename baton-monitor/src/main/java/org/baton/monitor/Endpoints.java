@@ -29,13 +29,10 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.baton.core.diagnostics.Diagnostics.Coverage;
 import org.baton.core.member.ManagedMember;
-import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.admin.MemberReport;
-import org.slf4j.Logger;
 
 /** Answers HTTP requests about the attached member. Each has its own thread, and may block. */
 final class Endpoints implements HttpServer.Handler {
-  private static final Logger LOG = PlainTextLogger.getLogger(Endpoints.class);
   private static final Pattern ASSET_PATH = Pattern.compile("/[a-z-]+\\.(html|css|js|svg)");
 
   /** Longer than the watchdog needs to replace a protocol thread that is stuck in a module. */
