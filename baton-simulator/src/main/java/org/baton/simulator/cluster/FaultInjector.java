@@ -147,6 +147,12 @@ public final class FaultInjector {
         () -> process.setMaxStallNanos(0));
   }
 
+  /** Logs that {@code start} limits a resource of the members until {@code end} runs. */
+  public void throttle(
+      String name, List<SimulatedMember> members, Duration duration, Runnable start, Runnable end) {
+    apply(name, Effect.THROTTLE, members, duration, start, end);
+  }
+
   /** Delays all frames from and to the member. */
   public void delay(SimulatedMember member, Duration delay, Duration duration) {
     applyToMember(
@@ -343,6 +349,7 @@ public final class FaultInjector {
   private enum Effect {
     PAUSE(Fault.Kind.PAUSE, Fault.Kind.RESUME),
     SLOW_CONSUMER(Fault.Kind.SLOW_CONSUMER, Fault.Kind.SLOW_CONSUMER_END),
+    THROTTLE(Fault.Kind.SLOW_CPU, Fault.Kind.SLOW_CPU_END),
     DEGRADE(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END),
     DEGRADE_ALL(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END),
     BREAK_LINKS(Fault.Kind.SET_NETWORK, Fault.Kind.SET_NETWORK_END);
@@ -397,7 +404,7 @@ public final class FaultInjector {
 
   private boolean isSevere(Effect effect) {
     return switch (effect) {
-      case PAUSE, SLOW_CONSUMER -> false;
+      case PAUSE, SLOW_CONSUMER, THROTTLE -> false;
       case DEGRADE_ALL -> network.getConditions().lossRate() > TOLERATED_LOSS_RATE;
       case DEGRADE, BREAK_LINKS -> true;
     };

@@ -95,6 +95,7 @@ public final class SimulatedApplication implements Application {
   public void onMessage(Message message) {
     lastIndex = message.index();
     cluster.getWorld().getTrace().updateHash(message.sender().id() + 31 * lastIndex);
+    member.getProcess().chargeDelivery();
     member.getProcess().getDeliveryExecutor().consumeTime(messageCostNanos);
     ByteBuffer payload = message.payload();
     if (payload.remaining() >= Long.BYTES) {
