@@ -77,7 +77,7 @@ P-256 certificate.
 | --- | --- |
 | Require a certificate that is valid now (the first version) | The group runs on, but from the day of expiry no member can join, and nothing warns of it. |
 | Trust the signing time in the signature (not built) | The signer chooses it, so it proves nothing without a timestamp authority, which is one more service to run. |
-| Let joiners skip verification (not built) | The donor's member key could then run code on every joiner. |
+| Let joiners skip verification | The donor's member key could then run code on every joiner. Rejected then, and [adopted later](swap-history.md#jars-after-a-change-of-authority). |
 | Verify the chain at the start of its validity, against today's authorities | Chosen. |
 
 To start a swap, a request must be unexpired and its certificate valid now. To load a jar, it need only be
