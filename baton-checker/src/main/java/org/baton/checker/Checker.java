@@ -26,6 +26,7 @@ public final class Checker {
     Function<Invariant, Findings> findings =
         key -> collected.computeIfAbsent(key, _ -> new Findings());
     new OrderCheck(timeline, findings).run();
+    new CallbackCheck(timeline, findings).run();
     new SendCheck(timeline, findings).run();
     RealTimeCheck.checkOrder(timeline, findings.apply(Invariant.REAL_TIME_ORDER));
     ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));

@@ -10,11 +10,10 @@ import org.baton.checker.history.HistoryEvent.Restarted;
 
 /**
  * The restarts of a run. A generation's sequence is its predecessor's up to the recovered index,
- * followed by new messages.
+ * followed by new messages. Only a forced restart may drop a delivered message.
  */
 final class Generations {
   static final long FIRST = 1;
-  static final long UNKNOWN = -1;
 
   private final NavigableMap<Long, Restarted> restarts = new TreeMap<>();
 
@@ -45,30 +44,20 @@ final class Generations {
 
   /** Returns the last forced generation up to {@code generation}, or {@link #FIRST}. */
   long findLastForcedGeneration(long generation) {
-    return restarts.headMap(generation, true).values().stream()
-        .filter(Restarted::forced)
-        .mapToLong(Restarted::generation)
-        .max()
-        .orElse(FIRST);
-  }
-
-  /** Returns whether no later restart lost the message at {@code index} of {@code generation}. */
-  boolean isRetained(long generation, long index) {
-    return listRestartsAfter(generation).stream()
-        .allMatch(restart -> index <= restart.recoveredIndex());
+    return findOrigin(generation, Long.MAX_VALUE);
   }
 
   /**
-   * Returns the generation that ordered the message which {@code member} has at {@code index}, or
-   * {@link #UNKNOWN}. Two members must agree on an index if its origin is the same.
+   * Returns the last forced generation before the message that {@code member} has at {@code index},
+   * or {@link #FIRST}. Two members must agree on an index if its origin is the same.
    */
   long findOrigin(Incarnation member, long index) {
-    if (member.mayOnlyHaveReplayed()) {
-      return isRetained(FIRST, index) ? FIRST : UNKNOWN;
-    }
-    for (Restarted restart :
-        restarts.headMap(member.getGeneration(), true).descendingMap().values()) {
-      if (index > restart.recoveredIndex()) {
+    return findOrigin(member.getGeneration(), index);
+  }
+
+  private long findOrigin(long generation, long index) {
+    for (Restarted restart : restarts.headMap(generation, true).descendingMap().values()) {
+      if (restart.forced() && index > restart.recoveredIndex()) {
         return restart.generation();
       }
     }

@@ -17,7 +17,7 @@ import org.baton.checker.history.HistoryEvent;
 final class OrderCheck {
   private static final int MAX_SEARCH_DISTANCE = 8192;
 
-  /** A restart reuses indexes, so only the generation of origin makes one unique. */
+  /** A forced restart reuses indexes, so only the generation of origin makes one unique. */
   private record Position(long origin, long index) {}
 
   private record Checkpoint(Incarnation member, long runningHash) {}
@@ -44,11 +44,9 @@ final class OrderCheck {
       compareCheckpoints(member);
       findRunningHash(member, member.getLastIndex())
           .ifPresent(hash -> compareHash(member, member.getLastIndex(), hash));
-      member
-          .getHistory()
-          .findFirst(HistoryEvent.Restarted.class)
+      member.getHistory().getEvents(HistoryEvent.Restarted.class).stream()
           .filter(restart -> restart.deliveredIndex() == restart.recoveredIndex())
-          .ifPresent(
+          .forEach(
               restart ->
                   compareHash(member, restart.recoveredIndex(), (int) restart.runningHash()));
     }
@@ -99,7 +97,7 @@ final class OrderCheck {
               Checkpoint reference =
                   checkpoints.computeIfAbsent(
                       new Position(origin, index), _ -> new Checkpoint(member, runningHash));
-              if (origin != Generations.UNKNOWN && reference.runningHash() != runningHash) {
+              if (reference.runningHash() != runningHash) {
                 reportDivergence(member, reference.member(), index);
               }
             });
@@ -111,10 +109,8 @@ final class OrderCheck {
     boolean isOvertaken = false;
     boolean isConfirmed = false;
     for (Incarnation other : timeline.getMembers()) {
-      if (index == 0
-          || origin == Generations.UNKNOWN
-          || other.equals(member)
-          || findOrigin(other, index) != origin) {
+      if (index == 0 || other.equals(member) || findOrigin(other, index) != origin) {
+
         continue;
       }
       OptionalInt otherHash = findRunningHash(other, index);

@@ -19,7 +19,7 @@ import org.baton.checker.history.HistoryEvent;
 import org.baton.checker.history.HistoryEvent.Restarted;
 import org.baton.checker.history.HistoryEvent.SwapReported;
 
-/** Checks that a restart from disk had a majority, one recovered index, and the last modules. */
+/** Checks that a restart from disk had a majority and one recovered index, and lost nothing. */
 final class RestartCheck {
   private final Timeline timeline;
   private final Generations generations;
@@ -45,8 +45,33 @@ final class RestartCheck {
     timeline.getMembers().forEach(this::checkReports);
     generations.getRestarts().values().stream()
         .filter(restart -> !restart.forced())
-        .forEach(this::checkMajority);
+        .forEach(
+            restart -> {
+              checkMajority(restart);
+              requireDeliveredMessages(restart);
+            });
     timeline.getSurvivors().stream().findFirst().ifPresent(this::checkModules);
+  }
+
+  private void requireDeliveredMessages(Restarted restart) {
+    timeline.getMembers().stream()
+        .filter(
+            member ->
+                member.getGeneration() < restart.generation()
+                    && generations.findNextForcedGeneration(member.getGeneration())
+                        > restart.generation()
+                    && member.getLastIndex() > restart.recoveredIndex())
+        .max(Comparator.comparingLong(Incarnation::getLastIndex))
+        .ifPresent(
+            member ->
+                order.addViolation(
+                    member,
+                    "delivered index",
+                    member.getLastIndex(),
+                    "but the unforced generation",
+                    restart.generation(),
+                    "starts after index",
+                    restart.recoveredIndex()));
   }
 
   private void checkReports(Incarnation member) {
@@ -63,9 +88,8 @@ final class RestartCheck {
       previousGeneration = report.generation();
       long expected =
           generations.getRestarts().getOrDefault(report.generation(), report).recoveredIndex();
-      long restoredIndex = member.getHistory().getDeliveries().getRestoredIndex();
-      if (report.recoveredIndex() != expected
-          || report.deliveredIndex() != Math.max(expected, restoredIndex)) {
+
+      if (report.recoveredIndex() != expected || report.deliveredIndex() != expected) {
         order.addViolation(
             member,
             "was told the recovered index",
@@ -201,40 +225,26 @@ final class RestartCheck {
             .isPresent();
   }
 
-  /** Returns the swaps whose future completed, and that no forced restart can have lost. */
-  private Set<SwapRecord> collectDurableSwaps(Incarnation survivor) {
-    return timeline.getMembers().stream()
-        .filter(
-            member ->
-                generations.findNextForcedGeneration(member.getGeneration())
-                    > survivor.getGeneration())
-        .flatMap(member -> member.getHistory().getEvents(HistoryEvent.SwapReturned.class).stream())
-        .map(HistoryEvent.SwapReturned::swap)
-        .collect(Collectors.toSet());
-  }
-
-  /** A swap must be recovered if its future completed, or if a message after it is recovered. */
+  /** A swap that any member saw must be recovered, unless a forced restart dropped its index. */
   private void checkModules(Incarnation survivor) {
     Map<ModuleKind, Set<ModuleSpec>> allowed = new EnumMap<>(ModuleKind.class);
-    List<Map.Entry<Incarnation, SwapReported>> installations =
+    List<SwapReported> installations =
         timeline.getMembers().stream()
-            .flatMap(
-                member ->
-                    member.getHistory().getEvents(SwapReported.class).stream()
-                        .map(report -> Map.entry(member, report)))
-            .filter(e -> SwapCheck.installsModules(e.getValue().swap()))
-            .sorted(Comparator.comparingLong(e -> e.getValue().timeNanos()))
+            .flatMap(member -> member.getHistory().getEvents(SwapReported.class).stream())
+            .filter(report -> SwapCheck.installsModules(report.swap()))
+            .sorted(Comparator.comparingLong(SwapReported::timeNanos))
             .toList();
-    Set<SwapRecord> durableSwaps = collectDurableSwaps(survivor);
+
     Set<SwapRecord> seen = new HashSet<>();
-    for (var installation : installations) {
-      SwapRecord swap = installation.getValue().swap();
+    for (SwapReported installation : installations) {
+      SwapRecord swap = installation.swap();
       for (ModuleSpec module : seen.add(swap) ? swap.modules() : List.<ModuleSpec>of()) {
-        Incarnation member = installation.getKey();
-        // A power loss can come before any callback, so that only a replay reports the swap.
-        boolean isReplayed = !member.getSwapReports().contains(installation.getValue());
-        if (durableSwaps.contains(swap)
-            || (!isReplayed && generations.isRetained(member.getGeneration(), swap.index() + 1))) {
+        if (generations.listRestartsAfter(Generations.FIRST).stream()
+            .noneMatch(
+                restart ->
+                    restart.forced()
+                        && restart.timeNanos() >= installation.timeNanos()
+                        && restart.recoveredIndex() <= swap.index())) {
           allowed.put(module.kind(), new HashSet<>());
         }
         Optional.ofNullable(allowed.get(module.kind())).ifPresent(modules -> modules.add(module));

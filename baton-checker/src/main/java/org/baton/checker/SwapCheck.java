@@ -17,7 +17,7 @@ import org.baton.checker.history.HistoryEvent.SwapReported;
 final class SwapCheck {
   private static final long MAX_PREPARATION_NANOS = 20 * TimeSpan.SECOND;
 
-  /** A restart can lose the outcome of a swap, and abort it. */
+  /** A forced restart can lose the outcome of a swap, and abort it. */
   private record SwapKey(long generation, String id) {}
 
   private final Timeline timeline;

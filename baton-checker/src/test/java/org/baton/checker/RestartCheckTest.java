@@ -81,8 +81,7 @@ class RestartCheckTest extends CheckerTestBase {
     group.restore(founder, snapshotIndex, snapshot);
     founder.modules.putAll(archivedModules);
     group.lastIndex = snapshotIndex;
-    founder.callbacks.onView(
-        new View(group.viewId, snapshotIndex, group.view.stream().map(Member::getSelf).toList()));
+
     archive.forEach(message -> group.deliver(message, List.of(founder)));
     return founder;
   }
@@ -96,19 +95,17 @@ class RestartCheckTest extends CheckerTestBase {
     group.admit(founder);
     for (ScriptedMember joiner : joiners) {
       group.restore(joiner, group.lastIndex);
-      joiner.callbacks.onRestart(restart);
+
       group.admit(joiner);
     }
     group.runTraffic(30_000, 1);
   }
 
   @Test
-  void unacceptedMessagesAndASwapWithAPendingFutureMayBeLostRepeatedly() {
+  void undeliveredMessagesAndAnUnreportedSwapMayBeLostRepeatedly() {
     for (int round = 0; round < 2; round++) {
-      Sent lost = deliverUnaccepted();
+      Sent lost = group.send(group.get(2), 0);
       group.requestSwap("lost-" + round, group.get(0));
-      group.reportSwap("lost-" + round, State.PREPARING, group.active);
-      group.reportSwap("lost-" + round, State.COMPLETED, group.active);
       losePower();
       replayArchive();
       group.kill(0);
@@ -118,6 +115,34 @@ class RestartCheckTest extends CheckerTestBase {
       writeArchive();
     }
     assertNoViolation();
+  }
+
+  @Test
+  void deliveredMessageMustSurvivePowerLoss() {
+    deliverUnaccepted();
+    losePower();
+    restartFromDisk(5, false);
+    assertOnlyViolation(TOTAL_ORDER, "but the unforced generation 2 starts after index");
+  }
+
+  @Test
+  void reportedSwapMustSurvivePowerLoss() {
+    group.reportSwap("lost", State.PREPARING, group.active);
+    losePower();
+    restartFromDisk(5, false);
+    assertOnlyViolation(SWAP_ATOMICITY, "got generation 2");
+  }
+
+  @Test
+  void joinerMustNotGetARestartThatItsSnapshotIncludes() {
+    losePower();
+    long recoveredIndex = group.lastIndex;
+    restartFromDisk(4, false);
+    ScriptedMember joiner = group.startMember(4);
+    group.restore(joiner, group.lastIndex);
+    joiner.callbacks.onRestart(new Restart(generation, recoveredIndex, false, List.of()));
+    group.admit(joiner);
+    assertViolation(Invariant.VIRTUAL_SYNCHRONY, "got generation 2 after index " + group.lastIndex);
   }
 
   @Test
@@ -136,7 +161,7 @@ class RestartCheckTest extends CheckerTestBase {
     archive.removeLast();
     losePower();
     restartFromDisk(5, false);
-    assertOnlyViolation(ACCEPTED_DELIVERED, "never delivered");
+    assertViolation(ACCEPTED_DELIVERED, "never delivered");
   }
 
   @Test
@@ -309,7 +334,6 @@ class RestartCheckTest extends CheckerTestBase {
 
   @Test
   void recoveredPrefixMustKeepItsOrder() {
-    deliverUnaccepted();
     Collections.reverse(archive);
     losePower();
     restartFromDisk(5, false);
@@ -338,6 +362,6 @@ class RestartCheckTest extends CheckerTestBase {
     group.get(1).recorder.resolve(new MessageId(lost.sender().id(), lost.sequence()));
     losePower();
     restartFromDisk(5, false);
-    assertOnlyViolation(REFUSED_NEVER_DELIVERED, "as DELIVERED");
+    assertViolation(REFUSED_NEVER_DELIVERED, "as DELIVERED");
   }
 }
