@@ -24,14 +24,16 @@ final class Checker {
         new History("all records", List.of()),
         "no client finished with an accepted message");
     histories.forEach(history -> new IncarnationChecks(history, violations).runChecks());
-    new MessageChecks(histories, new Sequences(histories, violations), violations).runChecks();
-    histories.stream()
-        .collect(Collectors.groupingBy(History::getGeneration))
-        .values()
-        .forEach(members -> new GenerationChecks(members, violations).runChecks());
-    histories.stream()
-        .filter(history -> history.contains(FaultStarted.class))
-        .forEach(driver -> new TimingChecks(histories, violations).runChecks(driver));
+    Sequence sequence = new Sequence(histories, violations);
+    MessageChecks messageChecks = new MessageChecks(histories, sequence, violations);
+    messageChecks.runChecks();
+    new SwapChecks(histories, sequence, violations).runChecks();
+    for (History driver : histories) {
+      if (driver.contains(FaultStarted.class)) {
+        messageChecks.checkRealTimeOrder();
+        new TimingChecks(histories, violations).runChecks(driver);
+      }
+    }
     return violations;
   }
 

@@ -109,16 +109,17 @@ final class Corruptions {
       case RESOLUTION_CORRECT ->
           appendEvents(new Resolved(accepted.id(), Resolution.NEVER_DELIVERED));
       case SNAPSHOT_EXACT -> {
-        Restored restored = survivor.findFirst(Restored.class).orElse(new Restored(0, 0));
-        appendEvents(new Restored(restored.index() + 1, restored.stateHash()));
-      }
-      case SAME_RESTART -> {
-        long generation = survivor.getGeneration();
+        Restored restored = survivor.findFirst(Restored.class).orElse(new Restored(0, 0, 0));
         appendEvents(
-            new Restarted(new Restart(generation + 1, 1, false, List.of())),
-            new Restarted(new Restart(generation + 1, 2, false, List.of())));
+            new Restored(restored.index() + 1, restored.stateHash(), restored.callbackCount()));
       }
-      case SAME_EVENTS ->
+      case REAL_TIME_ORDER -> {
+        Entry send = findSend();
+        survivor
+            .entries()
+            .set(survivor.entries().indexOf(send), new Entry(Long.MAX_VALUE, send.event()));
+      }
+      case SAME_CALLBACKS ->
           replaceEvent(
               new ViewChanged(lastView),
               new ViewChanged(
@@ -164,6 +165,25 @@ final class Corruptions {
       }
       case TERMINATION_JUSTIFIED -> appendEvents(createEviction());
     }
+    return histories;
+  }
+
+  /** Makes the survivor alone get {@code onRestart}, just after one of its deliveries. */
+  List<History> addRestartCallback() {
+    replaceEvent(
+        delivery, delivery, new Restarted(new Restart(2, delivery.index(), false, List.of())));
+    return histories;
+  }
+
+  /** Adds a member that delivered one message more than the restart from disk recovered. */
+  List<History> addLostDelivery() {
+    History founder =
+        histories.stream().filter(h -> h.contains(Restarted.class)).findFirst().orElseThrow();
+    long index = founder.findFirst(Restarted.class).orElseThrow().restart().recoveredIndex() + 1;
+    Entry lost = new Entry(0, new Delivered(index, new MessageId(1, 1), 1, 8, 0));
+    Stream<Entry> replay =
+        founder.entries().stream().takeWhile(e -> !(e.event() instanceof Restarted));
+    histories.add(new History("crashed", Stream.concat(replay, Stream.of(lost)).toList()));
     return histories;
   }
 

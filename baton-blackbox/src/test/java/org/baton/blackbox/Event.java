@@ -55,7 +55,8 @@ sealed interface Event {
   record Delivered(long index, MessageId id, long token, int length, long digest)
       implements Callback {}
 
-  record Restored(long index, long stateHash) implements Callback {}
+  /** {@code callbackCount} is the number of callbacks that the snapshot includes. */
+  record Restored(long index, long stateHash, long callbackCount) implements Callback {}
 
   record ViewChanged(View view) implements Callback {}
 

@@ -11,9 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.View;
-import org.baton.blackbox.Event.Restarted;
 import org.baton.blackbox.Event.Started;
-import org.baton.blackbox.Event.ViewChanged;
 
 /** The record of one incarnation, or of the driver. */
 record History(String name, List<Entry> entries) {
@@ -47,28 +45,6 @@ record History(String name, List<Entry> entries) {
   /** Returns 0 for the driver, and for a client that was killed before it had a member. */
   long getMemberId() {
     return findFirst(Started.class).map(started -> started.self().id()).orElse(0L);
-  }
-
-  /** Returns 0 if the incarnation ended before its callbacks revealed its generation. */
-  long getGeneration() {
-    long memberId = getMemberId();
-    return findFirst(Restarted.class)
-        .map(restarted -> restarted.restart().generation())
-        .orElseGet(
-            () ->
-                streamEvents(ViewChanged.class).anyMatch(e -> getIds(e.view()).contains(memberId))
-                    ? 1L
-                    : 0L);
-  }
-
-  /** Returns the callbacks without those that replay an earlier generation. */
-  List<Event.Callback> listLiveCallbacks() {
-    boolean restarted = contains(Restarted.class);
-    return getGeneration() == 0
-        ? List.of()
-        : streamEvents(Event.Callback.class)
-            .dropWhile(event -> restarted && !(event instanceof Restarted))
-            .toList();
   }
 
   static Set<Long> getIds(View view) {

@@ -94,7 +94,7 @@ final class Incarnation implements Application {
 
   @Override
   public void restore(long index, InputStream snapshot) throws IOException {
-    runCallback(new Restored(index, state.restoreSnapshot(snapshot)), () -> {});
+    runCallback(state.restoreSnapshot(index, snapshot), () -> {});
   }
 
   @Override
@@ -107,6 +107,9 @@ final class Incarnation implements Application {
       log.accept(new Anomaly(event + " overlaps another callback"));
     }
     log.accept(event);
+    if (!(event instanceof Restored)) {
+      state.countCallback();
+    }
     action.run();
     inCallback.set(false);
   }

@@ -76,7 +76,7 @@ final class IncarnationChecks {
             require(swap.index() == index, Check.EVENT_INDEX, swap, "follows index", index);
         case Restarted(Restart restart) ->
             require(
-                restart.recoveredIndex() <= index,
+                restart.recoveredIndex() == index,
                 Check.EVENT_INDEX,
                 restart,
                 "follows index",
@@ -90,8 +90,11 @@ final class IncarnationChecks {
     View view = null;
     Set<Long> members = Set.of();
     Set<Long> removed = new HashSet<>();
-    for (Event.Callback event : history.listLiveCallbacks()) {
-      if (event instanceof Delivered delivery && view != null) {
+    for (Event.Callback event : history.select(Event.Callback.class)) {
+      if (event instanceof Restarted) {
+        removed.addAll(members);
+        view = null;
+      } else if (event instanceof Delivered delivery && view != null) {
         require(
             members.contains(delivery.id().senderId()), Check.SENDER_IN_VIEW, delivery, "in", view);
       } else if (event instanceof ViewChanged(View next)) {
@@ -104,7 +107,7 @@ final class IncarnationChecks {
         if (view != null) {
           long keptCount = members.stream().filter(nextMembers::contains).count();
           require(2 * keptCount > members.size(), Check.VIEW_MAJORITY, next, "follows", view);
-          require(next.id() > view.id(), Check.SAME_EVENTS, next, "follows", view);
+          require(next.id() > view.id(), Check.SAME_CALLBACKS, next, "follows", view);
         }
         members.stream().filter(id -> !nextMembers.contains(id)).forEach(removed::add);
         view = next;

@@ -4,11 +4,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.baton.api.Member;
 import org.baton.api.MessageId;
 import org.baton.blackbox.Event.Accepted;
@@ -20,7 +18,7 @@ import org.baton.blackbox.Event.Sent;
 import org.baton.blackbox.Event.Unknown;
 import org.baton.blackbox.Event.ViewChanged;
 
-/** Compares the sends and their results with the sequences. */
+/** Compares the sends and their results with the sequence. */
 final class MessageChecks {
   private record SendKey(long senderId, long token) {
     SendKey(Delivered delivery) {
@@ -28,16 +26,20 @@ final class MessageChecks {
     }
   }
 
+  private static final History SEQUENCE = new History("the sequence", List.of());
+
   private final List<History> histories;
   private final Violations violations;
-  private final NavigableMap<Long, NavigableMap<Long, Delivered>> generations;
+  private final Map<SendKey, Delivered> deliveries = new HashMap<>();
+  private final Sequence sequence;
   private final Map<SendKey, Sent> sends = new HashMap<>();
   private final Map<SendKey, Delivered> deliveredAnywhere = new HashMap<>();
 
-  MessageChecks(List<History> histories, Sequences sequences, Violations violations) {
+  MessageChecks(List<History> histories, Sequence sequence, Violations violations) {
     this.histories = histories;
     this.violations = violations;
-    generations = sequences.getGenerations();
+    this.sequence = sequence;
+    sequence.getDeliveries().forEach(d -> deliveries.put(new SendKey(d), d));
     for (History history : histories) {
       long memberId = history.getMemberId();
       history
@@ -48,9 +50,7 @@ final class MessageChecks {
   }
 
   void runChecks() {
-    generations.forEach(this::checkSequence);
-    Map<SendKey, Delivered> finalSequence = new HashMap<>();
-    generations.lastEntry().getValue().values().forEach(d -> finalSequence.put(new SendKey(d), d));
+    checkSequence();
     long lastAcceptedIndex = 0;
     for (History history : histories) {
       checkPayloads(history);
@@ -58,7 +58,7 @@ final class MessageChecks {
       checkResolutions(history);
       long memberId = history.getMemberId();
       for (Accepted accepted : history.select(Accepted.class)) {
-        Delivered delivery = finalSequence.get(new SendKey(memberId, accepted.token()));
+        Delivered delivery = deliveries.get(new SendKey(memberId, accepted.token()));
         violations.require(
             delivery != null, Check.ACCEPTED_IN_SEQUENCE, history, accepted, "is lost");
         // A late joiner's final message can follow the end of the run.
@@ -72,35 +72,58 @@ final class MessageChecks {
         long lastIndex =
             history.select(Delivered.class).stream().mapToLong(Delivered::index).max().orElse(0);
         violations.require(
-            lastIndex >= lastAcceptedIndex && history.getGeneration() == generations.lastKey(),
+            lastIndex >= lastAcceptedIndex,
             Check.SURVIVORS_COMPLETE,
             history,
             "finished at index",
             lastIndex,
-            "of generation",
-            history.getGeneration(),
             "but the last accepted index is",
-            lastAcceptedIndex,
-            "of generation",
-            generations.lastKey());
+            lastAcceptedIndex);
       }
     }
   }
 
-  private void checkSequence(long generation, Map<Long, Delivered> sequence) {
-    History source = new History("generation " + generation, List.of());
+  /** Requires that all records have the clock of one machine. */
+  void checkRealTimeOrder() {
+    Map<SendKey, Long> sendMillis = new HashMap<>();
+    Map<SendKey, Long> acceptanceMillis = new HashMap<>();
+    for (History history : histories) {
+      long memberId = history.getMemberId();
+      for (Entry entry : history.entries()) {
+        if (entry.event() instanceof Sent sent) {
+          sendMillis.put(new SendKey(memberId, sent.token()), entry.millis());
+        } else if (entry.event() instanceof Accepted accepted) {
+          acceptanceMillis.put(new SendKey(memberId, accepted.token()), entry.millis());
+        }
+      }
+    }
+    long latestSendMillis = Long.MIN_VALUE;
+    for (Delivered delivery : sequence.getDeliveries()) {
+      SendKey key = new SendKey(delivery);
+      violations.require(
+          acceptanceMillis.getOrDefault(key, Long.MAX_VALUE) >= latestSendMillis,
+          Check.REAL_TIME_ORDER,
+          SEQUENCE,
+          delivery,
+          "was accepted before a message with a lower index was sent");
+      latestSendMillis = Math.max(latestSendMillis, sendMillis.getOrDefault(key, Long.MIN_VALUE));
+    }
+  }
+
+  private void checkSequence() {
+
     Set<SendKey> seen = new HashSet<>();
     Map<Long, Long> lastSequences = new HashMap<>();
     Map<String, Long> lastTokens = new HashMap<>();
-    for (Delivered delivery : sequence.values()) {
+    for (Delivered delivery : sequence.getDeliveries()) {
       SendKey key = new SendKey(delivery);
-      violations.require(seen.add(key), Check.DELIVERED_ONCE, source, delivery, "is a duplicate");
+      violations.require(seen.add(key), Check.DELIVERED_ONCE, SEQUENCE, delivery, "is a duplicate");
       long number = delivery.id().sequence();
       long previous = Objects.requireNonNullElse(lastSequences.put(key.senderId(), number), 0L);
       violations.require(
           number == previous + 1,
           Check.SENDER_SEQUENCE,
-          source,
+          SEQUENCE,
           delivery,
           "follows sequence",
           previous);
@@ -110,7 +133,7 @@ final class MessageChecks {
         violations.require(
             token == null || token < sent.token(),
             Check.THREAD_ORDER,
-            source,
+            SEQUENCE,
             delivery,
             "follows token",
             token);
@@ -183,26 +206,16 @@ final class MessageChecks {
     if (resolutions.isEmpty()) {
       return;
     }
-    long generation = history.getGeneration();
-    Set<MessageId> delivered = collectIds(Stream.of(generations.get(generation)));
-    Set<MessageId> deliveredNowOrLater =
-        collectIds(generations.tailMap(generation).values().stream());
+    Set<MessageId> delivered =
+        sequence.getDeliveries().stream().map(Delivered::id).collect(Collectors.toSet());
     for (Resolved resolved : resolutions) {
       boolean correct =
           switch (resolved.resolution()) {
             case DELIVERED -> delivered.contains(resolved.id());
-            case NEVER_DELIVERED -> !deliveredNowOrLater.contains(resolved.id());
+            case NEVER_DELIVERED -> !delivered.contains(resolved.id());
             case PENDING, SENDER_UNKNOWN -> false;
           };
-      violations.require(
-          correct, Check.RESOLUTION_CORRECT, history, resolved, "in generation", generation);
+      violations.require(correct, Check.RESOLUTION_CORRECT, history, resolved);
     }
-  }
-
-  private static Set<MessageId> collectIds(Stream<NavigableMap<Long, Delivered>> sequences) {
-    return sequences
-        .flatMap(s -> s.values().stream())
-        .map(Delivered::id)
-        .collect(Collectors.toSet());
   }
 }

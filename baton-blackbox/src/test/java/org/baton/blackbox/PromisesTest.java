@@ -50,6 +50,19 @@ class PromisesTest {
     assertNoViolation(histories);
   }
 
+  @Test
+  void detectsARestartCallbackOnOneMember() {
+    assertThat(
+            Checker.checkRecords(new Corruptions(histories).addRestartCallback()).getFailedChecks())
+        .contains(Check.SAME_CALLBACKS);
+  }
+
+  @Test
+  void detectsADeliveredMessageThatARestartLost() {
+    assertThat(Checker.checkRecords(new Corruptions(histories).addLostDelivery()).getFailedChecks())
+        .contains(Check.SAME_ORDER, Check.SAME_CALLBACKS);
+  }
+
   @ParameterizedTest
   @EnumSource
   void detectsCorruptedRecord(Check check) {

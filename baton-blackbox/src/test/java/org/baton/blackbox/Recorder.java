@@ -15,7 +15,7 @@ import org.baton.blackbox.Event.Accepted;
 
 /** Appends events to a new file, each with one system call, so that SIGKILL loses none. */
 final class Recorder {
-  static final String SUFFIX = ".v1.jsonl";
+  static final String SUFFIX = ".v2.jsonl";
 
   private final OutputStream output;
 

@@ -1,94 +1,41 @@
 package org.baton.blackbox;
 
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
-import org.baton.api.View;
-import org.baton.blackbox.Event.Delivered;
 import org.baton.blackbox.Event.Finished;
 import org.baton.blackbox.Event.SwapChanged;
 import org.baton.blackbox.Event.SwapRequested;
 import org.baton.blackbox.Event.SwapReturned;
-import org.baton.blackbox.Event.ViewChanged;
 
-/** Compares the views and swaps of the members of one generation. */
-final class GenerationChecks {
+/** Checks the swaps' callbacks and results, and the survivors' modules. */
+final class SwapChecks {
   private final List<History> members;
+  private final Sequence sequence;
   private final Violations violations;
-
-  /** Every view and swap event of the generation, with the index that it follows. */
-  private final Map<Event, Long> indexes = new HashMap<>();
-
-  private final Map<Event, Event> successors = new HashMap<>();
-  private final Map<Long, View> views = new HashMap<>();
   private final Map<String, SwapRecord> outcomes = new HashMap<>();
 
-  GenerationChecks(List<History> members, Violations violations) {
+  SwapChecks(List<History> members, Sequence sequence, Violations violations) {
     this.members = members;
+    this.sequence = sequence;
     this.violations = violations;
   }
 
   void runChecks() {
-    members.forEach(this::mergeEvents);
-    members.forEach(this::checkNoneSkipped);
     members.forEach(this::checkSwaps);
     checkModules();
   }
 
-  private void mergeEvents(History history) {
-    Event previous = null;
-    for (Event event : history.listLiveCallbacks()) {
-      if (event instanceof ViewChanged(View view)) {
-        indexes.put(event, view.index());
-        View expected = views.computeIfAbsent(view.id(), _ -> view);
-        violations.require(
-            view.equals(expected), Check.SAME_EVENTS, history, view, "differs from", expected);
-      } else if (event instanceof SwapChanged(SwapRecord swap)) {
-        indexes.put(event, swap.index());
-      } else {
-        continue;
-      }
-      if (previous != null) {
-        Event expected = successors.computeIfAbsent(previous, _ -> event);
-        violations.require(
-            event.equals(expected), Check.SAME_EVENTS, history, event, "instead of", expected);
-      }
-      previous = event;
-    }
-  }
-
-  private void checkNoneSkipped(History history) {
-    List<Event.Callback> callbacks = history.listLiveCallbacks();
-    var range =
-        callbacks.stream()
-            .flatMapToLong(
-                e -> e instanceof Delivered d ? LongStream.of(d.index()) : LongStream.empty())
-            .summaryStatistics();
-    Set<Event> seen =
-        callbacks.stream().filter(e -> !(e instanceof Delivered)).collect(Collectors.toSet());
-    indexes.forEach(
-        (event, index) ->
-            violations.require(
-                index < range.getMin() || index >= range.getMax() || seen.contains(event),
-                Check.SAME_EVENTS,
-                history,
-                event,
-                "is missing"));
-  }
-
   private void checkSwaps(History history) {
     String preparingId = null;
-    for (Event event : history.listLiveCallbacks()) {
+    for (Event event : history.select(Event.Callback.class)) {
       if (event instanceof SwapChanged(SwapRecord swap)) {
         if (swap.state() == SwapRecord.State.PREPARING) {
           violations.require(
@@ -128,7 +75,7 @@ final class GenerationChecks {
   /** Every survivor must run the modules that the swap events last installed. */
   private void checkModules() {
     Map<ModuleKind, ModuleSpec> expected = new EnumMap<>(ModuleKind.class);
-    orderEvents().stream()
+    sequence.getCallbacks().stream()
         .flatMap(e -> e instanceof SwapChanged(SwapRecord swap) ? Stream.of(swap) : Stream.empty())
         .filter(
             s ->
@@ -147,17 +94,5 @@ final class GenerationChecks {
             expected.values());
       }
     }
-  }
-
-  /** Sorts by index. Of the events at one index, those with more successors come first. */
-  private List<Event> orderEvents() {
-    Comparator<Event> byIndex = Comparator.comparing(indexes::get);
-    return indexes.keySet().stream()
-        .sorted(byIndex.thenComparingLong(event -> -countSuccessors(event)))
-        .toList();
-  }
-
-  private long countSuccessors(Event event) {
-    return Stream.iterate(event, Objects::nonNull, successors::get).limit(indexes.size()).count();
   }
 }
