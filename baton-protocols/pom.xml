@@ -29,7 +29,7 @@
         <configuration>
           <archive>
             <manifestEntries>
-              <Baton-SPI-Version>1</Baton-SPI-Version>
+              <Baton-SPI-Version>2</Baton-SPI-Version>
             </manifestEntries>
           </archive>
         </configuration>

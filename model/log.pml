@@ -3,7 +3,7 @@
  *
  * Network: a message that was sent once can arrive at any member, at any later time and any number
  * of times, or never. Messages are therefore not stored; `slots` and `elections` record what could
- * have been sent. This covers every route that an order module can choose.
+ * have been sent. This covers every route through the relays.
  *
  * Crashes: a crashed member takes no further step, which every schedule already includes. The
  * durability and handoff properties are checked in each state for every minority of crashes.
@@ -32,16 +32,12 @@
 #ifndef MAX_SLOTS
 #define MAX_SLOTS MAX_INDEX /* The proposals of all rounds together. */
 #endif
-#ifndef SWAP
-#define SWAP 0 /* 1 lets a slot replace the order module. */
+#ifndef PUSHES
+#define PUSHES 0 /* 1 also sends single slots. */
 #endif
 
 #ifndef PAGING
 #define PAGING 0 /* 1 lets a Chain end before the sender's log does. */
-#endif
-
-#if SWAP && NEW_VOTERS > 0
-#error "SWAP and NEW_VOTERS cannot be combined"
 #endif
 
 /* Rounds are numbered in the order of Round.compareTo. The first of an epoch has no election. */
@@ -67,14 +63,12 @@
 #define isLeader(member, epoch) ((getVoters(epoch) & ((2 << (member)) - 1)) == (1 << (member)))
 
 #define NO_COMMAND 0
-#define COMMIT_SWAP 1
-#define CHANGE_VIEW 2
+#define CHANGE_VIEW 1
 
 typedef Slot {
   byte previous;
   unsigned exists : 1;
-  unsigned nextProposer : 3;
-  unsigned command : 2;
+  unsigned command : 1;
   unsigned isVoid : 1; /* It follows the end of its epoch. */
   unsigned isChosen : 1; /* A majority voted for it or for a successor, so it can be decided. */
   unsigned voters : 5
@@ -90,13 +84,11 @@ typedef Election {
 
 typedef Member {
   byte log[MAX_INDEX + 1]; /* Positions, by index. */
-  byte oldModuleTurn; /* The last turn that the order module of before the swap was offered. */
   unsigned lastIndex : 3;
   unsigned heldIndex : 3;
   unsigned decidedIndex : 3;
   unsigned executedIndex : 3;
   unsigned promisedRound : 3;
-  unsigned hasSwapped : 1;
   unsigned hasEndedEpoch : 1;
   unsigned hasAnnouncedView : 1
 }
@@ -123,20 +115,20 @@ hidden byte chain[MAX_INDEX + 1];
   (isElected(getRound(position)) && getRound(position) != getRound(slots[position].previous))
 #define canAppend(index) ((index) < MAX_INDEX && slotCount < MAX_SLOTS)
 
-/*
- * Replica.findTurn. Only a retiring order module makes it matter when a slot's successor is chosen.
- * Without SWAP, the first voter that proposes after the slot becomes its successor.
- */
-#define ANY_VOTER 7
-#define isSuccessor \
-  (slots[ownLast].nextProposer == _pid || (slots[ownLast].nextProposer == ANY_VOTER && isVoter))
+/* Replica.isProposer, without the leader's role, which only restricts it further. */
+#ifdef BUG_PROPOSE_IN_FOREIGN_ROUND
+#define ownsPromisedRound isVoter
+#else
+#define ownsPromisedRound \
+  (isElected(self.promisedRound) \
+   -> elections[self.promisedRound].owner == _pid : isLeader(_pid, ownEpoch))
+#endif
 #define isEpochEmpty (self.lastIndex == 0 || getSlotEpoch(ownLast) < ownEpoch)
-#define hasTurn \
-  (isEpochEmpty \
-   -> (isLeader(_pid, ownEpoch) && self.promisedRound == getFirstRound(ownEpoch)) \
-   : (isSuccessor && getRound(ownLast) == self.promisedRound \
-      && !(isOpening(ownLast) && self.executedIndex < self.lastIndex)))
-#define ownTurn toPosition(self.promisedRound, self.lastIndex + 1)
+#define isProposer \
+  (ownsPromisedRound \
+   && (!isElected(self.promisedRound) \
+       || getRound(self.log[self.executedIndex]) == self.promisedRound))
+#define nextPosition toPosition(self.promisedRound, self.lastIndex + 1)
 
 /* SlotLog.truncateAfter */
 inline truncateAfter(index) {
@@ -195,7 +187,6 @@ inline executeSlots() {
      isExecutable(self.log[self.executedIndex + 1]) ->
     self.executedIndex++;
     cursor = self.log[self.executedIndex];
-    self.hasSwapped = self.hasSwapped || slots[cursor].command == COMMIT_SWAP;
     self.hasAnnouncedView = getSlotEpoch(cursor);
     if
     :: slots[cursor].command == CHANGE_VIEW ->
@@ -212,20 +203,16 @@ inline executeSlots() {
   od
 }
 
-/* What follows every change of the log: ReplicatedLog.onMessage and ProposalGate.offerTurn. */
+/* What follows every change of the log: ReplicatedLog.onMessage and ProposalGate.update. */
 inline finishStep() {
   castVote();
   executeSlots();
-  if
-  :: SWAP && !self.hasSwapped && hasTurn -> self.oldModuleTurn = ownTurn
-  :: else
-  fi;
   checkProperties()
 }
 
 /* Replica.propose. The proposer holds the blocks that it cuts. */
-inline appendSlot(successor, newCommand) {
-  cursor = ownTurn;
+inline appendSlot(newCommand) {
+  cursor = nextPosition;
   if
   :: slots[cursor].exists ->
     /* Only a repeated grant may create a slot again, and it then creates the same slot. */
@@ -235,7 +222,6 @@ inline appendSlot(successor, newCommand) {
     highestPosition = (cursor > highestPosition -> cursor : highestPosition);
     slots[cursor].exists = 1;
     slots[cursor].previous = ownLast;
-    slots[cursor].nextProposer = successor;
     slots[cursor].isVoid =
       !isEpochEmpty && (slots[ownLast].isVoid || slots[ownLast].command == CHANGE_VIEW);
     slots[cursor].command = (slots[cursor].isVoid || ownEpoch -> NO_COMMAND : newCommand)
@@ -329,18 +315,9 @@ inline collectPromise(round) {
   (ownElection.isGranted && ownElection.grantee == _pid && getRound(ownLast) != self.promisedRound \
    && ownElection.highestHeld <= ownHeld && self.decidedIndex <= self.heldIndex)
 
-/* ProposalGate.isOpen, for an instance that may have been replaced since it got its turn. */
-#ifdef BUG_PROPOSE_WITH_STALE_TURN
-#define canOldModulePropose (self.oldModuleTurn > 0 && (hasTurn || self.hasSwapped))
-#else
-#define canOldModulePropose (hasTurn && self.oldModuleTurn == ownTurn)
-#endif
-#define canNewModulePropose (hasTurn && (!SWAP || self.hasSwapped))
-
 inline selectCommand() {
   if
   :: command = NO_COMMAND
-  :: SWAP && !self.hasSwapped -> command = COMMIT_SWAP
   :: NEW_VOTERS > 0 && ownEpoch == 0 -> command = CHANGE_VIEW
   fi
 }
@@ -349,25 +326,13 @@ active [MEMBER_COUNT] proctype runMember() {
   /* The parameters of one step. They are 0 between steps, so that they add no states. */
   byte choice, command, isPush, omittedCount;
 
-  d_step { finishStep() }; /* Offers the leader its first turn. */
   do
-  /* An order module proposes, and passes the turn to any voter. */
   :: atomic {
-    canAppend(self.lastIndex) && (canOldModulePropose || canNewModulePropose) ->
+    canAppend(self.lastIndex) && isProposer ->
     selectCommand();
-#if SWAP
-    select (choice : 0 .. MEMBER_COUNT - 1);
-#else
-    choice = ANY_VOTER;
-#endif
     d_step {
-      if
-      :: !isEpochEmpty && isSuccessor -> slots[ownLast].nextProposer = _pid
-      :: else
-      fi;
-      appendSlot(choice, command);
+      appendSlot(command);
       finishStep();
-      choice = 0;
       command = 0
     }
   }
@@ -396,7 +361,7 @@ active [MEMBER_COUNT] proctype runMember() {
     selectCommand();
     d_step {
       truncateAfter(self.heldIndex);
-      appendSlot(ownElection.owner, command);
+      appendSlot(command);
       finishStep();
       command = 0
     }
@@ -420,7 +385,7 @@ active [MEMBER_COUNT] proctype runMember() {
     :: choice > 0 && getSlotEpoch(choice) == ownEpoch && !isInLog(choice) ->
       if
       :: isPush = 0
-      :: SWAP -> isPush = 1 /* A Push has the effect of a Chain or none, so one bound suffices. */
+      :: PUSHES -> isPush = 1 /* A Push has the effect of a Chain or none, so one bound suffices. */
       fi;
 #if PAGING
       if

@@ -103,13 +103,13 @@ class AdminCommandsTest extends AdminTestBase {
     String provision = "context.provide(TotalOrder.SERVICE, this);";
 
     assertBadInput(
-        "Baton-SPI-Version", "swap", "--jar", buildEditedJar(ExampleJar.MANIFEST_FILE, "1", "2"));
+        "Baton-SPI-Version", "swap", "--jar", buildEditedJar(ExampleJar.MANIFEST_FILE, "1", "3"));
     assertBadInput(
         "org.baton.spi.ModuleFactory",
         "swap",
         "--jar",
         buildEditedJar(ExampleJar.SERVICE_FILE, "org.example", "# org.example"));
-    assertAborted("TotalOrder", buildEditedJar(ExampleJar.ORDER_FILE, provision, ""));
+    assertAborted("Agreement", buildEditedJar(ExampleJar.ORDER_FILE, provision, ""));
     assertAborted(
         "Runnable",
         buildEditedJar(

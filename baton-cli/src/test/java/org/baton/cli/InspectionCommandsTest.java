@@ -32,7 +32,7 @@ class InspectionCommandsTest extends AdminTestBase {
         .isEqualTo(Long.toString(members.getLast().getSelf().id()));
 
     assertThat(run("stack").assertExitCode(0).output())
-        .containsPattern("sequencer +active +TotalOrder +.*VoteLog");
+        .containsPattern("sequencer +active +Agreement");
   }
 
   @Test

@@ -20,7 +20,9 @@ public enum FixedModule {
   JAR_LIBRARY(11),
   ARCHIVE(12),
   RESTART(13),
-  DIAGNOSTICS(14);
+  DIAGNOSTICS(14),
+  RELAY(15),
+  ENDORSER(16);
 
   private final long id;
 

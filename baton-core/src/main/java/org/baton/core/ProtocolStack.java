@@ -17,9 +17,12 @@ import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.DeliveryModule;
 import org.baton.core.delivery.Group;
 import org.baton.core.delivery.OutboxModule;
+import org.baton.core.endorser.EndorserModule;
 import org.baton.core.log.ReplicatedLog;
 import org.baton.core.membership.MembershipModule;
 import org.baton.core.platform.Network;
+import org.baton.core.relay.RelayModule;
+import org.baton.core.replacement.ModuleLibrary;
 import org.baton.core.replacement.ReplacementModule;
 import org.baton.core.replacement.SwappableServices;
 import org.baton.core.stack.FixedModuleContext;
@@ -66,7 +69,7 @@ public final class ProtocolStack implements Network.Receiver {
               return new TransportModule(context, local);
             });
     store = install(FixedModule.BLOCK_STORE, context -> new BlockStoreModule(context, local, true));
-    install(FixedModule.LOG, context -> new ReplicatedLog(context, local, true));
+    install(FixedModule.LOG, context -> new ReplicatedLog(context, local));
     delivery =
         install(FixedModule.DELIVERY, context -> new DeliveryModule(context, local, application));
     outbox = install(FixedModule.OUTBOX, context -> new OutboxModule(context, local, application));
@@ -79,6 +82,8 @@ public final class ProtocolStack implements Network.Receiver {
             FixedModule.REPLACEMENT,
             context ->
                 new ReplacementModule(context, local, services, application, members::terminate));
+    install(FixedModule.RELAY, context -> new RelayModule(context, local));
+    install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
   }
 
   /**

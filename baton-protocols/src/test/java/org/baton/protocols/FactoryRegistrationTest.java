@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class FactoryRegistrationTest {
   @Test
-  void registersThreeModulesOfEachKind() {
+  void registersTheModulesOfEachKind() {
     Map<ModuleKind, List<String>> names =
         ServiceLoader.load(ModuleFactory.class).stream()
             .map(provider -> provider.get().describe())
@@ -27,6 +27,7 @@ class FactoryRegistrationTest {
         .containsEntry(
             ModuleKind.RELIABLE_MULTICAST, List.of("host-shared", "grid", "striped-tree", "direct"))
         .containsEntry(
-            ModuleKind.TOTAL_ORDER, List.of("sequencer", "rotating-sequencer", "multi-paxos"));
+            ModuleKind.TOTAL_ORDER,
+            List.of("sequencer", "rotating-sequencer", "multi-paxos", "timestamp-merge"));
   }
 }

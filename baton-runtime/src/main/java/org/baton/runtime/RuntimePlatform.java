@@ -8,6 +8,8 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -21,6 +23,7 @@ import org.baton.core.platform.Disk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
+import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.platform.SharedMemory;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
@@ -107,6 +110,11 @@ final class RuntimePlatform implements Platform {
   @Override
   public long nanoTime() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   @Override

@@ -18,7 +18,7 @@ final class WallClockTest {
           "currentTimeMillis|(\\.|::)now\\b|Clock\\.system|InstantSource|new Date\\(\\)|parkUntil");
 
   @Test
-  void onlyCertificatesAndSignaturesReadTheWallClock() throws IOException {
+  void onlyCertificatesSignaturesAndRunTimestampsReadTheWallClock() throws IOException {
     List<String> readers = new ArrayList<>();
     for (String module : List.of("api", "spi", "protocols", "core", "transport", "runtime")) {
       try (Stream<Path> files = Files.walk(Path.of("..", "baton-" + module, "src/main/java"))) {
@@ -34,6 +34,7 @@ final class WallClockTest {
             "CredentialGenerator.java",
             "LoadedCredentials.java",
             "RequestSignature.java",
+            "RuntimePlatform.java",
             "SwapSigner.java");
   }
 }

@@ -1,11 +1,15 @@
 package org.baton.simulator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BiFunction;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -20,10 +24,15 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Agreement;
+import org.baton.spi.service.BlockHeader;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.BlockStore;
+import org.baton.spi.service.Randomness;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
+import org.baton.spi.service.RunRange;
+import org.baton.spi.service.Timer;
 import org.junit.jupiter.api.Test;
 
 /** Runs the samples of docs/simulator.md and docs/writing-a-module.md. */
@@ -53,6 +62,39 @@ final class GuideSamplesTest {
     }
   }
 
+  static final class BatchAuction implements ProtocolModule, Agreement {
+    private final List<RunRange> batch = new ArrayList<>();
+    private final Agreement.Events output;
+    private final Randomness randomness;
+    private final Timer timer;
+
+    BatchAuction(ModuleContext context) {
+      this.output = context.getNotifier(Agreement.SERVICE);
+      this.randomness = context.require(Randomness.SERVICE);
+      this.timer = new Timer(context, this::closeBatch);
+      context.provide(Agreement.SERVICE, this);
+    }
+
+    @Override
+    public void offerBlock(BlockHeader block) {
+      for (int runIndex = 0; runIndex < block.getRunCount(); runIndex++) {
+        batch.add(RunRange.ofRun(block.getId(), runIndex));
+      }
+      timer.scheduleIfIdle(MILLISECONDS.toNanos(2));
+    }
+
+    private void closeBatch() {
+      Collections.shuffle(batch, new Random(randomness.nextLong(Long.MAX_VALUE)));
+      output.onAgreed(batch);
+      batch.clear();
+    }
+  }
+
+  @Test
+  void batchAuctionPassesVerification() {
+    assertPassesVerification(ModuleKind.TOTAL_ORDER, (context, _) -> new BatchAuction(context));
+  }
+
   @Test
   void scriptedCrashBreaksNoInvariant() {
     long seed = 1;
@@ -72,17 +114,22 @@ final class GuideSamplesTest {
 
   @Test
   void hubMulticastPassesVerification() {
+    assertPassesVerification(ModuleKind.RELIABLE_MULTICAST, HubMulticast::new);
+  }
+
+  private static void assertPassesVerification(
+      ModuleKind kind, BiFunction<ModuleContext, Roster, ProtocolModule> constructor) {
     ModuleFactory factory =
         new ModuleFactory() {
           @Override
           public ModuleDescription describe() {
-            return new ModuleDescription(ModuleKind.RELIABLE_MULTICAST, "hub", 32);
+            return new ModuleDescription(kind, "sample", 32);
           }
 
           @Override
           public ProtocolModule create(
               ModuleContext context, Roster roster, Parameters parameters) {
-            return new HubMulticast(context, roster);
+            return constructor.apply(context, roster);
           }
         };
 

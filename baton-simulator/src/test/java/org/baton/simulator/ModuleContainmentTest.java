@@ -191,7 +191,7 @@ class ModuleContainmentTest {
           assertThat(runSwap(cluster, (Factory) factory).state())
               .isEqualTo(SwapRecord.State.ABORTED);
           assertThat(cluster.sumCounter("malformed_messages")).isZero();
-          assertThat(cluster.sumCounter("elections_opened")).isZero();
+          assertThat(cluster.sumCounter("recoveries_opened")).isZero();
         });
   }
 

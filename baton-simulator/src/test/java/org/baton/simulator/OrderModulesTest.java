@@ -47,7 +47,7 @@ class OrderModulesTest {
 
   /** The window of 80 ms ends before any detector can have a relay demoted. */
   @ParameterizedTest
-  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos"})
+  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos", "timestamp-merge"})
   void pausedRelaysDoNotStallTheirGroups(String orderName) {
     runGroup(
         orderName,
@@ -72,17 +72,18 @@ class OrderModulesTest {
         });
   }
 
-  @Test
-  void multiPaxosReplacesPausedLeaderWithOneElection() {
+  @ParameterizedTest
+  @ValueSource(strings = {"sequencer", "rotating-sequencer", "multi-paxos", "timestamp-merge"})
+  void pausedLeaderCostsOneRecoveryAndNoDeadline(String orderName) {
     runGroup(
-        "multi-paxos",
+        orderName,
         9,
         cluster -> {
-          cluster.getFaults().pause(cluster.listCoordinators().getFirst(), Duration.ofSeconds(1));
+          cluster.getFaults().pause(Scripts.getLeader(cluster), Duration.ofSeconds(1));
           cluster.runFor(Duration.ofSeconds(3));
 
-          assertThat(cluster.sumCounter("elections_opened")).isOne();
-          assertThat(cluster.sumCounter("recoveries_opened")).isZero();
+          assertThat(cluster.sumCounter("recoveries_opened")).isOne();
+          assertThat(cluster.sumCounter("ordering_deadlines_missed")).isZero();
         });
   }
 
@@ -95,7 +96,7 @@ class OrderModulesTest {
           cluster.getFaults().pause(cluster.listCoordinators().get(1), Duration.ofSeconds(1));
           cluster.runFor(Duration.ofSeconds(2));
 
-          assertThat(cluster.sumCounter("elections_opened")).isZero();
+          assertThat(cluster.sumCounter("recoveries_opened")).isZero();
         });
   }
 }

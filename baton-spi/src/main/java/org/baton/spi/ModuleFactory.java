@@ -8,13 +8,13 @@ import org.baton.api.ModuleDescription;
  */
 public interface ModuleFactory {
   /** The version of this SPI. A jar states it in the manifest attribute Baton-SPI-Version. */
-  int SPI_VERSION = 1;
+  int SPI_VERSION = 2;
 
   ModuleDescription describe();
 
   /**
    * Creates an instance that provides the service of its kind. The stack replaces the instance
-   * whenever the roster changes, so an algorithm never handles a membership change. A member also
+   * whenever the members change, so an algorithm never handles a membership change. A member also
    * creates one instance on another thread when it loads the module, and never starts it.
    *
    * @throws IllegalArgumentException if a parameter is invalid; the swap is then refused

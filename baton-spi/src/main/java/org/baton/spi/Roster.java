@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The static membership of one module instance. Apart from {@link #getSelf}, it is equal on all
  * members, so they can derive one overlay from it without communicating.
  *
- * <p>A multicast or order instance is replaced when the members or their roles change. A failure
- * detector is replaced only when the members change, and must not depend on the roles.
+ * <p>A multicast instance is replaced when the members or their roles change. The others are
+ * replaced only when the members change: an order instance is told of new roles, and a failure
+ * detector must not depend on them.
  */
 public final class Roster {
   private final Peer self;

@@ -93,7 +93,7 @@ final class V2Migration {
 
   private static Block.RunHeader toRunHeader(V2Block.Run old) {
     return new Block.RunHeader(
-        old.senderId(), old.firstSequence(), old.messageCount(), old.byteCount());
+        old.senderId(), old.firstSequence(), old.messageCount(), old.byteCount(), 0);
   }
 
   private static ArchivedSlot.Event toEvent(V2.Event old) {

@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
 import org.baton.api.Compression;
 import org.baton.core.platform.Network;
 import org.baton.spi.codec.MalformedMessageException;
+import org.baton.spi.service.BlockHeader;
 import org.baton.spi.service.BlockId;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *      8     8    writer id
  *     16     8    sequence in the writer's lane
  *     24     4    run count
- *     28    24    per run: sender id (8), first sequence (8), message count (4), byte count (4)
+ *     28    32    per run: sender id (8), first sequence (8), message count (4), byte count (4),
+ *                 timestamp in microseconds since 1970 (8)
  *    ...          per run, per message: length (4), payload
  * </pre>
  *
@@ -35,14 +37,46 @@ public final class Block {
   private static final int SEQUENCE_OFFSET = 16;
   private static final int RUN_COUNT_OFFSET = 24;
   private static final int HEADER_BYTES = 28;
-  private static final int RUN_HEADER_BYTES = 24;
+  private static final int RUN_HEADER_BYTES = 32;
+  private static final int RUN_BYTE_COUNT_OFFSET = 20;
+  private static final int RUN_TIMESTAMP_OFFSET = 24;
   private static final Compression[] COMPRESSIONS = Compression.values();
   private static final ByteBufAllocator HEAP_ALLOCATOR = new UnpooledByteBufAllocator(false);
 
   /** One entry of the run table. */
-  public record RunHeader(long senderId, long firstSequence, int messageCount, int byteCount) {
+  public record RunHeader(
+      long senderId, long firstSequence, int messageCount, int byteCount, long timestampMicros) {
     private void writeTo(ByteBuf bytes) {
       bytes.writeLong(senderId).writeLong(firstSequence).writeInt(messageCount).writeInt(byteCount);
+      bytes.writeLong(timestampMicros);
+    }
+  }
+
+  /** A copy of the bytes before the messages, which stays valid after the block's release. */
+  private record HeaderCopy(BlockId id, ByteBuffer bytes) implements BlockHeader {
+    @Override
+    public BlockId getId() {
+      return id;
+    }
+
+    @Override
+    public int getRunCount() {
+      return bytes.getInt(RUN_COUNT_OFFSET);
+    }
+
+    @Override
+    public long getSenderId(int runIndex) {
+      return bytes.getLong(getRunHeaderOffset(runIndex));
+    }
+
+    @Override
+    public long getTimestampMicros(int runIndex) {
+      return bytes.getLong(getRunHeaderOffset(runIndex) + RUN_TIMESTAMP_OFFSET);
+    }
+
+    @Override
+    public int getByteCount(int runIndex) {
+      return bytes.getInt(getRunHeaderOffset(runIndex) + RUN_BYTE_COUNT_OFFSET);
     }
   }
 
@@ -68,7 +102,8 @@ public final class Block {
     this.runOffsets = new int[view.getInt(RUN_COUNT_OFFSET) + 1];
     long messageBytes = 0;
     for (int i = 1; i < runOffsets.length; i++) {
-      messageBytes += Integer.toUnsignedLong(view.getInt(getRunHeaderOffset(i - 1) + 20));
+      messageBytes +=
+          Integer.toUnsignedLong(view.getInt(getRunHeaderOffset(i - 1) + RUN_BYTE_COUNT_OFFSET));
       runOffsets[i] = (int) messageBytes;
     }
     if (isCompressed()
@@ -83,7 +118,12 @@ public final class Block {
   static Block wrap(long senderId, SealedRun run, ByteBufAllocator allocator) {
     int contentBytes = RUN_HEADER_BYTES + run.getByteCount();
     ByteBuf bytes = writeHeader(new BlockId(senderId, 0), 1, contentBytes, allocator);
-    new RunHeader(senderId, run.getFirstSequence(), run.getMessageCount(), run.getByteCount())
+    new RunHeader(
+            senderId,
+            run.getFirstSequence(),
+            run.getMessageCount(),
+            run.getByteCount(),
+            run.getTimestampMicros())
         .writeTo(bytes);
     return seal(bytes.writeBytes(run.getMessages()));
   }
@@ -213,6 +253,11 @@ public final class Block {
 
   public BlockId getId() {
     return id;
+  }
+
+  public BlockHeader copyHeader() {
+    return new HeaderCopy(
+        id, ByteBuffer.allocate(getMessagesOffset()).put(0, view, 0, getMessagesOffset()));
   }
 
   public int getRunCount() {

@@ -36,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * byte string whichever multicast module routed it, and a lane continues across swaps.
  */
 public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes {
-  /** Bounds the size of a slot. Lanes beyond it are cut by the next slot. */
-  private static final int MAX_LANES_PER_CUT = 256;
 
   private static final long TRIAL_POLL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -164,16 +162,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
-  public void recordProposer(Peer proposer) {
-    shared.recordProposer(
-        proposer,
-        new Cut(
-            getHeldCut().lastBlocks().stream()
-                .filter(id -> getBlock(id).getSharedCopy() != null)
-                .toList()));
-  }
-
-  @Override
   public void demand(Cut cut, long holderId) {
     for (BlockId last : cut.lastBlocks()) {
       Lane lane = lanes.get(last.writerId());
@@ -239,9 +227,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public Cut getHeldCut() {
     List<BlockId> lastBlocks = new ArrayList<>();
     for (Lane lane : lanesWithUnorderedBlocks) {
-      if (lastBlocks.size() < MAX_LANES_PER_CUT) {
-        lastBlocks.add(new BlockId(lane.getWriterId(), lane.getHeldPosition()));
-      }
+
+      lastBlocks.add(new BlockId(lane.getWriterId(), lane.getHeldPosition()));
     }
     return new Cut(lastBlocks);
   }

@@ -29,9 +29,6 @@ public interface Lanes {
   /** Asks {@code source} for a few blocks that the usual repair sources have failed to send. */
   void requestOverdueBlocks(Peer source);
 
-  /** A member other than a coordinator has the turn, so it must learn of new shared blocks. */
-  void recordProposer(Peer proposer);
-
   /** The slot with this cut was executed. */
   void markOrdered(Cut cut);
 

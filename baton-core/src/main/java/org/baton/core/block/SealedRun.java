@@ -19,6 +19,7 @@ public final class SealedRun implements Run {
   private final ByteBuffer messages;
 
   private @Nullable Peer writer;
+  private long timestampMicros;
   private boolean full;
   private boolean overdue;
   private boolean released;
@@ -56,6 +57,15 @@ public final class SealedRun implements Run {
   /** Returns the writer to which this run was last sent. */
   public @Nullable Peer getWriter() {
     return writer;
+  }
+
+  /** Called once, before the run is first sent. */
+  public void setTimestampMicros(long epochMicros) {
+    timestampMicros = epochMicros;
+  }
+
+  long getTimestampMicros() {
+    return timestampMicros;
   }
 
   /** Records that the next queued message did not fit this run. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Exchanges blocks with the other members of this host, through {@link SharedMemory}.
  *
  * <p>Waking every reader for every block would cost more than reading it. A reader therefore looks
- * a block up when a slot names it, and only members that may propose are told of new blocks.
+ * a block up when a slot names it, and only coordinators are told of new blocks.
  */
 final class SharedBlocks {
   private static final long MIN_POLL_NANOS = MILLISECONDS.toNanos(1);
@@ -53,7 +53,6 @@ final class SharedBlocks {
 
   private List<Peer> readers = List.of();
   private List<Peer> coordinators = List.of();
-  private @Nullable Peer proposer;
   private int hostRank;
   private long lastActivityNanos = Long.MIN_VALUE / 2;
   private long pollNanos = MIN_POLL_NANOS;
@@ -121,14 +120,6 @@ final class SharedBlocks {
     return isActive() ? Integer.SIZE - Integer.numberOfLeadingZeros(hostRank / 2 + 1) : 1;
   }
 
-  /** Announces {@code sharedCut} to the holder of the turn, and later blocks as they are shared. */
-  void recordProposer(Peer newProposer, Cut sharedCut) {
-    proposer = readers.contains(newProposer) ? newProposer : null;
-    if (proposer != null && !sharedCut.lastBlocks().isEmpty()) {
-      channel.send(newProposer, sharedCut);
-    }
-  }
-
   /** Reads the blocks that {@code lane} is known to lack, now or when they are shared. */
   void fill(Lane lane) {
     if (!readUpTo(lane, lane.getKnownPosition()) && isActive()) {
@@ -190,11 +181,7 @@ final class SharedBlocks {
     lastActivityNanos = clock.getNanos();
     // The copy is retained with the block, so it cannot be overwritten before all have read it.
     block.setSharedCopy(Block.adopt(bytes));
-    Cut announcement = new Cut(List.of(block.getId()));
-    channel.send(coordinators, announcement);
-    if (proposer != null) {
-      channel.send(proposer, announcement);
-    }
+    channel.send(coordinators, new Cut(List.of(block.getId())));
     return true;
   }
 

@@ -1,29 +1,39 @@
 package org.baton.core.delivery;
 
 import io.netty.util.collection.LongObjectHashMap;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.spi.service.BlockId;
+import org.baton.spi.service.RunRange;
 
 /**
- * Turns ordered blocks into each sender's messages, once each and in send order.
+ * Turns ordered runs into each sender's messages, once each and in send order.
  *
  * <p>A run may be ordered twice, because its sender repeated it, or before its predecessor, because
  * they took different lanes. The filter drops the first kind and holds back the second. It depends
  * on the log alone, so every member makes the same choices.
  */
 final class DeliveryFilter {
-  /** An ordered block, with the number of its runs that are neither delivered nor dropped. */
+  /** A block of a cut, with the number of its runs that are neither delivered nor dropped. */
   private static final class OpenBlock {
     final Block block;
+    final BitSet orderedRuns = new BitSet();
     int unresolvedRunCount;
 
     OpenBlock(Block block) {
       this.block = block;
       this.unresolvedRunCount = block.getRunCount();
+    }
+
+    IntStream streamUnorderedRuns() {
+      return IntStream.range(0, block.getRunCount()).filter(index -> !orderedRuns.get(index));
     }
   }
 
@@ -42,6 +52,7 @@ final class DeliveryFilter {
 
   private final Consumer<BlockId> resolvedBlocks;
   private final LongObjectHashMap<Sender> senders = new LongObjectHashMap<>();
+  private final Map<BlockId, OpenBlock> partlyOrderedBlocks = new LinkedHashMap<>();
   private long orderedIndex;
 
   /** {@code resolvedBlocks} receives each block once the filter no longer refers to it. */
@@ -50,13 +61,17 @@ final class DeliveryFilter {
   }
 
   /**
-   * Starts an epoch with no held runs, which makes its start a compact snapshot. Runs of members
-   * that are not its voters are dropped from here on.
+   * Starts an epoch with no held or unordered runs, which makes its start a compact snapshot. Runs
+   * of members that are not its voters are dropped from here on.
    */
   void enterEpoch(EpochStart start) {
     for (Sender sender : senders.values()) {
       sender.heldRuns.values().forEach(run -> resolve(run.source()));
     }
+    for (OpenBlock source : partlyOrderedBlocks.values()) {
+      source.streamUnorderedRuns().forEach(_ -> resolve(source));
+    }
+    partlyOrderedBlocks.clear();
     senders.clear();
     for (Peer voter : start.state().membership().voters()) {
       senders.put(
@@ -65,21 +80,49 @@ final class DeliveryFilter {
     orderedIndex = start.orderedIndex();
   }
 
-  /** Appends the runs that {@code block} makes deliverable to {@code output}. */
-  void accept(Block block, List<ExecutedSlot.DeliveredRun> output) {
-    OpenBlock source = new OpenBlock(block);
-    for (int runIndex = 0; runIndex < block.getRunCount(); runIndex++) {
-      Sender sender = senders.get(block.getSenderId(runIndex));
-      long firstSequence = block.getFirstSequence(runIndex);
-      if (sender == null || firstSequence <= sender.lastSequence) {
-        resolve(source);
-      } else if (firstSequence == sender.lastSequence + 1) {
-        deliver(sender, source, runIndex, output);
-        deliverHeldRuns(sender, output);
-      } else if (sender.heldRuns.putIfAbsent(firstSequence, new HeldRun(source, runIndex))
-          != null) {
-        resolve(source);
+  /** Retains a block of a cut until all its runs are ordered. */
+  void addBlock(Block block) {
+    partlyOrderedBlocks.put(block.getId(), new OpenBlock(block));
+  }
+
+  /**
+   * Orders the runs of {@code range} that are new, and appends what becomes deliverable to {@code
+   * output}.
+   */
+  void accept(RunRange range, List<ExecutedSlot.DeliveredRun> output) {
+    OpenBlock source = partlyOrderedBlocks.get(range.block());
+    if (source == null) {
+      return;
+    }
+    int runCount = source.block.getRunCount();
+    for (int index = range.firstRunIndex();
+        index < Math.min(range.endRunIndex(), runCount);
+        index++) {
+      if (!source.orderedRuns.get(index)) {
+        source.orderedRuns.set(index);
+        acceptRun(source, index, output);
       }
+    }
+    if (source.orderedRuns.nextClearBit(0) == runCount) {
+      partlyOrderedBlocks.remove(range.block());
+    }
+  }
+
+  List<BlockId> listPartlyOrderedBlocks() {
+    return List.copyOf(partlyOrderedBlocks.keySet());
+  }
+
+  private void acceptRun(OpenBlock source, int runIndex, List<ExecutedSlot.DeliveredRun> output) {
+    Block block = source.block;
+    Sender sender = senders.get(block.getSenderId(runIndex));
+    long firstSequence = block.getFirstSequence(runIndex);
+    if (sender == null || firstSequence <= sender.lastSequence) {
+      resolve(source);
+    } else if (firstSequence == sender.lastSequence + 1) {
+      deliver(sender, source, runIndex, output);
+      deliverHeldRuns(sender, output);
+    } else if (sender.heldRuns.putIfAbsent(firstSequence, new HeldRun(source, runIndex)) != null) {
+      resolve(source);
     }
   }
 
@@ -92,9 +135,14 @@ final class DeliveryFilter {
     return sender == null ? 0 : sender.lastSequence;
   }
 
-  boolean hasHeldRuns(long senderId) {
+  /** Tells whether {@link #enterEpoch} would drop a run of this sender. */
+  boolean hasUnresolvedRuns(long senderId) {
     Sender sender = senders.get(senderId);
-    return sender != null && !sender.heldRuns.isEmpty();
+    return (sender != null && !sender.heldRuns.isEmpty())
+        || partlyOrderedBlocks.values().stream()
+            .flatMapToLong(
+                source -> source.streamUnorderedRuns().mapToLong(source.block::getSenderId))
+            .anyMatch(id -> id == senderId);
   }
 
   boolean isHeldBack(long senderId, long firstSequence) {

@@ -18,6 +18,7 @@ import org.baton.api.View;
 import org.baton.core.block.Lanes;
 import org.baton.core.log.GroupLog;
 import org.baton.core.log.Position;
+import org.baton.core.log.RunSequence;
 import org.baton.core.log.Slot;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
@@ -104,6 +105,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return filter.isHeldBack(senderId, firstSequence);
   }
 
+  @Override
+  public List<BlockId> listPartlyOrderedBlocks() {
+    return filter.listPartlyOrderedBlocks();
+  }
+
   /** Returns the current state, or null before this member has entered the group. */
   public @Nullable GroupState getState() {
     return current == null ? null : current.state();
@@ -131,7 +137,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     long firstIndex = filter.getOrderedIndex() + 1;
     List<Consumer<Application>> eventsBefore =
         slot.index() == before.epochStart().slotIndex() + 1 ? establishEpoch(before) : List.of();
-    List<ExecutedSlot.DeliveredRun> runs = orderBlocks(slot.cut());
+    List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
     List<Consumer<Application>> eventsAfter =
         slot.commands().isEmpty() ? List.of() : applyCommands(slot, before);
     ExecutedSlot executed =
@@ -170,7 +176,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
         app -> app.onRoles(roles));
   }
 
-  private List<ExecutedSlot.DeliveredRun> orderBlocks(Cut cut) {
+  private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
+    Cut cut = sequence.cut();
     if (cut.lastBlocks().isEmpty()) {
       return List.of();
     }
@@ -178,11 +185,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
     for (BlockId last : cut.lastBlocks()) {
       long position = lanePositions.getOrDefault(last.writerId(), 0L);
       while (position < last.sequence()) {
-        filter.accept(lanes.getBlock(new BlockId(last.writerId(), ++position)), runs);
+        filter.addBlock(lanes.getBlock(new BlockId(last.writerId(), ++position)));
       }
       lanePositions.put(last.writerId(), position);
     }
     lanes.markOrdered(cut);
+    sequence.forEachRange(range -> filter.accept(range, runs));
     return runs;
   }
 
@@ -235,7 +243,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
         before.state().isProvisional()
             ? !state.isProvisional()
             : !membership.voters().equals(before.state().membership().voters());
-    boolean dropsOwnRuns = filter.hasHeldRuns(self.id());
+    boolean dropsOwnRuns = filter.hasUnresolvedRuns(self.id());
     enterEpoch(
         new EpochStart(
             slot.index(),

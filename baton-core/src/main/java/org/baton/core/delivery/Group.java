@@ -1,10 +1,12 @@
 package org.baton.core.delivery;
 
+import java.util.List;
 import java.util.Optional;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
+import org.baton.spi.service.BlockId;
 
 /** The replicated state, as far as this member has executed the log. */
 public interface Group {
@@ -28,6 +30,9 @@ public interface Group {
   /** Tells whether a run is in the log, but waits for an earlier run of its sender. */
   boolean isHeldBack(long senderId, long firstSequence);
 
+  /** Returns the blocks that executed slots have cut but not ordered completely, oldest first. */
+  List<BlockId> listPartlyOrderedBlocks();
+
   /** The notifications. */
   interface Events {
     /**
@@ -50,7 +55,7 @@ public interface Group {
     /** This member's messages up to {@code sequence} were ordered. */
     default void onOrdered(long sequence) {}
 
-    /** A view change dropped runs of this member that were waiting for their predecessor. */
+    /** A view change dropped runs of this member that were cut, but not yet deliverable. */
     default void onRunsDropped() {}
 
     /** Replaces {@link #onExecuted} for the slot that removes this member, which is its last. */

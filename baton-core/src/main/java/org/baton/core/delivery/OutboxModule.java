@@ -23,6 +23,7 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
 import org.baton.spi.service.Timer;
+import org.baton.spi.service.WallClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final Peer self;
   private final ApplicationPort application;
   private final Clock clock;
+  private final WallClock wallClock;
   private final ReliableMulticast multicast;
   private final BlockStore store;
   private final Lanes lanes;
@@ -65,6 +67,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.application = application;
     this.batchIntervalNanos = local.config().batchInterval().toNanos();
     this.clock = context.require(Clock.SERVICE);
+    this.wallClock = context.require(WallClock.SERVICE);
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.store = context.require(BlockStore.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
@@ -222,6 +225,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
         queuedSinceNanos = Long.MAX_VALUE;
         return;
       }
+      run.setTimestampMicros(wallClock.getEpochMicros());
       unacceptedRuns.add(new SentRun(run, nowNanos));
       window.recordSent(run.getByteCount());
       credit.recordSent(run.getMessageCount());

@@ -10,7 +10,8 @@ import org.baton.spi.codec.Codec;
 import org.baton.spi.service.Clock;
 
 /**
- * Commands that wait for this member's next slot. They expire, because their senders repeat them.
+ * Commands that wait for this member's next slot. While the group has no proposer they expire, so
+ * that none is ordered long after its cause. Their senders repeat them.
  */
 final class CommandPool {
   /** Bounds the size of a slot. */

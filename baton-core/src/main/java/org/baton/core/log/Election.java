@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.core.system.AdaptiveTimeout;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -17,7 +18,6 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 import org.baton.spi.service.Timer;
 import org.baton.spi.service.Transport;
@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * Opens a round, for a forced recovery or for an order module, using direct links alone.
+ * Opens a round for a new leader, or after a stall, using direct links alone.
  *
  * <ol>
  *   <li>The candidate collects the promises of a majority, each with the end of the promiser's log.
  *   <li>It grants the round to the promiser with the highest log. That member holds every slot that
  *       an earlier round can decide, with its blocks, so nothing has to be fetched first.
- *   <li>The grantee appends the opening slot, which gives the candidate the next turn.
+ *   <li>The grantee appends the opening slot, after which the candidate proposes.
  *   <li>The candidate sends that slot to everyone, collects the votes, and announces the decision.
  * </ol>
  *
@@ -120,12 +120,10 @@ final class Election {
   private final AdaptiveTimeout retryInterval;
   private final AdaptiveTimeout phaseTimeout;
   private final Counters.Counter recoveries;
-  private final Counters.Counter elections;
   private @Nullable Candidacy candidacy;
   private @Nullable Candidacy lastGranted;
   private @Nullable Activity lastActivity;
   private long highestTerm;
-  private long highestAttempt;
   private long backoffDeadlineNanos;
   private long lastRecoveryNanos;
 
@@ -145,6 +143,7 @@ final class Election {
     this.channel =
         new Channel<>(
             context,
+            ChannelIds.ELECTION,
             Message.class,
             (source, message) -> {
               if (hasEntered.getAsBoolean()) {
@@ -155,13 +154,11 @@ final class Election {
     this.retryInterval = new AdaptiveTimeout(clock, 30, 250, 250);
     this.phaseTimeout = new AdaptiveTimeout(clock, 200, 2000, 4000);
     this.recoveries = local.counters().register("recoveries_opened");
-    this.elections = local.counters().register("elections_opened");
   }
 
   void enterEpoch(Roster roster) {
     candidacy = null;
     highestTerm = 0;
-    highestAttempt = 0;
     retryInterval.setMemberCount(roster.getMembers().size());
     phaseTimeout.setMemberCount(roster.getMembers().size());
   }
@@ -186,7 +183,7 @@ final class Election {
   void recover(List<Command> commands, long minimumTerm) {
     long nowNanos = clock.getNanos();
     Candidacy current = candidacy;
-    if (current != null && current.round.attempt() == 0) {
+    if (current != null) {
       if (current.lacksPromises()) {
         current.tally.setCommands(commands, replica.get().getRoster());
         current.deadlineNanos = nowNanos + REQUEST_EXPIRY_NANOS;
@@ -200,16 +197,6 @@ final class Election {
       recordRound(replica.get().getPromisedRound());
       long term = Math.max(highestTerm, minimumTerm) + 1;
       begin(new Round(replica.get().getEpoch(), term, 0, self.id()), commands);
-    }
-  }
-
-  /** Starts a module's election, which never overrides a recovery. */
-  void elect() {
-    Round promised = replica.get().getPromisedRound();
-    boolean busy = candidacy != null && clock.getNanos() < candidacy.deadlineNanos;
-    if (!busy && promised.term() == replica.get().getDecidedRound().term()) {
-      recordRound(promised);
-      begin(new Round(promised.epoch(), promised.term(), highestAttempt + 1, self.id()), List.of());
     }
   }
 
@@ -242,7 +229,7 @@ final class Election {
       abandon();
     } else if (!state.isElectionPending()) {
       candidacy = null;
-      (current.round.attempt() == 0 ? recoveries : elections).increment();
+      recoveries.increment();
       logChannel.send(listOthers(), new LogMessage.Decision(state.getLog().getDecided()));
     } else if (current.phase == Phase.GRANTED
         && state.getLog().getLast().round().equals(current.round)) {
@@ -416,8 +403,7 @@ final class Election {
     if (!current.tally.hasMajority(state.getRoster())) {
       return;
     }
-    if (current.round.attempt() > 0
-        || state.getRoster().getCoordinators().contains(self)
+    if (state.getRoster().getCoordinators().contains(self)
         || current.tally.hasAllExpectedPromises()) {
       grantRound(current);
     } else if (!current.awaitsLatePromises) {
@@ -460,7 +446,7 @@ final class Election {
         return;
       }
       log.truncateAfter(log.getHeldIndex());
-      state.propose(candidate.id(), Cut.EMPTY, grant.commands());
+      state.propose(RunSequence.EMPTY, grant.commands());
       state.vote();
     }
     sendChain(candidate, state.getEpoch(), grant.decidedIndex());
@@ -481,7 +467,7 @@ final class Election {
         lastActivity == null
             || round.isAfter(lastActivity.round())
             || phase.compareTo(lastActivity.phase()) > 0;
-    if (isNew && round.attempt() == 0 && round.ownerId() != self.id()) {
+    if (isNew && round.ownerId() != self.id()) {
       lastActivity = new Activity(round, phase);
       lastRecoveryNanos = clock.getNanos();
     }
@@ -490,7 +476,6 @@ final class Election {
   /** Each candidacy exceeds these, so this member never grants one round twice. */
   private void recordRound(Round round) {
     highestTerm = Math.max(highestTerm, round.term());
-    highestAttempt = Math.max(highestAttempt, round.attempt());
   }
 
   private List<Peer> listOthers() {

@@ -2,12 +2,12 @@ package org.baton.core.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
-import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 
 /** The side of the replicated log that only fixed modules use. */
@@ -27,8 +27,11 @@ public interface GroupLog {
   /** Forgets the slots before {@code slotIndex}, which every member has executed. */
   void discardBefore(long slotIndex);
 
-  /** Sends a command to the next proposer, once. */
+  /** Sends a command to the proposer, once. */
   void submit(Command command);
+
+  /** Queues runs for this member's next slots, unless it has stopped proposing in {@code round}. */
+  void submitRuns(Round round, List<EndorsedRuns> runs);
 
   /**
    * Opens a round, in a term above {@code minimumTerm}, whose first slot has {@code command}. No
@@ -38,9 +41,6 @@ public interface GroupLog {
 
   /** Returns a slot if it is decided and this member holds its blocks. */
   Optional<Slot> findExecutableSlot(long slotIndex);
-
-  /** Tells whether this member's slots, decided or not, include all blocks of {@code cut}. */
-  boolean covers(Cut cut);
 
   Progress getProgress();
 
@@ -57,9 +57,10 @@ public interface GroupLog {
    *
    * @param promisedRound this member votes in no earlier round
    * @param decidedRound the round of the last decided slot, or the first round of the epoch
-   * @param responsibleId who must act next: the holder of the turn, or the owner of an election
+   * @param responsibleId who must act next: the leader, or the owner of an election
    * @param lastProgressNanos the time of the last decision
    * @param lastRecoveryNanos when another member's recovery last entered a new phase
+   * @param isLeaderWithoutRound this member leads, but cannot propose until it opens a round
    */
   record Progress(
       Round promisedRound,
@@ -67,11 +68,18 @@ public interface GroupLog {
       long responsibleId,
       long lastProgressNanos,
       long lastMajorityNanos,
-      long lastRecoveryNanos) {}
+      long lastRecoveryNanos,
+      boolean isLeaderWithoutRound) {}
 
   /** The notifications. */
   interface Events {
     /** More slots may be executable. */
     void onExecutable();
+
+    /**
+     * This member has started to propose in {@code round}, or has stopped. Runs that it submitted
+     * earlier may be lost.
+     */
+    default void onProposingRound(Optional<Round> round) {}
   }
 }

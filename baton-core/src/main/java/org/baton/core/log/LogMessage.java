@@ -9,9 +9,8 @@ sealed interface LogMessage {
   /** The epoch in which the receiver must be to handle the message. */
   long getEpoch();
 
-  /** A slot on an order module's route, with the name of the module's listener. */
-  record Push(Slot slot, Position decision, long moduleId, int listenerIndex)
-      implements LogMessage {
+  /** A slot on its way from the proposer, which may ask the receiver to forward it to its group. */
+  record Push(Slot slot, Position decision, boolean isRelayRequested) implements LogMessage {
     @Override
     public long getEpoch() {
       return slot.round().epoch();
@@ -48,7 +47,7 @@ sealed interface LogMessage {
     }
   }
 
-  /** Commands on their way to the holder of the turn. */
+  /** A command on its way to the proposer. */
   record Submit(long epoch, Command command, int hopCount) implements LogMessage {
     @Override
     public long getEpoch() {

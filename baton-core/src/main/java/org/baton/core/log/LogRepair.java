@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.core.system.AdaptiveTimeout;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.RepairSources;
@@ -45,7 +46,7 @@ final class LogRepair {
       BiConsumer<Peer, Request> requestHandler) {
     this.sources = new RepairSources(context, true);
     this.replica = replica;
-    this.channel = new Channel<>(context, Request.class, requestHandler);
+    this.channel = new Channel<>(context, ChannelIds.LOG_REPAIR, Request.class, requestHandler);
     this.timer = new Timer(context, this::onTimeout);
     this.timeout = new AdaptiveTimeout(context.require(Clock.SERVICE), 25, 150, 250);
     this.requests = local.counters().register("log_repair_requests");

@@ -9,15 +9,12 @@ import org.baton.core.block.Lanes;
 import org.baton.core.state.Command;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
-import org.baton.spi.service.Turn;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The agreement state of one member: its log, its promise and the votes that it has collected.
  * Every rule on which the safety of the order depends is here, in {@link SlotLog} or in {@link
- * Election}; an order module only decides when they are applied.
+ * Election}.
  */
 final class Replica {
   /** Bounds the suffix that a recovery has to transfer. */
@@ -48,7 +45,7 @@ final class Replica {
   private VoteTally tally;
   private Position highestDecision;
   private long highestDecisionNanos;
-  private long executedIndex;
+  private Position executed;
   private long lastProgressNanos;
   private long lastMajorityNanos;
 
@@ -71,11 +68,11 @@ final class Replica {
     firstProposerId = newRoster.getLeader().id();
     tally = new VoteTally(Round.firstOf(newEpoch), newRoster);
     highestDecision = boundary;
-    executedIndex = boundary.index();
+    executed = boundary;
   }
 
   void markExecuted(long slotIndex, Roster newRoster) {
-    executedIndex = slotIndex;
+    executed = log.getPosition(slotIndex);
     roster = newRoster;
   }
 
@@ -101,7 +98,7 @@ final class Replica {
   }
 
   long getExecutedIndex() {
-    return executedIndex;
+    return executed.index();
   }
 
   Round getPromisedRound() {
@@ -110,8 +107,7 @@ final class Replica {
 
   /** Returns the round of the last decided slot, or the first round of an epoch without one. */
   Round getDecidedRound() {
-    Round round = log.getDecided().round();
-    return round.epoch() < epoch ? Round.firstOf(epoch) : round;
+    return clampToEpoch(log.getDecided().round());
   }
 
   /** Tells whether the promised round has yet to decide its opening slot. */
@@ -131,42 +127,39 @@ final class Replica {
     }
   }
 
-  long getNextProposerId() {
-    Slot last = log.find(log.getLastIndex());
-    return last == null || last.round().epoch() < epoch ? firstProposerId : last.nextProposerId();
+  /** Returns the leader, or the member that an unexecuted opening slot makes the leader. */
+  Peer getExpectedProposer() {
+    Round round = clampToEpoch(log.getLast().round());
+    return round.equals(clampToEpoch(executed.round()))
+        ? roster.getLeader()
+        : getMemberOrLeader(round.ownerId());
   }
 
   /**
-   * Returns this member's turn, or null. Each slot names one successor, so each index of a round
-   * has at most one proposer. An opening slot must be executed first, because it may replace the
-   * order module.
+   * Tells whether this member owns the promised round, and leads. A round has one owner, so each of
+   * its indexes has at most one proposal. The opening slot must be executed first, because it
+   * changes the roles.
    */
-  @Nullable Turn findTurn() {
-    if (getNextProposerId() != self.id()
-        || log.getLastIndex() - log.getDecidedIndex() >= MAX_UNDECIDED_SLOTS) {
-      return null;
-    }
-    Slot last = log.find(log.getLastIndex());
-    boolean epochIsEmpty = last == null || last.round().epoch() < epoch;
-    if (last != null && !epochIsEmpty && last.isOpening() && executedIndex < last.index()) {
-      return null;
-    }
-    Round round = epochIsEmpty ? Round.firstOf(epoch) : log.getLast().round();
-    return round.equals(getPromisedRound()) ? new Turn(round, log.getLastIndex() + 1) : null;
+  boolean isProposer() {
+    return ownsPromisedRound()
+        && getPromisedRound().equals(clampToEpoch(executed.round()))
+        && roster.getLeader().equals(self);
   }
 
-  /** Appends a slot of the promised round. The caller has the turn, or the round's grant. */
-  Slot propose(long nextProposerId, Cut cut, List<Command> commands) {
+  boolean ownsPromisedRound() {
+    long ownerId = getPromisedRound().ownerId();
+    return (ownerId == 0 ? firstProposerId : ownerId) == self.id();
+  }
+
+  boolean isBelowUndecidedLimit() {
+    return log.getLastIndex() - log.getDecidedIndex() < MAX_UNDECIDED_SLOTS;
+  }
+
+  /** Appends a slot of the promised round. The caller is the proposer, or has the round's grant. */
+  Slot propose(RunSequence runs, List<Command> commands) {
     Position last = log.getLast();
     Slot slot =
-        new Slot(
-            getPromisedRound(),
-            last.index() + 1,
-            last.round(),
-            self.id(),
-            nextProposerId,
-            cut,
-            commands);
+        new Slot(getPromisedRound(), last.index() + 1, last.round(), self.id(), runs, commands);
     log.append(slot);
     recordAppended(slot);
     return slot;
@@ -223,11 +216,7 @@ final class Replica {
     if (!round.equals(getPromisedRound())) {
       return;
     }
-    boolean changed = false;
-    for (VoteTally.Vote vote : votes) {
-      changed |= tally.add(vote.rank(), vote.slotIndex());
-    }
-    if (changed) {
+    if (tally.addAll(votes)) {
       countVotes(false);
     }
   }
@@ -251,14 +240,16 @@ final class Replica {
     }
     if (log.decide(decision, clock.getNanos())) {
       Slot slot = requireNonNull(log.find(log.getDecidedIndex()));
-      // A module that only ever holds elections is not making progress.
-      if (!slot.isOpening() || slot.round().attempt() == 0) {
-        long votedNanos = log.getAppendedNanos(slot.index()) + MAX_VOTING_NANOS;
-        lastProgressNanos = Math.max(lastProgressNanos, clock.getNanos() - ageNanos);
-        lastMajorityNanos = Math.max(lastMajorityNanos, Math.min(decisionNanos, votedNanos));
-      }
+
+      long votedNanos = log.getAppendedNanos(slot.index()) + MAX_VOTING_NANOS;
+      lastProgressNanos = Math.max(lastProgressNanos, clock.getNanos() - ageNanos);
+      lastMajorityNanos = Math.max(lastMajorityNanos, Math.min(decisionNanos, votedNanos));
       observer.onDecided();
     }
+  }
+
+  private Round clampToEpoch(Round round) {
+    return round.epoch() < epoch ? Round.firstOf(epoch) : round;
   }
 
   private void recordAppended(Slot slot) {

@@ -12,21 +12,18 @@ import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.core.state.Command;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
-import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
-import org.baton.spi.service.Turn;
-import org.baton.spi.service.VoteLog;
 import org.jspecify.annotations.Nullable;
 
-/** Connects a {@link Replica} to the order module, to the other members and to execution. */
-public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
+/** Connects a {@link Replica} to the endorser, to the other members and to execution. */
+public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupLog {
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final int MAX_SUBMIT_HOPS = 2;
 
@@ -35,62 +32,61 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
   private final Peer self;
   private final Clock clock;
   private final Lanes lanes;
-  private final VoteLog.Events moduleEvents;
-  private final GroupLog.Events executionEvents;
+  private final SlotExchange.Events exchangeEvents;
+  private final GroupLog.Events logEvents;
   private final Channel<LogMessage> channel;
   private final CommandPool commands;
   private final ProposalGate gate;
   private final Election election;
   private final LogRepair repair;
   private final SlotReceiver receiver;
-  private final boolean repairEnabled;
   private final ArrayDeque<Deferred> futureMessages = new ArrayDeque<>();
   private final Map<Long, Long> sentDecisions = new HashMap<>();
   private @Nullable Replica replica;
 
-  /** A trial disables repair, which would hide the faults that the trial looks for. */
-  public ReplicatedLog(ModuleContext context, LocalMember local, boolean repairEnabled) {
+  public ReplicatedLog(ModuleContext context, LocalMember local) {
     this.self = local.self();
     this.clock = context.require(Clock.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
-    this.moduleEvents = context.getNotifier(VoteLog.SERVICE);
-    this.executionEvents = context.getNotifier(GroupLog.SERVICE);
-    this.channel = new Channel<>(context, LogMessage.class, this::onMessage);
+    this.exchangeEvents = context.getNotifier(SlotExchange.SERVICE);
+    this.logEvents = context.getNotifier(GroupLog.SERVICE);
+    this.channel = new Channel<>(context, ChannelIds.LOG, LogMessage.class, this::onMessage);
     this.commands = new CommandPool(clock);
-    this.gate =
-        new ProposalGate(
-            context, lanes, commands, local.config().batchInterval(), this::getReplica);
+    this.gate = new ProposalGate(clock, commands, exchangeEvents, logEvents);
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
     this.election =
         new Election(context, local, channel, repair, this::getReplica, () -> replica != null);
     this.receiver =
-        new SlotReceiver(context, this::getReplica, election, repair, this::expectDecision);
-    this.repairEnabled = repairEnabled;
+        new SlotReceiver(
+            exchangeEvents, this::getReplica, election, repair, repair::expectDecision);
     context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
-    context.provide(VoteLog.SERVICE, this);
+    context.provide(SlotExchange.SERVICE, this);
     context.provide(GroupLog.SERVICE, this);
   }
 
   @Override
-  public void propose(Turn turn, Cut cut, Peer nextProposer, Listener<Relay> listener) {
-    Slot slot = gate.propose(getReplica(), turn, cut, nextProposer, listener.moduleId());
+  public void propose() {
+    Slot slot = gate.propose(getReplica());
     if (slot != null) {
-      receiver.relay(slot, self, listener);
+      exchangeEvents.onSlot(slot.index(), self, false);
       getReplica().vote();
-      gate.offerTurn(getReplica());
     }
+    gate.update(getReplica());
   }
 
   @Override
-  public void sendSlot(long slotIndex, List<Peer> destinations, Listener<Relay> listener) {
+  public boolean canPropose() {
+    return gate.canPropose(getReplica());
+  }
+
+  @Override
+  public void sendSlot(long slotIndex, List<Peer> destinations, boolean isRelayRequested) {
     SlotLog log = getReplica().getLog();
     Slot slot = log.find(slotIndex);
-    if (slot != null) {
+    if (slot != null && !destinations.isEmpty()) {
       destinations.forEach(
           destination -> sentDecisions.put(destination.id(), log.getDecidedIndex()));
-      channel.send(
-          destinations,
-          new LogMessage.Push(slot, log.getDecided(), listener.moduleId(), listener.index()));
+      channel.send(destinations, new LogMessage.Push(slot, log.getDecided(), isRelayRequested));
     }
   }
 
@@ -112,26 +108,6 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     channel.send(
         selectOthers(destinations, peer -> !index.equals(sentDecisions.put(peer.id(), index))),
         new LogMessage.Decision(decided));
-  }
-
-  @Override
-  public void openRound() {
-    election.elect();
-  }
-
-  @Override
-  public Cut getAvailableCut() {
-    return gate.getAvailableCut(getReplica());
-  }
-
-  @Override
-  public boolean isOpen(Turn turn) {
-    return gate.isOpen(getReplica(), turn);
-  }
-
-  @Override
-  public Peer getNextProposer() {
-    return getReplica().getMemberOrLeader(getReplica().getNextProposerId());
   }
 
   @Override
@@ -158,8 +134,9 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     }
     receiver.discardEarlyPushes();
     sentDecisions.clear();
+    exchangeEvents.onRoundOpened();
     election.enterEpoch(roster);
-    updateRepairSources(roster);
+    repair.updateRoster(roster);
     replica.handleDeferredMessages(
         () -> {
           for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
@@ -167,17 +144,17 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
             onMessage(deferred.source(), deferred.message());
           }
         });
-    gate.offerTurn(replica);
+    gate.update(replica);
     repair.continueCatchUp();
   }
 
   @Override
   public void markExecuted(long slotIndex, Roster roster) {
     if (roster != getReplica().getRoster()) {
-      updateRepairSources(roster);
+      repair.updateRoster(roster);
     }
     getReplica().markExecuted(slotIndex, roster);
-    gate.offerTurn(getReplica());
+    gate.update(getReplica());
   }
 
   @Override
@@ -185,21 +162,24 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     getReplica().getLog().discardBefore(Math.min(slotIndex, getReplica().getExecutedIndex()));
   }
 
-  /** The command stays in this member's pool too, so that a recovery can carry it. */
+  /** The command stays in this member's pool too, in case this member becomes the proposer. */
   @Override
   public void submit(Command command) {
-    if (addCommand(command) && getReplica().getNextProposerId() != self.id()) {
-      channel.send(getNextProposer(), new LogMessage.Submit(getReplica().getEpoch(), command, 1));
+    Peer proposer = getReplica().getExpectedProposer();
+    if (addCommand(command) && !proposer.equals(self)) {
+      channel.send(proposer, new LogMessage.Submit(getReplica().getEpoch(), command, 1));
     }
   }
 
   @Override
+  public void submitRuns(Round round, List<EndorsedRuns> runs) {
+    gate.addRuns(round, runs);
+    gate.update(getReplica());
+  }
+
+  @Override
   public void recover(Command.Recover command, long minimumTerm) {
-    // The slot goes to every member directly, so it carries only what the order module may not.
-    List<Command> openingCommands = new ArrayList<>(commands.toList());
-    openingCommands.removeIf(pending -> !(pending instanceof Command.ReportFault));
-    openingCommands.add(command);
-    election.recover(openingCommands, minimumTerm);
+    election.recover(List.of(command), minimumTerm);
   }
 
   @Override
@@ -210,23 +190,19 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
   }
 
   @Override
-  public boolean covers(Cut cut) {
-    SlotLog log = getReplica().getLog();
-    return cut.lastBlocks().stream()
-        .allMatch(last -> log.getCutPosition(last.writerId()) >= last.sequence());
-  }
-
-  @Override
   public Progress getProgress() {
     Replica state = getReplica();
     Round promised = state.getPromisedRound();
+    long responsibleId =
+        state.isElectionPending() ? promised.ownerId() : state.getExpectedProposer().id();
     return new Progress(
         promised,
         state.getDecidedRound(),
-        state.isElectionPending() ? promised.ownerId() : state.getNextProposerId(),
+        responsibleId,
         state.getLastProgressNanos(),
         state.getLastMajorityNanos(),
-        election.getLastRecoveryNanos());
+        election.getLastRecoveryNanos(),
+        responsibleId == self.id() && !state.ownsPromisedRound());
   }
 
   @Override
@@ -254,10 +230,10 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       case LogMessage.Submit submit -> onSubmit(submit);
     }
     if (state.isBehindDecision()) {
-      expectDecision(source);
+      repair.expectDecision(source);
     }
     election.onLogChanged();
-    gate.offerTurn(state);
+    gate.update(state);
   }
 
   /** The owner of a pending round has just connected to every voter, including its grantee. */
@@ -281,17 +257,17 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       if (message instanceof LogMessage.Push push) {
         replica.learnDecision(push.decision());
       }
-      expectDecision(source);
+      repair.expectDecision(source);
     }
   }
 
   private void onSubmit(LogMessage.Submit submit) {
-    if (getReplica().getNextProposerId() == self.id() || submit.hopCount() > MAX_SUBMIT_HOPS) {
+    Peer proposer = getReplica().getExpectedProposer();
+    if (proposer.equals(self) || submit.hopCount() > MAX_SUBMIT_HOPS) {
       addCommand(submit.command());
     } else {
       channel.send(
-          getNextProposer(),
-          new LogMessage.Submit(submit.epoch(), submit.command(), submit.hopCount() + 1));
+          proposer, new LogMessage.Submit(submit.epoch(), submit.command(), submit.hopCount() + 1));
     }
   }
 
@@ -310,7 +286,7 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       return false;
     }
     commands.add(command);
-    gate.offerTurn(state);
+    gate.update(state);
     return true;
   }
 
@@ -332,23 +308,17 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     if (replica != null) {
       replica.vote();
       election.onLogChanged();
-      gate.offerTurn(replica);
-      if (getLastIndex() > getDecidedIndex() || !getAvailableCut().lastBlocks().isEmpty()) {
-        expectDecision(null);
+      gate.update(replica);
+      if (getLastIndex() > getDecidedIndex() || holdsUncutBlocks()) {
+        repair.expectDecision(null);
       }
     }
   }
 
-  private void expectDecision(@Nullable Peer holder) {
-    if (repairEnabled) {
-      repair.expectDecision(holder);
-    }
-  }
-
-  private void updateRepairSources(Roster roster) {
-    if (repairEnabled) {
-      repair.updateRoster(roster);
-    }
+  private boolean holdsUncutBlocks() {
+    SlotLog log = getReplica().getLog();
+    return lanes.getHeldCut().lastBlocks().stream()
+        .anyMatch(last -> last.sequence() > log.getCutPosition(last.writerId()));
   }
 
   private List<Peer> selectOthers(List<Peer> destinations, Predicate<Peer> needsMessage) {
@@ -370,27 +340,23 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
     @Override
     public void onAppended(Slot slot) {
       commands.removeAll(slot.commands());
-      gate.recordSlot();
-      lanes.demand(slot.cut(), slot.proposerId());
-      Peer nextProposer = getReplica().getMemberOrLeader(slot.nextProposerId());
-      if (!getReplica().getRoster().getCoordinators().contains(nextProposer)) {
-        lanes.recordProposer(nextProposer);
-      }
-      expectDecision(null);
+      lanes.demand(slot.getCut(), slot.proposerId());
+
+      repair.expectDecision(null);
       if (slot.isOpening()) {
         // Only the grantee is known to hold the blocks of the slots that it adopted.
         SlotLog log = getReplica().getLog();
         for (long index = log.getHeldIndex() + 1; index < slot.index(); index++) {
-          lanes.demand(requireNonNull(log.find(index)).cut(), slot.proposerId());
+          lanes.demand(requireNonNull(log.find(index)).getCut(), slot.proposerId());
         }
-        moduleEvents.onRoundOpened(getReplica().getMemberOrLeader(slot.round().ownerId()));
+        exchangeEvents.onRoundOpened();
       }
     }
 
     @Override
     public void onHeld() {
       if (getDecidedIndex() > getReplica().getExecutedIndex()) {
-        executionEvents.onExecutable();
+        logEvents.onExecutable();
       }
     }
 
@@ -399,18 +365,16 @@ public final class ReplicatedLog implements ProtocolModule, VoteLog, GroupLog {
       if (includesOwnVote) {
         election.reportVote();
       }
-      moduleEvents.onVotes();
+      exchangeEvents.onVotes();
     }
 
     @Override
     public void onDecided() {
       SlotLog log = getReplica().getLog();
       long decidedIndex = log.getDecidedIndex();
-      if (repairEnabled) {
-        repair.recordProgress(log.getLastIndex() > decidedIndex || getReplica().isBehindDecision());
-      }
-      moduleEvents.onDecided(decidedIndex);
-      executionEvents.onExecutable();
+      repair.recordProgress(log.getLastIndex() > decidedIndex || getReplica().isBehindDecision());
+      exchangeEvents.onDecided(decidedIndex);
+      logEvents.onExecutable();
     }
   }
 }

@@ -6,20 +6,21 @@ import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 
 /**
- * One entry of the log. Executing it delivers the blocks of {@code cut}, then applies {@code
- * commands}.
+ * One entry of the log. Executing it delivers {@code runs}, then applies {@code commands}.
  *
  * @param previousRound the round of the slot before this one
- * @param nextProposerId the member that may propose the next slot of this round
  */
 public record Slot(
     Round round,
     long index,
     Round previousRound,
     long proposerId,
-    long nextProposerId,
-    Cut cut,
+    RunSequence runs,
     List<Command> commands) {
+
+  public Cut getCut() {
+    return runs.cut();
+  }
 
   Position getPosition() {
     return new Position(round, index);

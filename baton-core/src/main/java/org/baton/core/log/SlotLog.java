@@ -120,7 +120,7 @@ final class SlotLog {
 
   void append(Slot slot) {
     entries.put(++lastIndex, new Entry(slot));
-    for (BlockId last : slot.cut().lastBlocks()) {
+    for (BlockId last : slot.getCut().lastBlocks()) {
       cutPositions.merge(last.writerId(), last.sequence(), Math::max);
     }
   }
@@ -143,7 +143,7 @@ final class SlotLog {
   /** Advances the held index over slots whose cut is held, and tells whether it moved. */
   boolean advanceHeld(Predicate<Cut> isHeld) {
     long previousIndex = heldIndex;
-    while (heldIndex < lastIndex && isHeld.test(requireNonNull(find(heldIndex + 1)).cut())) {
+    while (heldIndex < lastIndex && isHeld.test(requireNonNull(find(heldIndex + 1)).getCut())) {
       heldIndex++;
     }
     return heldIndex > previousIndex;
@@ -214,7 +214,7 @@ final class SlotLog {
     return new LogMessage.Chain(slots, decision, last, decisionAgeNanos);
   }
 
-  private Position getPosition(long index) {
+  Position getPosition(long index) {
     return index == base.index() ? base : requireNonNull(find(index)).getPosition();
   }
 }

@@ -6,9 +6,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.baton.api.Peer;
-import org.baton.spi.Listener;
-import org.baton.spi.ModuleContext;
-import org.baton.spi.service.VoteLog;
 
 /** Merges pushed and pulled slots into the log, in whichever order they arrive. */
 final class SlotReceiver {
@@ -17,7 +14,7 @@ final class SlotReceiver {
   /** A slot that arrived before its predecessor. */
   private record EarlyPush(Peer source, LogMessage.Push push) {}
 
-  private final ModuleContext context;
+  private final SlotExchange.Events events;
   private final Supplier<Replica> replica;
   private final Election election;
   private final LogRepair repair;
@@ -26,12 +23,12 @@ final class SlotReceiver {
 
   /** {@code gapHandler} receives each source that has slots which this log lacks. */
   SlotReceiver(
-      ModuleContext context,
+      SlotExchange.Events events,
       Supplier<Replica> replica,
       Election election,
       LogRepair repair,
       Consumer<Peer> gapHandler) {
-    this.context = context;
+    this.events = events;
     this.replica = replica;
     this.election = election;
     this.repair = repair;
@@ -64,8 +61,10 @@ final class SlotReceiver {
     replica
         .get()
         .merge(new LogMessage.Chain(List.of(slot), push.decision(), slot.getPosition(), 0));
-    if (log.find(slot.index()) != null && log.contains(slot.getPosition())) {
-      relay(slot, source, new Listener<>(push.moduleId(), push.listenerIndex()));
+    if (log.find(slot.index()) != null
+        && log.contains(slot.getPosition())
+        && log.markRelayed(slot.index())) {
+      events.onSlot(slot.index(), source, push.isRelayRequested());
     }
     return true;
   }
@@ -80,15 +79,6 @@ final class SlotReceiver {
       if (mergePush(early.source(), early.push())) {
         pushes.remove();
       }
-    }
-  }
-
-  /** Passes a slot to the order module, at most once. */
-  void relay(Slot slot, Peer source, Listener<VoteLog.Relay> listener) {
-    if (replica.get().getLog().markRelayed(slot.index())) {
-      context
-          .getReplier(VoteLog.SERVICE, listener)
-          .onSlot(slot.index(), replica.get().getMemberOrLeader(slot.proposerId()), source);
     }
   }
 

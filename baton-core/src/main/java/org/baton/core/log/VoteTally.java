@@ -12,9 +12,9 @@ import org.baton.spi.codec.MalformedMessageException;
 import org.baton.spi.service.Round;
 
 /** The votes of one round that this member has collected. Votes of any other round never count. */
-final class VoteTally {
+public final class VoteTally {
   /** The voter with this rank holds all slots up to {@code slotIndex}. */
-  record Vote(int rank, long slotIndex) {}
+  public record Vote(int rank, long slotIndex) {}
 
   private final Round round;
   private final int majority;
@@ -25,7 +25,7 @@ final class VoteTally {
   private long majorityIndex;
   private int votesAboveMajorityIndex;
 
-  VoteTally(Round round, Roster roster) {
+  public VoteTally(Round round, Roster roster) {
     this.round = round;
     this.majority = roster.getMajority();
     this.votes = new long[roster.getVoters().size()];
@@ -35,12 +35,12 @@ final class VoteTally {
     return round;
   }
 
-  long getVote(int rank) {
+  public long getVote(int rank) {
     return rank >= 0 && rank < votes.length ? votes[rank] : 0;
   }
 
   /** Returns the last slot that a majority has voted for, or 0. */
-  long getMajorityIndex() {
+  public long getMajorityIndex() {
     if (votesAboveMajorityIndex >= majority) {
       long[] sorted = votes.clone();
       Arrays.sort(sorted);
@@ -48,6 +48,15 @@ final class VoteTally {
       votesAboveMajorityIndex = (int) Arrays.stream(votes).filter(v -> v > majorityIndex).count();
     }
     return majorityIndex;
+  }
+
+  /** Records votes, and tells whether any was new. */
+  public boolean addAll(List<Vote> newVotes) {
+    boolean changed = false;
+    for (Vote vote : newVotes) {
+      changed |= add(vote.rank(), vote.slotIndex());
+    }
+    return changed;
   }
 
   /** Records a vote, and tells whether it was new. */
@@ -68,13 +77,13 @@ final class VoteTally {
   }
 
   /** Tells whether the tally has changed since the last call for {@code destination}. */
-  boolean markSent(Peer destination) {
+  public boolean markSent(Peer destination) {
     Long sentVersion = sentVersions.put(destination.id(), version);
     return sentVersion == null || sentVersion < version;
   }
 
   /** Returns the votes that can still decide something. */
-  List<Vote> listVotesAfter(long decidedIndex) {
+  public List<Vote> listVotesAfter(long decidedIndex) {
     List<Vote> list = new ArrayList<>();
     for (int rank = knownRanks.nextSetBit(0); rank >= 0; rank = knownRanks.nextSetBit(rank + 1)) {
       if (votes[rank] > decidedIndex) {

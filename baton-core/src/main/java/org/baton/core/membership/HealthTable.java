@@ -189,18 +189,6 @@ final class HealthTable {
     return entry != null && entry.down;
   }
 
-  /**
-   * Tells whether the members and the network have been healthy since {@code sinceNanos}: every
-   * eligible member was responsive throughout, and no answer has lately been slow.
-   */
-  boolean wasHealthySince(long sinceNanos, Roster roster) {
-    return observingSinceNanos <= sinceNanos
-        && pingTimeout.getNanos() < CONGESTED_TIMEOUT_NANOS
-        && entries.values().stream()
-            .filter(entry -> roster.isEligible(entry.peer))
-            .allMatch(entry -> !entry.unresponsive && entry.responsiveSinceNanos <= sinceNanos);
-  }
-
   long getPingTimeoutNanos() {
     return pingTimeout.getNanos();
   }

@@ -192,7 +192,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       inspector.recordCheckpoint(checkpoint, roster);
     }
     if (state != null && roster != null && roster.getLeader().equals(self)) {
-      audit.run(state.deployment(), roster, checkpoint, nowNanos);
+      audit.run(state.deployment(), roster, nowNanos);
     } else if (roster != null && isCoordinator(roster)) {
       health.adoptInheritedSilences();
     }

@@ -8,11 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
-import org.baton.core.block.Lanes;
-import org.baton.core.log.GroupLog;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.replacement.Replacement;
 import org.baton.core.state.Command;
@@ -20,8 +17,6 @@ import org.baton.core.state.Deployment;
 import org.baton.core.state.Installation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
-import org.baton.spi.service.BlockId;
-import org.baton.spi.service.Cut;
 
 /**
  * The leader's check for modules that fail without throwing. The stack masks such faults by repair
@@ -31,35 +26,24 @@ final class ModuleAudit {
   private static final long FAULT_DURATION_NANOS = SECONDS.toNanos(2);
   private static final long MAX_CHECKPOINT_GAP_NANOS = MILLISECONDS.toNanos(150);
 
-  /** An order module gets this much longer in congestion, where it is often offered no blocks. */
-  private static final int CONGESTION_FACTOR = 4;
-
-  private final GroupLog log;
-  private final Lanes lanes;
   private final Replacement replacement;
   private final HealthTable health;
   private final RepeatedCommand report;
   private final Map<ModuleKind, Long> failingNanos = new EnumMap<>(ModuleKind.class);
   private final Map<ModuleKind, Long> auditedInstallationIds = new EnumMap<>(ModuleKind.class);
-  private Cut awaitedCut = Cut.EMPTY;
   private long lastRunNanos;
 
   ModuleAudit(ModuleContext context, HealthTable health) {
-    this.log = context.require(GroupLog.SERVICE);
-    this.lanes = context.require(Lanes.SERVICE);
     this.replacement = context.require(Replacement.SERVICE);
     this.health = health;
     this.report = new RepeatedCommand(context);
   }
 
   /** Runs after each checkpoint, so only while the log is live. */
-  void run(Deployment deployment, Roster roster, Command.Checkpoint checkpoint, long nowNanos) {
+  void run(Deployment deployment, Roster roster, long nowNanos) {
     // A long gap between checkpoints was an outage, which says nothing about a module.
     long liveNanos = Math.min(nowNanos - lastRunNanos, MAX_CHECKPOINT_GAP_NANOS);
-    boolean isCongested =
-        nowNanos - lastRunNanos >= GroupLog.STALL_NANOS
-            || checkpoint.suspendsCuts()
-            || !health.wasHealthySince(lastRunNanos, roster);
+
     lastRunNanos = nowNanos;
     List<Status> statuses =
         health.getEntries().stream()
@@ -77,24 +61,6 @@ final class ModuleAudit {
         2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount,
         "most members send or receive only by repair",
         liveNanos);
-    boolean cutIsOrdered = isOrdered(awaitedCut);
-    if (cutIsOrdered) {
-      awaitedCut = lanes.getHeldCut();
-    }
-    audit(
-        deployment.getInstallation(ModuleKind.TOTAL_ORDER),
-        !cutIsOrdered,
-        "its slots do not cut the available blocks",
-        isCongested ? liveNanos / CONGESTION_FACTOR : liveNanos);
-  }
-
-  /** A block is no longer awaited once its lane has advanced past it, or has been closed. */
-  private boolean isOrdered(Cut cut) {
-    Set<Long> unorderedLanes =
-        lanes.getHeldCut().lastBlocks().stream().map(BlockId::writerId).collect(Collectors.toSet());
-    return log.covers(
-        new Cut(
-            cut.lastBlocks().stream().filter(b -> unorderedLanes.contains(b.writerId())).toList()));
   }
 
   private boolean accusesMostMembers(List<Status> statuses, int voterCount) {

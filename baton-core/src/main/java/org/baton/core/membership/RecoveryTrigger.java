@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * are warm; any voter follows if they are all gone.
  */
 final class RecoveryTrigger {
-  /** Lets an order module with its own elections go first. */
+  /** The stall after which a proposer or a candidate that has missed a ping is replaced. */
   private static final long VERIFIED_FAILURE_NANOS = MILLISECONDS.toNanos(30);
 
   private static final long STALL_NANOS = MILLISECONDS.toNanos(600);
@@ -98,14 +98,9 @@ final class RecoveryTrigger {
     // each new round postpones the candidates that can win.
     boolean yields =
         !health.hasMajorityContact() && progress.lastRecoveryNanos() > progress.lastProgressNanos();
-    if ((stalled || mustUnseal) && !yields) {
+    if ((stalled || mustUnseal || progress.isLeaderWithoutRound()) && !yields) {
       List<Long> demoted = health.listDemotionCandidates(roster);
-      boolean orderStalled =
-          stalled
-              && sealedTerm < 0
-              && stallNanos < 2 * getStallTimeoutNanos(roster)
-              && health.wasHealthySince(progress.lastProgressNanos(), roster);
-      log.recover(new Command.Recover(self.id(), demoted, orderStalled), Math.max(sealedTerm, 0));
+      log.recover(new Command.Recover(self.id(), demoted), Math.max(sealedTerm, 0));
     }
   }
 
@@ -145,7 +140,7 @@ final class RecoveryTrigger {
   }
 
   private void recoverWithout(Stream<Peer> coordinators) {
-    log.recover(new Command.Recover(self.id(), coordinators.map(Peer::id).toList(), false), 0);
+    log.recover(new Command.Recover(self.id(), coordinators.map(Peer::id).toList()), 0);
   }
 
   /** Returns the time from which {@code coordinator} counts as silent. */

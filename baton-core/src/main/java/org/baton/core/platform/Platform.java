@@ -18,6 +18,9 @@ public interface Platform {
   /** Returns a monotonic time with an arbitrary origin. */
   long nanoTime();
 
+  /** Returns the wall clock, which is only for the timestamps of runs. */
+  long getEpochMicros();
+
   /** Returns the generator for the protocol thread. */
   RandomGenerator getRandom();
 

@@ -6,6 +6,8 @@ import java.util.function.Function;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.adapter.AdaptingContext;
+import org.baton.core.relay.LogSettings;
 import org.baton.core.stack.Supervisor;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.ModuleContext;
@@ -14,21 +16,26 @@ import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
+import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockStore;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.Randomness;
 import org.baton.spi.service.ReliableMulticast;
-import org.baton.spi.service.TotalOrder;
 import org.baton.spi.service.Transport;
-import org.baton.spi.service.VoteLog;
+import org.baton.spi.service.WallClock;
 
 /** Maps module kinds to services, and starts their modules. */
 public final class SwappableServices {
   private static final int MAX_REASON_LENGTH = 400;
 
   private static final List<Service<?, ?, ?>> COMMON_SERVICES =
-      List.of(Clock.SERVICE, Randomness.SERVICE, Transport.SERVICE, FailureDetector.SERVICE);
+      List.of(
+          Clock.SERVICE,
+          WallClock.SERVICE,
+          Randomness.SERVICE,
+          Transport.SERVICE,
+          FailureDetector.SERVICE);
 
   private SwappableServices() {}
 
@@ -36,7 +43,7 @@ public final class SwappableServices {
     return switch (kind) {
       case FAILURE_DETECTOR -> FailureDetector.SERVICE;
       case RELIABLE_MULTICAST -> ReliableMulticast.SERVICE;
-      case TOTAL_ORDER -> TotalOrder.SERVICE;
+      case TOTAL_ORDER -> Agreement.SERVICE;
     };
   }
 
@@ -46,7 +53,7 @@ public final class SwappableServices {
         switch (kind) {
           case FAILURE_DETECTOR -> List.of();
           case RELIABLE_MULTICAST -> List.of(ReliableMulticast.SERVICE, BlockStore.SERVICE);
-          case TOTAL_ORDER -> List.of(TotalOrder.SERVICE, VoteLog.SERVICE);
+          case TOTAL_ORDER -> List.of(Agreement.SERVICE);
         };
     return new Supervisor() {
       @Override
@@ -62,14 +69,28 @@ public final class SwappableServices {
   }
 
   /** Returns the function that constructs an instance, and refuses parameters that it ignores. */
-  static Function<ModuleContext, ProtocolModule> bindConstructor(
+  public static Function<ModuleContext, ProtocolModule> bindConstructor(
       ModuleFactory factory, ModuleSpec spec, Roster roster) {
     return context -> {
       Parameters parameters = new Parameters(spec.parameters());
-      ProtocolModule module = factory.create(context, roster, parameters);
+      ProtocolModule module =
+          spec.kind() == ModuleKind.TOTAL_ORDER
+              ? createOrderModule(factory, context, roster, parameters)
+              : factory.create(context, roster, parameters);
       parameters.requireAllRead();
       return module;
     };
+  }
+
+  private static ProtocolModule createOrderModule(
+      ModuleFactory factory, ModuleContext context, Roster roster, Parameters parameters) {
+    AdaptingContext adaptingContext = new AdaptingContext(context, roster);
+    ProtocolModule module = factory.create(adaptingContext, roster, parameters);
+    if (!adaptingContext.hasAdapter()) {
+      // Validates the log's parameters, and marks them as read.
+      LogSettings.read(parameters, roster);
+    }
+    return module;
   }
 
   /** Describes a fault for the swap history. */

@@ -9,9 +9,6 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.block.Lanes;
-import org.baton.core.log.GroupLog;
-import org.baton.core.log.Position;
-import org.baton.core.log.ReplicatedLog;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.Scope;
@@ -22,25 +19,22 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
+import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockStore;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.ReliableMulticast;
-import org.baton.spi.service.Round;
-import org.baton.spi.service.TotalOrder;
-import org.baton.spi.service.VoteLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * Runs throwaway instances of a swap's modules beside the live ones. Each gets a private copy of
- * the fixed module that it drives, so its output is observed and never used. The trial also warms
- * the new code and its links.
+ * Runs throwaway instances of a swap's modules beside the live ones. Each gets private copies of
+ * the services that it drives, so its output is observed and never used. The trial also warms the
+ * new code and its links.
  */
 final class Trial {
   private static final Logger LOG = PlainTextLogger.getLogger(Trial.class);
 
-  private static final Scope ORDER_SCOPE =
-      new Scope("trial", Set.of(TotalOrder.SERVICE, VoteLog.SERVICE, GroupLog.SERVICE));
+  private static final Scope ORDER_SCOPE = new Scope("trial", Set.of(Agreement.SERVICE));
   private static final Scope MULTICAST_SCOPE =
       new Scope("trial", Set.of(ReliableMulticast.SERVICE, BlockStore.SERVICE, Lanes.SERVICE));
   private static final Scope DETECTOR_SCOPE = new Scope("trial", Set.of(FailureDetector.SERVICE));
@@ -116,12 +110,10 @@ final class Trial {
 
   private TrialDriver installDriver(ModuleKind kind, Scope scope) {
     return switch (kind) {
-      case TOTAL_ORDER -> {
-        ReplicatedLog log = install(scope, context -> new ReplicatedLog(context, local, false));
-        // Not a queued request, because the module may query the log as soon as it starts.
-        log.enterEpoch(1, new Position(Round.firstOf(0), 0), roster);
-        yield install(scope, context -> new TrialDriver.Order(context, roster));
-      }
+      case TOTAL_ORDER ->
+          install(
+              scope,
+              context -> new OrderTrialDriver(context, roster, local.config().batchInterval()));
       case RELIABLE_MULTICAST -> {
         store = install(scope, context -> new BlockStoreModule(context, local, false));
         // Not a queued request, because probes that have already arrived would precede it.

@@ -4,16 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
 import java.util.HashSet;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.Lanes;
 import org.baton.core.block.SealedRun;
-import org.baton.core.log.GroupLog;
-import org.baton.core.log.Slot;
-import org.baton.core.state.Command;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -25,63 +20,11 @@ import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a module on trial its work, and judges the result on this member. */
-sealed interface TrialDriver extends ProtocolModule {
+interface TrialDriver extends ProtocolModule {
   long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
   /** Returns what the module has yet to show, or null if it has passed. */
   @Nullable String findShortfall();
-
-  /** An order module decides cuts of the live blocks in a private log. */
-  final class Order implements TrialDriver {
-    private static final int REQUIRED_SLOTS = 5;
-
-    private final Roster roster;
-    private final GroupLog log;
-    private final Timer timer;
-    private long executedSlot;
-    private long probeCount;
-    private long blockArrivalCount;
-    private boolean hasCutBlocks;
-
-    Order(ModuleContext context, Roster roster) {
-      this.roster = roster;
-      this.log = context.require(GroupLog.SERVICE);
-      this.timer = new Timer(context, this::submitProbe);
-      context.subscribe(Lanes.SERVICE, () -> blockArrivalCount++);
-      context.subscribe(GroupLog.SERVICE, this::skipDecidedSlots);
-    }
-
-    @Override
-    public void start() {
-
-      if (roster.getLeader().equals(roster.getSelf())) {
-        submitProbe();
-      }
-    }
-
-    @Override
-    public @Nullable String findShortfall() {
-      if (executedSlot < REQUIRED_SLOTS) {
-        return "decided " + executedSlot + " of " + REQUIRED_SLOTS + " slots";
-      }
-      boolean hasSteadyTraffic = blockArrivalCount >= executedSlot;
-      return hasSteadyTraffic && !hasCutBlocks ? "cut none of the available blocks" : null;
-    }
-
-    private void submitProbe() {
-      log.submit(new Command.Checkpoint(++probeCount, false, Long.MAX_VALUE, Map.of()));
-      timer.schedule(PROBE_INTERVAL_NANOS);
-    }
-
-    private void skipDecidedSlots() {
-      Optional<Slot> slot = log.findExecutableSlot(executedSlot + 1);
-      while (slot.isPresent()) {
-        hasCutBlocks |= !slot.get().cut().lastBlocks().isEmpty();
-        log.markExecuted(++executedSlot, roster);
-        slot = log.findExecutableSlot(executedSlot + 1);
-      }
-    }
-  }
 
   /** A multicast module carries the coordinators' probe runs in private lanes. */
   final class Multicast implements TrialDriver {

@@ -83,17 +83,19 @@ public sealed interface Command {
   record ChangeRoles(long epoch, long coordinatorId, List<Long> demoted, List<Long> restored)
       implements Command {}
 
-  /**
-   * Opens a recovery round: installs its owner as the leader, with fresh module instances.
-   *
-   * @param orderStalled the order module made no progress although its members were responsive
-   */
-  record Recover(long leaderId, List<Long> demoted, boolean orderStalled) implements Command {
+  /** Opens a recovery round, and installs its owner as the leader. */
+  record Recover(long leaderId, List<Long> demoted) implements Command {
     public Recover addDemoted(List<Long> memberIds) {
       List<Long> allIds = Stream.concat(demoted.stream(), memberIds.stream()).distinct().toList();
-      return new Recover(leaderId, allIds, orderStalled);
+      return new Recover(leaderId, allIds);
     }
   }
+
+  /**
+   * An instance of the order module missed the ordering deadline without an excuse. The leader
+   * submits this only once, to its own next slot, because each one counts.
+   */
+  record ReportMissedDeadline(long instanceId) implements Command {}
 
   record StartSwap(SwapProposal proposal) implements Command {}
 

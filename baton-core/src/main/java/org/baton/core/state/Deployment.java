@@ -22,8 +22,8 @@ import org.baton.api.SwapRequest;
  * @param jarProposals the last completed request for each retained jar, oldest first. Its
  *     authorization is the operator's signature on the jar, which each member verifies unless it
  *     joined later
- * @param stallCount recent recoveries that the order module caused
- * @param stallExpiry the checkpoints left until {@code stallCount} returns to 0
+ * @param missCount the ordering deadlines that the order module has recently missed
+ * @param missExpiry the checkpoints left until {@code missCount} returns to 0
  */
 public record Deployment(
     long lastModuleId,
@@ -33,8 +33,8 @@ public record Deployment(
     List<SwapProposal> jarProposals,
     Optional<PendingSwap> pendingSwap,
     SwapHistory history,
-    int stallCount,
-    int stallExpiry) {
+    int missCount,
+    int missExpiry) {
   /** Fixed modules have the ids up to this one. */
   public static final long LAST_FIXED_MODULE_ID = 32;
 

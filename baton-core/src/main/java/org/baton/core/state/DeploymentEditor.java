@@ -19,10 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** How commands change the {@link Deployment}: a mutable copy, and the rules of a swap. */
 final class DeploymentEditor {
-  /** The order module is rolled back when it stalls this often without a long healthy period. */
-  private static final int MAX_STALLS = 3;
+  /**
+   * After this many missed deadlines the leader is replaced, in case the cause is local to it.
+   * After as many again, the order module is rolled back.
+   */
+  private static final int MAX_MISSES_PER_LEADER = 3;
 
-  private static final int STALL_EXPIRY_CHECKPOINTS = 100;
+  private static final int MISS_EXPIRY_CHECKPOINTS = 100;
 
   private final long orderedIndex;
   private final Consumer<SwapRecord> events;
@@ -33,8 +36,8 @@ final class DeploymentEditor {
   private List<SwapProposal> jarProposals;
   private @Nullable PendingSwap swap;
   private long lastModuleId;
-  private int stallCount;
-  private int stallExpiry;
+  private int missCount;
+  private int missExpiry;
 
   DeploymentEditor(Deployment current, long orderedIndex, Consumer<SwapRecord> events) {
     this.orderedIndex = orderedIndex;
@@ -46,8 +49,8 @@ final class DeploymentEditor {
     jarProposals = current.jarProposals();
     swap = current.pendingSwap().orElse(null);
     lastModuleId = current.lastModuleId();
-    stallCount = current.stallCount();
-    stallExpiry = current.stallExpiry();
+    missCount = current.missCount();
+    missExpiry = current.missExpiry();
   }
 
   Deployment build() {
@@ -59,8 +62,8 @@ final class DeploymentEditor {
         jarProposals,
         Optional.ofNullable(swap),
         history,
-        stallCount,
-        stallExpiry);
+        missCount,
+        missExpiry);
   }
 
   /** Gives a module a new instance. */
@@ -207,18 +210,26 @@ final class DeploymentEditor {
         SwapProposal.UNSIGNED);
   }
 
-  void recordOrderStall() {
-    stallExpiry = STALL_EXPIRY_CHECKPOINTS;
+  /** Tells whether the leader must be replaced. */
+  boolean recordMissedDeadline(Command.ReportMissedDeadline miss) {
     Installation order = getInstallation(ModuleKind.TOTAL_ORDER);
-    if (++stallCount >= MAX_STALLS && order.hasFallback()) {
-      String reason = "it stalled " + stallCount + " times although all members were responsive";
+    if (miss.instanceId() < order.installationId()) {
+      return false;
+    }
+    missExpiry = MISS_EXPIRY_CHECKPOINTS;
+    if (++missCount >= 2 * MAX_MISSES_PER_LEADER && order.hasFallback()) {
+      String reason =
+          "it missed the ordering deadline "
+              + missCount
+              + " times although the members were responsive";
       rollBack(new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.installationId(), reason));
     }
+    return missCount == MAX_MISSES_PER_LEADER;
   }
 
   void recordCheckpoint() {
-    if (stallExpiry > 0 && --stallExpiry == 0) {
-      stallCount = 0;
+    if (missExpiry > 0 && --missExpiry == 0) {
+      missCount = 0;
     }
   }
 
@@ -226,7 +237,7 @@ final class DeploymentEditor {
     lastModuleId++;
     installations.put(spec.kind(), new Installation(spec, fallback, lastModuleId, lastModuleId));
     if (spec.kind() == ModuleKind.TOTAL_ORDER) {
-      stallCount = 0;
+      missCount = 0;
     }
   }
 

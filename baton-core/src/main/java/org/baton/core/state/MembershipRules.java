@@ -76,6 +76,12 @@ final class MembershipRules {
     return replaceRoles(current, assignRoles(current.voters(), coordinators, demotedIds));
   }
 
+  static Membership demoteLeader(Membership current) {
+    long leaderId = current.roles().leader().id();
+    return changeRoles(
+        current, new Command.ChangeRoles(current.epoch(), leaderId, List.of(leaderId), List.of()));
+  }
+
   static Membership recover(Membership current, Command.Recover recovery) {
     Set<Long> demotedIds = listIds(current.roles().demoted());
     demotedIds.addAll(recovery.demoted());

@@ -51,8 +51,10 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.Recover recovery -> {
           membership = MembershipRules.recover(membership, recovery);
           recovered = true;
-          if (recovery.orderStalled()) {
-            editor.recordOrderStall();
+        }
+        case Command.ReportMissedDeadline miss -> {
+          if (editor.recordMissedDeadline(miss)) {
+            membership = MembershipRules.demoteLeader(membership);
           }
         }
         case Command.StartSwap start -> editor.startSwap(start.proposal());
@@ -64,10 +66,10 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     }
     if (membership.epoch() != current.getEpoch()) {
       editor.restart(ModuleKind.FAILURE_DETECTOR);
+      editor.restart(ModuleKind.TOTAL_ORDER);
     }
     if (recovered || !membership.equals(current.membership())) {
       editor.restart(ModuleKind.RELIABLE_MULTICAST);
-      editor.restart(ModuleKind.TOTAL_ORDER);
     }
     if (membership.epoch() != current.getEpoch()) {
       editor.restartTrial();

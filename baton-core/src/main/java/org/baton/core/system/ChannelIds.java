@@ -15,6 +15,8 @@ public final class ChannelIds {
   public static final int TRANSFER_CONTROL = 11;
   public static final int TRANSFER_CHUNKS = 12;
   public static final int RESTART = 13;
+  public static final int RELAY = 14;
+  public static final int ROUND_TRIP_PROBE = 15;
 
   private ChannelIds() {}
 }

@@ -13,6 +13,7 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Randomness;
+import org.baton.spi.service.WallClock;
 
 /**
  * Provides running time, alarms and randomness.
@@ -55,6 +56,7 @@ public final class ClockModule implements ProtocolModule, Clock {
     this.platform = platform;
     this.platformNanos = platform.nanoTime();
     context.provide(Clock.SERVICE, this);
+    context.provide(WallClock.SERVICE, platform::getEpochMicros);
     context.provide(Randomness.SERVICE, bound -> platform.getRandom().nextLong(bound));
   }
 

@@ -12,7 +12,6 @@ import org.baton.api.Roles;
 import org.baton.core.block.Lanes;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +36,7 @@ class ReplicaTest {
     Round laterRound = new Round(1, 1, 0, 1);
     List<VoteTally.Vote> votes = List.of(new VoteTally.Vote(1, 1));
     replica.promise(laterRound);
-    replica.propose(1, Cut.EMPTY, List.of());
+    replica.propose(RunSequence.EMPTY, List.of());
     replica.vote();
 
     replica.addVotes(ROUND, votes);
@@ -50,7 +49,7 @@ class ReplicaTest {
   @Test
   void decisionIsProgressWhenItIsHeardAndNotWhenItsSlotArrives() {
 
-    Slot slot = new Slot(ROUND, 1, ROUND, 2, 2, Cut.EMPTY, List.of());
+    Slot slot = new Slot(ROUND, 1, ROUND, 2, RunSequence.EMPTY, List.of());
     nowNanos = 100;
     replica.learnDecision(slot.getPosition());
 
@@ -63,7 +62,7 @@ class ReplicaTest {
 
   @Test
   void lateVoteDoesNotShowThatTheEarlierVotersStillRun() {
-    replica.propose(1, Cut.EMPTY, List.of());
+    replica.propose(RunSequence.EMPTY, List.of());
     replica.addVotes(ROUND, List.of(new VoteTally.Vote(1, 1)));
 
     nowNanos = SECONDS.toNanos(4);
@@ -76,7 +75,7 @@ class ReplicaTest {
   @Test
   void deferredDecisionShowsNoRunningMajority() {
     nowNanos = 900;
-    Slot slot = replica.propose(1, Cut.EMPTY, List.of());
+    Slot slot = replica.propose(RunSequence.EMPTY, List.of());
 
     replica.handleDeferredMessages(() -> replica.learnDecision(slot.getPosition()));
 

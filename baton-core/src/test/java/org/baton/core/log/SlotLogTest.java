@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 import org.junit.jupiter.api.Test;
 
@@ -87,7 +86,8 @@ class SlotLogTest {
     List<Slot> slots = new ArrayList<>();
     for (int i = 0; i < rounds.length; i++) {
       slots.add(
-          new Slot(rounds[i], i + 1, i == 0 ? BASE : rounds[i - 1], 1, 1, Cut.EMPTY, List.of()));
+          new Slot(
+              rounds[i], i + 1, i == 0 ? BASE : rounds[i - 1], 1, RunSequence.EMPTY, List.of()));
     }
     return slots;
   }

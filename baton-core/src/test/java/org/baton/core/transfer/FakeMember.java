@@ -3,6 +3,7 @@ package org.baton.core.transfer;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -99,6 +100,11 @@ final class FakeMember implements Platform {
   @Override
   public long nanoTime() {
     return network.getNanos();
+  }
+
+  @Override
+  public long getEpochMicros() {
+    return NANOSECONDS.toMicros(nanoTime());
   }
 
   @Override

@@ -4,12 +4,12 @@ import java.time.Duration;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.replacement.SwappableServices;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.GroupState;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleFactory;
-import org.baton.spi.Parameters;
 import org.baton.spi.Roster;
 import org.slf4j.Logger;
 
@@ -24,12 +24,11 @@ public final class DetachedInstance {
   public static void construct(MemberConfig config, ModuleSpec spec, ModuleFactory factory) {
     Peer founder = new Peer(1, config.name(), config.host(), config.advertisedAddress());
     Roster roster = GroupState.found(founder, config.modules()).createRoster(founder);
-    Parameters parameters = new Parameters(spec.parameters());
+
     new ServiceStack(() -> 0)
         .install(
             new ModuleIdentity(1, spec.name()),
-            context -> factory.create(context, roster, parameters));
-    parameters.requireAllRead();
+            SwappableServices.bindConstructor(factory, spec, roster)::apply);
   }
 
   /**

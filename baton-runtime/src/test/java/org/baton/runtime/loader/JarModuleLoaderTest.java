@@ -188,11 +188,11 @@ class JarModuleLoaderTest {
   void refusesAMissingOrWrongSpiVersion() throws IOException {
     assertRefused(
         editJar(validJar, files -> files.remove(JarFile.MANIFEST_NAME)),
-        "lacks the attribute 'Baton-SPI-Version: 1'");
-    byte[] manifest = createManifest("Baton-SPI-Version: 2");
+        "lacks the attribute 'Baton-SPI-Version: 2'");
+    byte[] manifest = createManifest("Baton-SPI-Version: 3");
     assertRefused(
         editJar(validJar, files -> files.put(JarFile.MANIFEST_NAME, manifest)),
-        "Baton-SPI-Version is '2'; this version of Baton supports 1");
+        "Baton-SPI-Version is '3'; this version of Baton supports 1, 2");
   }
 
   @Test

@@ -9,11 +9,11 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
-import org.baton.spi.service.TotalOrder;
 
 /**
  * A module that a group should refuse. No member knows it until a scenario ships it in a jar.
@@ -101,7 +101,7 @@ public abstract class FaultyFactory implements ModuleFactory {
     }
   }
 
-  /** Without a delegate, never proposes a slot. */
+  /** Without a delegate, never outputs a run. */
   public static final class OfTotalOrder extends FaultyFactory {
     public OfTotalOrder() {
       super(ModuleKind.TOTAL_ORDER);
@@ -109,7 +109,7 @@ public abstract class FaultyFactory implements ModuleFactory {
 
     @Override
     void provideIdleService(ModuleContext context) {
-      context.provide(TotalOrder.SERVICE, turn -> {});
+      context.provide(Agreement.SERVICE, block -> {});
     }
   }
 }

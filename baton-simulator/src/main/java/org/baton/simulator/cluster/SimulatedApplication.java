@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
@@ -29,6 +30,7 @@ public final class SimulatedApplication implements Application {
   private View view = new View(0, 0, List.of());
   private @Nullable Roles roles;
   private @Nullable Termination termination;
+  private Consumer<Message> messageObserver = _ -> {};
   private long lastIndex;
   private long messageCostNanos;
   private boolean failsSnapshots;
@@ -91,8 +93,13 @@ public final class SimulatedApplication implements Application {
     member.getProcess().getDeliveryExecutor().cancelConsumedTime();
   }
 
+  public void setMessageObserver(Consumer<Message> observer) {
+    messageObserver = observer;
+  }
+
   @Override
   public void onMessage(Message message) {
+    messageObserver.accept(message);
     lastIndex = message.index();
     cluster.getWorld().getTrace().updateHash(message.sender().id() + 31 * lastIndex);
     member.getProcess().chargeDelivery();

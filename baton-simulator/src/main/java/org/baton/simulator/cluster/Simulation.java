@@ -23,7 +23,7 @@ public final class Simulation {
   private static final List<String> REPORTED_COUNTERS =
       List.of(
           "recoveries_opened",
-          "elections_opened",
+          "ordering_deadlines_missed",
           "blocks_repaired",
           "runs_resent",
           "log_repair_requests",

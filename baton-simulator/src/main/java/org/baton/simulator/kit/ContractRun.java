@@ -38,15 +38,15 @@ final class ContractRun {
   /** The counters that stay constant in a healthy group, and what an increase means. */
   private enum Symptom {
     MODULE_FAULTS("an instance threw, flooded, hung or misused a service", ModuleKind.values()),
-    RECOVERIES_OPENED("the order stalled, and the stack forced a recovery", ModuleKind.values()),
+    RECOVERIES_OPENED("the log stalled, and the stack forced a recovery", ModuleKind.values()),
     BLOCKS_REPAIRED(
         "a block did not arrive on its route, and was pulled", ModuleKind.RELIABLE_MULTICAST),
+    ORDERING_DEADLINES_MISSED(
+        "a run was not output in time, and the leader ordered it", ModuleKind.TOTAL_ORDER),
     RUNS_RESENT(
         "a run was not ordered in time, and its sender repeated it",
         ModuleKind.RELIABLE_MULTICAST,
-        ModuleKind.TOTAL_ORDER),
-    LOG_REPAIR_REQUESTS(
-        "a slot or a decision did not arrive in time, and was pulled", ModuleKind.TOTAL_ORDER);
+        ModuleKind.TOTAL_ORDER);
 
     final String meaning;
 

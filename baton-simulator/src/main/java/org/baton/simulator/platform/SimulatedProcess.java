@@ -2,6 +2,7 @@ package org.baton.simulator.platform;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -312,6 +313,13 @@ public final class SimulatedProcess implements Platform, Network {
 
   private long drawTaskDelayNanos() {
     return random.nextLong(world.getMaxTaskDelayNanos());
+  }
+
+  /** The wall clocks of the members differ by up to 100 microseconds. */
+  @Override
+  public long getEpochMicros() {
+    return NANOSECONDS.toMicros(nanoTime() - clockOriginNanos)
+        + Math.floorMod(clockOriginNanos, 100);
   }
 
   @Override

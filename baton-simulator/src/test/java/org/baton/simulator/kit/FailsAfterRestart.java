@@ -16,7 +16,9 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Timer;
 
-/** A sequencer whose instance throws once its member has started one with another leader. */
+/**
+ * A sequencer of SPI 1 whose instance throws once its member has started one with another leader.
+ */
 final class FailsAfterRestart implements ModuleFactory {
   private final Map<Peer, Peer> latestLeadersByMember = new HashMap<>();
   private final Set<Peer> failedMembers = new HashSet<>();
@@ -29,7 +31,7 @@ final class FailsAfterRestart implements ModuleFactory {
 
     Instance(ModuleContext context, Roster roster, Parameters parameters) {
       this.roster = roster;
-      this.sequencer = FaultyModule.findBuiltIn("sequencer").create(context, roster, parameters);
+      this.sequencer = TurnPassingOrder.FACTORY.create(context, roster, parameters);
       this.timer = new Timer(context, this::checkLeader);
     }
 

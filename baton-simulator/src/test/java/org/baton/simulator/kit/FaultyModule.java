@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.simulator.platform.ModuleCatalog;
@@ -17,11 +18,13 @@ import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
+import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.Run;
+import org.baton.spi.service.RunRange;
 import org.baton.spi.service.Timer;
 
 /** Built-in modules that start to misbehave once their member has run for {@code onset_ms}. */
@@ -65,24 +68,48 @@ enum FaultyModule implements ModuleFactory {
   ORDERS_NOTHING(ModuleKind.TOTAL_ORDER, "sequencer") {
     @Override
     ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
-      return replaceCall(context, onset, "propose", _ -> List.of());
+      return replaceCall(context, onset, "onAgreed", _ -> List.of());
     }
   },
-  CUTS_NOTHING(ModuleKind.TOTAL_ORDER, "sequencer") {
+  ORDERS_NOTHING_AND_RESTARTS(ModuleKind.TOTAL_ORDER, "multi-paxos") {
+    @Override
+    ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
+      onset.setAction(context.getNotifier(Agreement.SERVICE)::onRestartRequired);
+      return replaceCall(context, onset, "onAgreed", _ -> List.of());
+    }
+  },
+  ORDERS_FORGED_BLOCKS(ModuleKind.TOTAL_ORDER, "rotating-sequencer") {
+    @Override
+    ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
+      List<RunRange> forged =
+          List.of(RunRange.ofBlock(new BlockId(roster.getSelf().id(), 1_000_000)));
+      return replaceCall(
+          context, onset, "onAgreed", call -> List.of(withArgument(call, 0, forged)));
+    }
+  },
+  DECLARES_UNBOUNDED_LATENCY(ModuleKind.TOTAL_ORDER, "timestamp-merge") {
+    @Override
+    ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
+      Agreement.Events events = context.getNotifier(Agreement.SERVICE);
+      onset.setAction(() -> events.onLatencyDeclared(Long.MAX_VALUE));
+      return context;
+    }
+  },
+  CUTS_NOTHING(ModuleKind.TOTAL_ORDER, TurnPassingOrder.NAME) {
     @Override
     ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
       return replaceCall(
           context, onset, "propose", call -> List.of(withArgument(call, 1, Cut.EMPTY)));
     }
   },
-  PROPOSES_CONFLICTING_CUTS(ModuleKind.TOTAL_ORDER, "rotating-sequencer") {
+  PROPOSES_CONFLICTING_CUTS(ModuleKind.TOTAL_ORDER, TurnPassingOrder.NAME) {
     @Override
     ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
       return replaceCall(
           context, onset, "propose", call -> List.of(call, withArgument(call, 1, Cut.EMPTY)));
     }
   },
-  CUTS_FORGED_BLOCKS(ModuleKind.TOTAL_ORDER, "multi-paxos") {
+  CUTS_FORGED_BLOCKS(ModuleKind.TOTAL_ORDER, TurnPassingOrder.NAME) {
     @Override
     ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
       Cut forged = new Cut(List.of(new BlockId(roster.getSelf().id(), 1_000_000)));
@@ -192,7 +219,8 @@ enum FaultyModule implements ModuleFactory {
   }
 
   static ModuleFactory findBuiltIn(String name) {
-    return ModuleCatalog.getBuiltInFactories().stream()
+    return Stream.concat(
+            ModuleCatalog.getBuiltInFactories().stream(), Stream.of(TurnPassingOrder.FACTORY))
         .filter(factory -> factory.describe().name().equals(name))
         .findAny()
         .orElseThrow();

@@ -95,24 +95,25 @@ final class FaultyModuleTest {
         });
   }
 
-  /** Half of the voters pause repeatedly, so every checkpoint follows a stall. */
+  /** Half of the voters pause repeatedly, so a pause overlaps every missed deadline. */
   @Test
-  void emptyCutsAreRolledBackLaterInCongestion() {
+  void emptyCutsStopNoMessageInCongestionAndAreRolledBackAfterIt() {
     assertNoPromiseBreaks(
         cluster -> {
           List<ModuleSpec> original = getModules(cluster);
           List<SimulatedMember> paused = cluster.listCoordinators().subList(1, 3);
           swapTo(cluster, FaultyModule.CUTS_NOTHING, LATE_ONSET);
           long timeoutNanos = LATE_ONSET.plusSeconds(30).toNanos();
-          while (!getModules(cluster).equals(original)
-              && cluster.getWorld().getNanos() < timeoutNanos) {
-            paused.forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(300)));
-            cluster.runFor(Duration.ofMillis(310));
+          SimulatedMember sender = Scripts.getLeader(cluster);
+          while (cluster.getWorld().getNanos() < timeoutNanos) {
+            long sequence = sender.send(new byte[8]);
+            for (int pauseIndex = 0; pauseIndex < 3; pauseIndex++) {
+              paused.forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(300)));
+              cluster.runFor(Duration.ofMillis(310));
+            }
+            assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
           }
-
-          assertThat(getModules(cluster)).isEqualTo(original);
-          assertThat(cluster.getWorld().getNanos())
-              .isGreaterThan(LATE_ONSET.plusSeconds(8).toNanos());
+          assertRolledBack(cluster, FaultyModule.CUTS_NOTHING, original);
         });
   }
 

@@ -57,7 +57,7 @@ final class ModuleVerifierTest {
     assertThat(
             findBrokenContract(
                 FaultyModule.findBuiltIn("sequencer"), Map.of("interval_us", "100000")))
-        .isIn("swap_completes", "bounded_latency", "no_log_repair_requests", "no_runs_resent");
+        .isIn("swap_completes", "bounded_latency", "no_runs_resent");
   }
 
   @Test
@@ -65,7 +65,7 @@ final class ModuleVerifierTest {
     AtomicInteger instanceCount = new AtomicInteger();
     ModuleFactory factory =
         createFactory(
-            () -> Map.of("interval_us", Integer.toString(100 + instanceCount.incrementAndGet())));
+            () -> Map.of("hold_us", Integer.toString(3000 + instanceCount.incrementAndGet())));
     assertThat(findBrokenContract(factory, Map.of())).isEqualTo("determinism");
   }
 
@@ -96,18 +96,18 @@ final class ModuleVerifierTest {
     return violations.getFirst().check();
   }
 
-  /** Returns a sequencer whose constructor gets its parameters from {@code parameterSource}. */
+  /** Returns an order module whose constructor gets its parameters from {@code parameterSource}. */
   private static ModuleFactory createFactory(Supplier<Map<String, String>> parameterSource) {
-    ModuleFactory sequencer = FaultyModule.findBuiltIn("sequencer");
+    ModuleFactory builtIn = FaultyModule.findBuiltIn("timestamp-merge");
     return new ModuleFactory() {
       @Override
       public ModuleDescription describe() {
-        return sequencer.describe();
+        return builtIn.describe();
       }
 
       @Override
       public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
-        return sequencer.create(context, roster, new Parameters(parameterSource.get()));
+        return builtIn.create(context, roster, new Parameters(parameterSource.get()));
       }
     };
   }

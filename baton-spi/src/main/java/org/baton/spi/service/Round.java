@@ -1,11 +1,11 @@
 package org.baton.spi.service;
 
 /**
- * A period of the log in which the turn passes along one chain of proposers.
+ * A period of the log in which one member proposes.
  *
  * @param epoch identifies the set of voters
- * @param term increases with each forced recovery, which thereby overrides any module's election
- * @param attempt increases with each {@link VoteLog#openRound}
+ * @param term increases with each forced recovery
+ * @param attempt always 0; modules of SPI 1 may refer to it
  * @param ownerId the member that opened the round, or 0 for the first round of an epoch
  */
 public record Round(long epoch, long term, long attempt, long ownerId)

@@ -3,11 +3,11 @@ package org.baton.spi.service;
 import org.baton.spi.Service;
 
 /**
- * Swappable: gets a sequence of slots decided, and known to every member, learners included.
+ * What an order module of SPI 1 provides. The stack runs it as an {@link Agreement}, which a new
+ * module should provide instead.
  *
- * <p>A module chooses when to propose, who proposes next, and how slots, votes and decisions
- * travel. The {@link VoteLog} enforces agreement, so a faulty module can stall the order but cannot
- * split it. If the turn is lost with its holder, the stack opens a new round.
+ * <p>The module gets a sequence of slots decided in a {@link VoteLog}: it chooses when to propose,
+ * who proposes next, and how slots, votes and decisions travel.
  */
 public interface TotalOrder {
   Service<TotalOrder, Service.None, Service.None> SERVICE =
@@ -15,8 +15,7 @@ public interface TotalOrder {
 
   /**
    * Reports that this member has the turn, and that there is something to order. The module must
-   * call {@link VoteLog#propose} soon. Any voter may get a turn, because the preceding slot may
-   * come from another instance.
+   * call {@link VoteLog#propose} soon. Any voter may get a turn.
    */
   void order(Turn turn);
 }

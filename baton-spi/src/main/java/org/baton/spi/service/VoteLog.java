@@ -6,28 +6,27 @@ import org.baton.spi.Listener;
 import org.baton.spi.Service;
 
 /**
- * The replicated log of slots, which outlives every order module.
+ * The private log of one {@link TotalOrder} instance. The stack orders blocks as these slots cut
+ * them.
  *
- * <p>A member votes for a slot, automatically, once it holds all slots up to it and their blocks. A
- * vote covers all earlier slots. A member that has collected the votes of a majority knows that the
- * slot is decided. Modules move slots, votes and decisions between members, but cannot construct
- * them. Whatever a route loses is repaired, slowly, by pull.
+ * <p>A member votes for a slot, automatically, when it receives it. A vote covers all earlier
+ * slots. A member that has collected the votes of a majority knows that the slot is decided.
  */
 public interface VoteLog {
   Service<VoteLog, Relay, Events> SERVICE = Service.of(VoteLog.class, Relay.class, Events.class);
 
   /**
    * Appends a slot with {@code cut} and the stack's pending commands, and replies to {@code
-   * listener} on this member. Does nothing if a later round or instance has taken the turn.
+   * listener} on this member.
    *
    * <p>It is a contract violation to use a turn twice, to use one that was never offered, to cut a
-   * block that this member lacks, or to pass the turn to a member that is not a voter.
+   * block that is not available, or to pass the turn to a member that is not a voter.
    */
   void propose(Turn turn, Cut cut, Peer nextProposer, Listener<Relay> listener);
 
   /**
    * Sends a slot, and this member's latest decision. Each destination replies to {@code listener}
-   * the first time that the slot is sent to it, once it has the preceding slots.
+   * the first time that the slot is sent to it.
    */
   void sendSlot(long slotIndex, List<Peer> destinations, Listener<Relay> listener);
 
@@ -38,8 +37,7 @@ public interface VoteLog {
   void sendDecision(List<Peer> destinations);
 
   /**
-   * Runs an election for this member. With the promises of a majority, the new round continues from
-   * the highest log among them, and this member gets its first turn. A lost election has no reply.
+   * Requests a new instance, whose first turn is the leader's. Only the leader's request counts.
    */
   void openRound();
 
@@ -65,7 +63,7 @@ public interface VoteLog {
     void onSlot(long slotIndex, Peer proposer, Peer source);
   }
 
-  /** The notifications. A retiring instance receives them too, until all members have switched. */
+  /** The notifications. */
   interface Events {
     /** This member voted, or received votes that were new to it. */
     default void onVotes() {}
@@ -73,7 +71,7 @@ public interface VoteLog {
     /** The decided index advanced, by a majority of votes or by another member's decision. */
     default void onDecided(long slotIndex) {}
 
-    /** A new round has started. Earlier turns and votes are void. */
+    /** Never called, because a new round gets a new instance. */
     default void onRoundOpened(Peer owner) {}
   }
 }

@@ -1,21 +1,21 @@
-package org.baton.protocols.order;
+package org.baton.core.relay;
 
 import java.util.List;
 import org.baton.api.Peer;
+import org.baton.core.log.SlotExchange;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Timer;
-import org.baton.spi.service.VoteLog;
 
 /** Sends decisions downward until they cover the last slot for which this member is responsible. */
 final class DecisionSender {
-  private final VoteLog log;
+  private final SlotExchange log;
   private final Timer timer;
   private List<Peer> destinations = List.of();
   private long coveredIndex;
   private long sentIndex;
 
   DecisionSender(ModuleContext context) {
-    this.log = context.require(VoteLog.SERVICE);
+    this.log = context.require(SlotExchange.SERVICE);
     this.timer = new Timer(context, this::sendDecision);
   }
 
@@ -33,11 +33,14 @@ final class DecisionSender {
     }
   }
 
-  /** Omits the known decisions before {@code slotIndex}, which that slot brings to every member. */
-  void skipDecisionsBefore(long slotIndex) {
-    sentIndex = Math.max(sentIndex, Math.min(log.getDecidedIndex(), slotIndex - 1));
-    timer.cancel();
-    onDecided();
+  /** Sends the pending decision, which may have ended an epoch, and forgets the covered slots. */
+  void flushAndReset() {
+    if (timer.isScheduled()) {
+      timer.cancel();
+      sendDecision();
+    }
+    coveredIndex = 0;
+    sentIndex = 0;
   }
 
   private void sendDecision() {

@@ -1,4 +1,4 @@
-package org.baton.protocols.order;
+package org.baton.core.relay;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,12 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.baton.api.Peer;
-import org.baton.protocols.Rosters;
+import org.baton.core.log.SlotExchange;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
-import org.baton.spi.service.VoteLog;
 
 /**
  * Tells a proposer which groups to bypass: those whose relay has neither voted for a slot nor
@@ -28,10 +29,10 @@ final class RelayMonitor {
 
   private record Proposal(long slotIndex, long sentNanos) {}
 
-  private final RelayGroups groups;
+  private final Supplier<RelayGroups> groups;
   private final RelayTimeout timeout;
   private final BypassHandler handler;
-  private final VoteLog log;
+  private final SlotExchange log;
   private final Clock clock;
   private final Timer timer;
   private final Deque<Proposal> uncheckedProposals = new ArrayDeque<>();
@@ -39,14 +40,21 @@ final class RelayMonitor {
   private final Map<Peer, Long> acknowledgedIndexes = new HashMap<>();
   private List<Peer> bypassedMembers = List.of();
 
-  RelayMonitor(
-      ModuleContext context, RelayGroups groups, RelayTimeout timeout, BypassHandler handler) {
+  RelayMonitor(ModuleContext context, Supplier<RelayGroups> groups, BypassHandler handler) {
     this.groups = groups;
-    this.timeout = timeout;
+
     this.handler = handler;
-    this.log = context.require(VoteLog.SERVICE);
+    this.log = context.require(SlotExchange.SERVICE);
     this.clock = context.require(Clock.SERVICE);
+    this.timeout = new RelayTimeout(clock);
     this.timer = new Timer(context, this::checkOldestProposal);
+  }
+
+  /** The groups have changed. A new relay counts as late for the slots that it was not sent. */
+  void configure(LogSettings settings, Roster roster) {
+    timeout.configure(settings, roster);
+    lateRelays.clear();
+    bypassedMembers = List.of();
   }
 
   /** Returns the members behind the relays that were late at the last check. */
@@ -55,7 +63,7 @@ final class RelayMonitor {
   }
 
   void recordProposal(long slotIndex) {
-    if (!groups.getGroups().isEmpty()) {
+    if (!groups.get().getRelays().isEmpty()) {
       timeout.recordSlot(slotIndex);
       uncheckedProposals.add(new Proposal(slotIndex, clock.getNanos()));
       timer.scheduleIfIdle(timeout.getNanos());
@@ -73,6 +81,7 @@ final class RelayMonitor {
   /** Forgets the proposals of an earlier round. */
   void reset() {
     uncheckedProposals.clear();
+    acknowledgedIndexes.clear();
     timer.cancel();
   }
 
@@ -80,13 +89,12 @@ final class RelayMonitor {
     long slotIndex = uncheckedProposals.remove().slotIndex();
     List<Peer> allMembers = new ArrayList<>();
     List<Peer> newMembers = new ArrayList<>();
-    for (RelayGroups.Group group : groups.getGroups()) {
-      Peer relay = group.getRelay(0);
+    for (Peer relay : groups.get().getRelays()) {
       if (Math.max(log.getVote(relay), acknowledgedIndexes.getOrDefault(relay, 0L)) >= slotIndex) {
         lateRelays.remove(relay);
         continue;
       }
-      List<Peer> members = Rosters.exclude(group.members(), relay.id());
+      List<Peer> members = groups.get().getChildren(relay);
       allMembers.addAll(members);
       if (lateRelays.add(relay)) {
         newMembers.addAll(members);

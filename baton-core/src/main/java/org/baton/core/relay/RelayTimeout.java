@@ -1,11 +1,8 @@
-package org.baton.protocols.order;
+package org.baton.core.relay;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.baton.spi.ModuleContext;
-import org.baton.spi.Parameters;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
@@ -23,15 +20,19 @@ final class RelayTimeout {
   private static final long INITIAL_NANOS_PER_MEMBER = MICROSECONDS.toNanos(100);
 
   private final Clock clock;
-  private final long minNanos;
+  private long minNanos;
   private long latencyNanos;
   private long sampledIndex;
   private long sampleStartNanos;
 
-  RelayTimeout(ModuleContext context, Roster roster, Parameters parameters) {
-    this.clock = context.require(Clock.SERVICE);
-    this.minNanos = MILLISECONDS.toNanos(parameters.getInt("relay_timeout_ms", 15, 1, 1000));
-    this.latencyNanos = roster.getMembers().size() * INITIAL_NANOS_PER_MEMBER;
+  RelayTimeout(Clock clock) {
+    this.clock = clock;
+  }
+
+  void configure(LogSettings settings, Roster roster) {
+    minNanos = settings.minRelayTimeoutNanos();
+    sampledIndex = 0;
+    latencyNanos = roster.getMembers().size() * INITIAL_NANOS_PER_MEMBER;
   }
 
   long getNanos() {

@@ -1,56 +1,53 @@
-package org.baton.protocols.order;
+package org.baton.core.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Arrays;
 import java.util.List;
 import org.baton.api.Peer;
+import org.baton.core.log.SlotExchange;
 import org.baton.spi.ModuleContext;
-import org.baton.spi.Roster;
 import org.baton.spi.service.Timer;
-import org.baton.spi.service.VoteLog;
 
 /**
  * Sends the votes of some voters upward: those of a relay's group, or a member's own.
  *
  * <p>It reports once three quarters have voted, because a majority does not need the slowest. Other
- * votes follow on a timer that doubles with each report, so a slot causes only a few messages. It
- * stays silent about slots that it was not told to expect, which belong to another instance.
+ * votes follow on a timer that doubles with each report, so a slot causes only a few messages.
  */
 final class VoteReporter {
   private static final long INITIAL_DELAY_NANOS = MILLISECONDS.toNanos(3);
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(48);
 
   private final Peer self;
-  private final List<Peer> voters;
-  private final long[] votes;
-  private final VoteLog log;
+
+  private final SlotExchange log;
   private final Timer timer;
+  private List<Peer> voters;
   private List<Peer> collector = List.of();
   private long expectedIndex;
   private long reportedQuorumIndex;
   private long reportedOwnIndex;
   private long delayNanos = INITIAL_DELAY_NANOS;
 
-  /** Demoted {@code members} are not awaited, but their votes are reported with the others. */
-  VoteReporter(ModuleContext context, Roster roster, List<Peer> members) {
-    this.self = roster.getSelf();
-    this.voters =
-        members.stream()
-            .filter(member -> member.equals(self) || roster.isEligible(member))
-            .toList();
-    this.votes = new long[voters.size()];
-    this.log = context.require(VoteLog.SERVICE);
+  VoteReporter(ModuleContext context, Peer self) {
+    this.self = self;
+    this.voters = List.of(self);
+    this.log = context.require(SlotExchange.SERVICE);
     this.timer = new Timer(context, this::reportRemainingVotes);
   }
 
-  /** Reports the votes up to {@code slotIndex} to {@code destination}, now or as they arrive. */
-  void expectVotes(long slotIndex, Peer destination) {
+  /**
+   * Reports the votes of {@code newVoters} up to {@code slotIndex} to {@code destination}, now or
+   * as they arrive.
+   */
+  void expectVotes(long slotIndex, List<Peer> newVoters, Peer destination) {
     if (slotIndex < expectedIndex) {
       return;
     }
     expectedIndex = slotIndex;
-    collector = destination.equals(self) ? List.of() : List.of(destination);
+    voters = newVoters;
+    collector = List.of(destination);
     reportedQuorumIndex = Math.min(reportedQuorumIndex, slotIndex - 1);
     delayNanos = INITIAL_DELAY_NANOS;
     if (isQuorumUnreported()) {
@@ -87,6 +84,7 @@ final class VoteReporter {
   }
 
   private long getQuorumIndex() {
+    long[] votes = new long[voters.size()];
     Arrays.setAll(votes, index -> log.getVote(voters.get(index)));
     Arrays.sort(votes);
     return votes[votes.length / 4];

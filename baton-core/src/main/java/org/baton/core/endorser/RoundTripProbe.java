@@ -1,0 +1,66 @@
+package org.baton.core.endorser;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.core.order.OrderingTimeout;
+import org.baton.core.system.ChannelIds;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+
+/**
+ * Measures, while a run is late, whether the order module could have ordered it: whether every
+ * eligible voter answers promptly. A module may depend on any of them, and the failure detector is
+ * swappable too, so its silence is no evidence.
+ */
+final class RoundTripProbe {
+  /** With round trips below this, the ordering timeout allows an algorithm eight message delays. */
+  static final long MAX_ROUND_TRIP_NANOS = OrderingTimeout.BASE_NANOS / 4;
+
+  sealed interface Message {}
+
+  record Request(long startNanos) implements Message {}
+
+  record Reply(long startNanos) implements Message {}
+
+  private final Clock clock;
+  private final Channel<Message> channel;
+  private final Set<Peer> awaitedVoters = new HashSet<>();
+  private long startNanos = Long.MIN_VALUE / 2;
+
+  RoundTripProbe(ModuleContext context) {
+    this.clock = context.require(Clock.SERVICE);
+    this.channel =
+        new Channel<>(context, ChannelIds.ROUND_TRIP_PROBE, Message.class, this::onMessage);
+  }
+
+  /** Starts a probe, unless one has started since {@code sinceNanos}. */
+  void startUnlessStartedSince(long sinceNanos, Roster roster) {
+    if (startNanos < sinceNanos) {
+      startNanos = clock.getNanos();
+      List<Peer> voters = roster.getVoters().stream().filter(roster::isEligible).toList();
+      awaitedVoters.clear();
+      awaitedVoters.addAll(voters);
+      channel.send(voters, new Request(startNanos));
+    }
+  }
+
+  boolean hasSucceededSince(long sinceNanos) {
+    return startNanos >= sinceNanos && awaitedVoters.isEmpty();
+  }
+
+  private void onMessage(Peer source, Message message) {
+    switch (message) {
+      case Request request -> channel.send(source, new Reply(request.startNanos()));
+      case Reply reply -> {
+        if (reply.startNanos() == startNanos
+            && clock.getNanos() - startNanos <= MAX_ROUND_TRIP_NANOS) {
+          awaitedVoters.remove(source);
+        }
+      }
+    }
+  }
+}
