@@ -63,18 +63,20 @@ class ReleaseDataDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "killed, a b c, 1",
-    "active-jar, a b c, 1",
-    "shut-down, a, 19",
-    "pending-swap, a b c, 1"
+    "killed, a b c, 1, 138",
+    "active-jar, a b c, 1, 90",
+    "shut-down, a, 19, 36",
+    "shut-down, b, 19, 33",
+    "shut-down, c, 19, 27",
+    "pending-swap, a b c, 1, 33"
   })
-  void archiveReadPrintsEveryMessage(String name, String members, int firstIndex)
+  void archiveReadPrintsEveryMessage(String name, String members, int firstIndex, int lastIndex)
       throws IOException {
     fixture = copyFixture(name, directory);
     List<String> messages = selectMessages(readExpected("transcript.txt"));
 
     for (String member : members.split(" ", -1)) {
-      assertThat(readArchive(member)).isEqualTo(messages.subList(firstIndex - 1, messages.size()));
+      assertThat(readArchive(member)).isEqualTo(messages.subList(firstIndex - 1, lastIndex));
     }
   }
 
