@@ -14,6 +14,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No member of {{ $labels.group }} has a majority, so every send is refused."
+      - alert: BatonGroupStalled
+        expr: min by (group) (baton_stalled and baton_has_majority == 1) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.group }} accepts no messages. 'baton status' has the cause."
       - alert: BatonModuleRolledBack
         expr: max by (group) (increase(baton_swaps_rolled_back_total[15m])) > 0
         labels: { severity: critical }

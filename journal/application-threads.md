@@ -48,6 +48,14 @@ takes over once the result thread has waited, without a timeout, for 1 to 2 s.
 A `ForkJoinPool` would do that by itself, because `join` uses `managedBlock`. We rejected it on paper: it starts
 a thread for every wait, however short, so actions would routinely overlap.
 
+The new thread must find the rest of a blocked batch. One task for each future was the simplest way, but the protocol thread
+then contended with the result thread. CPU time of the protocol thread per `multicast`, for one member, in three alternating runs on a shared machine:
+
+| Design | ns | Without a takeover, ns |
+| --- | --- | --- |
+| One task for each future | 323, 404, 417 | 340, 300, 317 |
+| **A shared queue, and one spare task for each batch** | 332, 205, 269 | 298, 256, 263 |
+
 ## Slow actions
 
 Acceptance freed a message's bytes, while its future still waited in the result thread's unbounded queue. Such a

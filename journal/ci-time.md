@@ -39,3 +39,10 @@ With all of this, the larger suite takes 12 min 10 s on the same two cores.
 Not done: running the tests on real time in parallel with each other. They check time bounds, and two
 cores cannot carry two groups. The tests of the core, the transport and the runtime keep C2, because its
 reorderings can expose data races.
+
+## Setup
+
+Installing the check tools needed root, and Debian's `prometheus` starts a server. `bin/verify` now extracts them, with
+their missing dependencies, to the user's cache directory, on one code path for every user. Chromium and promtool took 10 s as `nobody`.
+A minimal Debian 12 took 85 s as root, with the installation of Maven, npm, GCC and Python, which depend on absolute paths.
+Debian 12 has neither JDK 25 nor Node.js 20, so those two remain prerequisites.

@@ -15,6 +15,10 @@ tests:
         values: 1+0x40
       - series: baton_ready{group="faulty", instance="faulty"}
         values: 0+0x40
+      - series: baton_stalled{group="healthy", instance="healthy"}
+        values: 0+0x40
+      - series: baton_stalled{group="faulty", instance="faulty"}
+        values: 1+0x40
       - series: baton_throttling{group="healthy", instance="healthy"}
         values: 0+0x40
       - series: baton_throttling{group="faulty", instance="faulty"}
@@ -56,6 +60,7 @@ tests:
         eval_time: 9m
         exp_samples:
           - { labels: '{alertname="BatonNoMajority", group="stopped"}', value: 1 }
+          - { labels: '{alertname="BatonGroupStalled", group="faulty"}', value: 1 }
           - { labels: '{alertname="BatonMemberDown"}', value: 1 }
           - { labels: '{alertname="BatonModuleRolledBack", group="faulty"}', value: 1 }
           - { labels: '{alertname="BatonArchiveFailed", group="faulty"}', value: 1 }

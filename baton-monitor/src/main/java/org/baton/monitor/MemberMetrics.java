@@ -61,10 +61,11 @@ final class MemberMetrics {
   private void addHealth(MemberReport report) {
     addFlag(
         "ready",
-        "the member is in a majority and caught up",
+        "the member is caught up, in a majority that accepts messages",
         Readiness.findUnreadyCause(report).isEmpty());
     addFlag(
         "has_majority", "the member reaches a majority of its view", report.status().hasMajority());
+    addFlag("stalled", "the group accepts no messages", report.diagnostics().stall().isPresent());
     MemberHealth health = report.diagnostics().findHealth(report.member()).orElse(null);
     if (health != null) {
       addGauge(

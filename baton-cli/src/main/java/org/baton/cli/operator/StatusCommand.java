@@ -11,6 +11,7 @@ import org.baton.api.MemberStatus;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.diagnostics.Stall;
 import org.baton.core.membership.MemberHealth;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;
@@ -26,8 +27,8 @@ import picocli.CommandLine.Option;
     description =
         "Show the view, the modules, each member's role and lag, suspicions and departures.",
     exitCodeList = {
-      "0:The member has a majority.",
-      "1:The member has no majority.",
+      "0:The member has a majority, and the group accepts messages.",
+      "1:The member has no majority, or the group has accepted nothing for 5 s.",
       AdminCommand.EXIT_BAD_INPUT_HELP,
       AdminCommand.EXIT_UNREACHABLE_HELP
     })
@@ -48,7 +49,12 @@ public final class StatusCommand extends AdminCommand {
     console.printResult(report, lines);
     Optional.ofNullable(report.status().counters().get(TcpNetwork.CERTIFICATE_EXPIRY_GAUGE))
         .ifPresent(seconds -> CertificateExpiry.warnIfDue(console, Instant.ofEpochSecond(seconds)));
-    return checkMajority(report, "its status may be out of date") ? ExitCode.OK : EXIT_FAILED;
+    if (!checkMajority(report, "its status may be out of date")) {
+      return EXIT_FAILED;
+    }
+    Optional<Stall> stall = report.diagnostics().stall();
+    stall.map(Stall::formatDescription).ifPresent(console::printError);
+    return stall.isEmpty() ? ExitCode.OK : EXIT_FAILED;
   }
 
   private static List<String> formatSummary(MemberReport report) {

@@ -1,0 +1,67 @@
+package org.baton.simulator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.baton.core.diagnostics.Stall;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.platform.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
+
+class StallReportTest {
+  @Test
+  void everyMemberReportsHungArchivesButNotAnIdleGroup() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(3, 1 << 20)),
+        cluster -> {
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(10));
+          assertThat(listStallCauses(cluster)).isEmpty();
+
+          cluster
+              .listActive()
+              .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofSeconds(8)));
+          cluster.listActive().getLast().send(new byte[8]);
+          cluster.runFor(Duration.ofSeconds(4));
+          assertThat(listStallCauses(cluster)).isEmpty();
+          cluster.runFor(Duration.ofSeconds(2));
+          assertThat(listStallCauses(cluster)).hasSize(5).containsOnly(Stall.Cause.DURABILITY);
+
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(listStallCauses(cluster)).isEmpty();
+        });
+  }
+
+  @Test
+  void everyMemberReportsThatOneMembersSendIsNotOrdered() {
+    Scripts.assertPasses(
+        5,
+        cluster -> {
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+
+          cluster
+              .listActive()
+              .forEach(it -> network.setBulkDelay(it.getIndex(), SECONDS.toNanos(8)));
+          cluster.listActive().getLast().send(new byte[8]);
+          cluster.runFor(Duration.ofSeconds(6));
+          assertThat(listStallCauses(cluster)).hasSize(5).containsOnly(Stall.Cause.ORDER);
+
+          cluster.listActive().forEach(it -> network.setBulkDelay(it.getIndex(), 0));
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(listStallCauses(cluster)).isEmpty();
+        });
+  }
+
+  private static List<Stall.Cause> listStallCauses(Cluster cluster) {
+    return cluster.listActive().stream()
+        .flatMap(member -> cluster.await(member.collectDiagnostics()).stall().stream())
+        .map(Stall::cause)
+        .toList();
+  }
+}
