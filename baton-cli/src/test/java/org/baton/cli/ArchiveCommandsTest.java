@@ -61,6 +61,16 @@ class ArchiveCommandsTest {
   }
 
   @Test
+  void statusShowsWhichArchiveMembersAreSafeToStop() {
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(runAdmin("status").assertExitCode(0).output().lines())
+                    .filteredOn(line -> line.matches("[abc]#\\w+ +synced +3 +yes"))
+                    .hasSize(3));
+  }
+
+  @Test
   void readsARangeBesideARunningMember() {
     Peer sender = members.get("a").getSelf();
     assertThat(readArchive("--from=2").assertExitCode(0).output().lines())

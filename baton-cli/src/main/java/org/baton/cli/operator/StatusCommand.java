@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
         "Show the view, the modules, each member's role and lag, suspicions and departures.",
     exitCodeList = {
       "0:The member has a majority, and the group accepts messages.",
-      "1:The member has no majority, or the group has accepted nothing for 5 s.",
+      "1:The member has no majority, the group has accepted nothing for 5 s, or an archive does not sync.",
       AdminCommand.EXIT_BAD_INPUT_HELP,
       AdminCommand.EXIT_UNREACHABLE_HELP
     })
@@ -44,6 +44,7 @@ public final class StatusCommand extends AdminCommand {
   @Override
   int run(AdminClient client, MemberReport report) {
     List<String> lines = new ArrayList<>(formatSummary(report));
+    lines.addAll(ArchiveTable.formatTable(report.status().archive()));
     lines.addAll(
         new StatusTables(showsAllRows ? Integer.MAX_VALUE : MAX_ROW_COUNT).formatTables(report));
     console.printResult(report, lines);
@@ -52,9 +53,14 @@ public final class StatusCommand extends AdminCommand {
     if (!checkMajority(report, "its status may be out of date")) {
       return EXIT_FAILED;
     }
-    Optional<Stall> stall = report.diagnostics().stall();
-    stall.map(Stall::formatDescription).ifPresent(console::printError);
-    return stall.isEmpty() ? ExitCode.OK : EXIT_FAILED;
+    Optional<String> failure =
+        report
+            .diagnostics()
+            .stall()
+            .map(Stall::formatDescription)
+            .or(() -> ArchiveTable.findFailure(report.status().archive()));
+    failure.ifPresent(console::printError);
+    return failure.isEmpty() ? ExitCode.OK : EXIT_FAILED;
   }
 
   private static List<String> formatSummary(MemberReport report) {
