@@ -122,6 +122,9 @@ The replacement opens first, and the old connection is closed only then. A long 
 limit uses the same path: it used to close first, which with an expired certificate ended a working link. A silent
 handshake gets one competitor instead of a shorter timeout, because a busy peer would otherwise never finish one.
 
+Five real members with TLS and archives, at 2,500 messages/s behind a proxy: one stall of all open connections used to cost every
+member its majority. Now four stalls in a row cost no majority and no eviction (one run each).
+
 We did not expect the partition test to fail. It blocked one port only. The receiver now noticed that its acknowledgement was
 lost, and connected in the other direction. The test now blocks both ports.
 

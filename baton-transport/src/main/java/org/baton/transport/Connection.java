@@ -143,8 +143,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       idleSinceNanos = nowNanos;
       if (closing) {
         channel.close();
-      } else if (Instant.now().isBefore(ownCertificateExpiry)
-          && Instant.now().isBefore(peerCertificateExpiry)) {
+      } else if (!LoadedCredentials.hasExpired(ownCertificateExpiry)
+          && !LoadedCredentials.hasExpired(peerCertificateExpiry)) {
         counters.add(Counter.IDLE_TIMEOUTS, 1);
         sendCloseNotice();
       }

@@ -110,9 +110,7 @@ final class TlsContexts {
     }
     try {
       // A resumed session skips the trust manager.
-      for (X509Certificate certificate : chain) {
-        LoadedCredentials.checkValidityPeriod(certificate, Instant.now());
-      }
+      LoadedCredentials.checkValidNow(chain);
       role.checkGranted(chain.getFirst(), group);
     } catch (CertificateException e) {
       throw new RefusedException(String.valueOf(e.getMessage()));

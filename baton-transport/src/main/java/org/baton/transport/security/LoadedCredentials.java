@@ -146,7 +146,18 @@ public record LoadedCredentials(
     CertPathBuilder.getInstance("PKIX").build(parameters);
   }
 
-  public static void checkValidityPeriod(X509Certificate certificate, Instant time)
+  /** Checks only the validity periods of {@code chain}. */
+  public static void checkValidNow(List<X509Certificate> chain) throws CertificateException {
+    for (X509Certificate certificate : chain) {
+      checkValidityPeriod(certificate, Instant.now());
+    }
+  }
+
+  public static boolean hasExpired(Instant expiry) {
+    return Instant.now().isAfter(expiry);
+  }
+
+  private static void checkValidityPeriod(X509Certificate certificate, Instant time)
       throws CertificateException {
     Instant start = certificate.getNotBefore().toInstant();
     Instant end = certificate.getNotAfter().toInstant();
