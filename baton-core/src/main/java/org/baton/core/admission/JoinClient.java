@@ -103,6 +103,7 @@ public final class JoinClient {
    */
   public void joinFromUsedDirectory(OptionalLong directoryGroupId) {
     hasUsedDirectory = true;
+    founder = null;
     groupId = directoryGroupId.stream().boxed().findFirst();
     startApplying();
   }
