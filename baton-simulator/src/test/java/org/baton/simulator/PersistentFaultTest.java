@@ -11,6 +11,8 @@ import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PersistentFaultTest {
   private static final Duration BRIEF = Duration.ofMillis(1);
@@ -25,6 +27,26 @@ final class PersistentFaultTest {
               cluster.getFaults().pause(leader, BRIEF);
               PersistentFaultCheck.demandProgress(cluster);
               assertThat(leader.getProcess().isPaused()).isTrue();
+            });
+    assertThat(outcome.totals().get("checks", "progress_during_faults")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void majorityProgressesWhileAThirdOfTheMembersConsumeNothing(boolean cannotReceive) {
+    Outcome outcome =
+        Scripts.assertPasses(
+            9,
+            cluster -> {
+              var faulty = Scripts.listOrdinary(cluster).subList(0, 3);
+              Duration duration = Duration.ofSeconds(4);
+              if (cannotReceive) {
+                cluster.getFaults().partition(faulty, true, duration);
+              } else {
+                faulty.forEach(member -> cluster.getFaults().blockConsumer(member, duration));
+              }
+              cluster.runFor(Duration.ofSeconds(3));
+              PersistentFaultCheck.demandProgress(cluster);
             });
     assertThat(outcome.totals().get("checks", "progress_during_faults")).isEqualTo(1);
   }

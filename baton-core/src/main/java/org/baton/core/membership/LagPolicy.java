@@ -129,18 +129,26 @@ final class LagPolicy {
     updateOverload(overloaded, throttled, majorityKeepsUp, nowNanos);
 
     if (!majorityKeepsUp || (nowNanos < overloadEndNanos && !isBlockedByMinority(nowNanos))) {
-      laggards.removeIf(entry -> entry.statusNanos - entry.consumedNanos < EVICTION_LAG_NANOS);
+      laggards.removeIf(entry -> !hasStoppedConsuming(entry));
     }
     if (voterCount > 1 && 2 * (reportingCount - laggards.size()) >= voterCount) {
       // The retention limit applies whatever has caused the lag.
       laggards.addAll(delayedBySnapshots);
       for (HealthTable.Entry entry : laggards) {
         findLagRemoval(entry, requireNonNull(entry.status).consumedSlot(), own)
-            .filter(removal -> spendBudget(removal, toleratedCount, nowNanos))
+            .filter(
+                removal ->
+                    hasStoppedConsuming(entry) || spendBudget(removal, toleratedCount, nowNanos))
             .ifPresent(removals::add);
       }
     }
     return new Assessment(stableSlot, throttled, removals);
+  }
+
+  /** No throttle lets such a member catch up, so keeping it would only stop the senders. */
+  private static boolean hasStoppedConsuming(HealthTable.Entry entry) {
+    long receivingNanos = Math.max(entry.receivingNanos, entry.observedSinceNanos);
+    return entry.statusNanos - Math.min(entry.consumedNanos, receivingNanos) >= EVICTION_LAG_NANOS;
   }
 
   private void updateOverload(

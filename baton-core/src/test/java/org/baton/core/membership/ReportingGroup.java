@@ -43,6 +43,7 @@ final class ReportingGroup {
       long nowNanos) {
     entry.statusNanos = nowNanos;
     entry.consumedNanos = nowNanos;
+    entry.receivingNanos = nowNanos;
     entry.status =
         new Status(
             1,
