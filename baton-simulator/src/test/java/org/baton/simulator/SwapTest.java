@@ -21,20 +21,20 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class SwapTest {
   static Stream<Arguments> listPairs() {
     return Stream.of(ModuleKind.values())
-        .map(kind -> ModuleCatalog.listBuiltIn(kind, 20))
+        .map(kind -> ModuleCatalog.listBuiltIn(kind, 42))
         .flatMap(
             modules ->
                 modules.stream()
                     .flatMap(from -> modules.stream().map(to -> Arguments.of(from, to))));
   }
 
-  /** 20 members give the order modules two relay groups, and the trees two levels. */
+  /** 42 members give the log three relay groups, and the trees two levels. */
   @ParameterizedTest
   @MethodSource("listPairs")
   void swapsBetweenEveryPairWithoutRecoveryOrResend(ModuleSpec from, ModuleSpec to) {
     Scripts.assertPasses(
         1,
-        ClusterSettings.of(20).withModules(List.of(from)),
+        ClusterSettings.of(42).withModules(List.of(from)),
         cluster -> {
           assertThat(Scripts.swap(cluster, to).state()).isEqualTo(SwapRecord.State.COMPLETED);
           cluster.runFor(Duration.ofMillis(700));
@@ -42,6 +42,7 @@ final class SwapTest {
               .allSatisfy(member -> assertThat(member.getStatus().modules()).contains(to));
           assertThat(cluster.sumCounter("recoveries_opened")).isZero();
           assertThat(cluster.sumCounter("runs_resent")).isZero();
+          assertThat(cluster.sumCounter("slots_relayed")).isPositive();
         });
   }
 

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The application of a simulated member. It keeps what its callbacks have told it. */
 public final class SimulatedApplication implements Application {
+  private static final String SNAPSHOT_FAILURE = "injected failure of takeSnapshot";
+
   private final Cluster cluster;
   private final SimulatedMember member;
   private final List<SwapRecord> swaps = new ArrayList<>();
@@ -82,6 +84,13 @@ public final class SimulatedApplication implements Application {
     long latencyNanos = maxLatencyNanos;
     maxLatencyNanos = 0;
     return latencyNanos;
+  }
+
+  /** A joiner must fail if its donors keep failing to take a snapshot. */
+  public static boolean isUnexpectedFailure(@Nullable Termination termination) {
+    return termination != null
+        && termination.cause() == Termination.Cause.FAILED
+        && !termination.detail().matches("\\d+ snapshot requests failed.*" + SNAPSHOT_FAILURE);
   }
 
   void setFailsSnapshots(boolean value) {
@@ -153,7 +162,7 @@ public final class SimulatedApplication implements Application {
   @Override
   public Snapshot takeSnapshot() {
     if (failsSnapshots) {
-      throw new IllegalStateException("injected failure of takeSnapshot");
+      throw new IllegalStateException(SNAPSHOT_FAILURE);
     }
     long index = lastIndex;
     cluster.print(member, "takes a snapshot at index " + index);

@@ -278,7 +278,7 @@ public final class SimulatedMember {
 
     @Override
     public void onTerminated(Termination termination) {
-      if (termination.cause() == Termination.Cause.FAILED) {
+      if (SimulatedApplication.isUnexpectedFailure(termination)) {
         cluster.reportViolation(
             "member_failed", SimulatedMember.this + ": " + termination.detail());
       }

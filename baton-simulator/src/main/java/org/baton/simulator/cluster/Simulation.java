@@ -24,6 +24,7 @@ public final class Simulation {
       List.of(
           "recoveries_opened",
           "ordering_deadlines_missed",
+          "slots_relayed",
           "blocks_repaired",
           "runs_resent",
           "log_repair_requests",

@@ -98,7 +98,7 @@ public record RunSettings(
     return withCluster(
         cluster.withArchive(
             new ClusterSettings.Archive(
-                random.choose(List.of(1, 2, 3, 3, 3, 3, 5)),
+                random.choose(List.of(1, 2, 3, 3, 3, 4, 5, 7, 7)),
                 (long) random.nextLogUniform(1 << 10, 1 << 20))));
   }
 

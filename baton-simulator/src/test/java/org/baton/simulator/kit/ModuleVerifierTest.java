@@ -38,6 +38,14 @@ final class ModuleVerifierTest {
     assertThat(outcome.totals().get("checks", "healthy_periods")).isPositive();
   }
 
+  @Test
+  void lastDefaultSeedReachesTheRelays() {
+    Outcome outcome =
+        new ModuleVerifier(FaultyModule.findBuiltIn("sequencer"), Map.of()).verify(20, null);
+    assertThat(outcome.violations()).isEmpty();
+    assertThat(outcome.totals().get("protocol", "slots_relayed")).isPositive();
+  }
+
   @ParameterizedTest
   @EnumSource
   void failsAModuleThatMisbehavesAtOnce(FaultyModule faulty) {
