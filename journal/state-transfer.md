@@ -57,6 +57,11 @@ In the simulator, with applications that are half busy and callbacks of 5 to 25 
 of 100 ms. Both additions are needed. Without the credit, an overloaded group of 1,000 messages/s delivered 350 in the 2 s after the
 donor resumed. Without a check of retained bytes, an excused donor stayed past the retention limit.
 
+An overloaded group has no spare capacity, so it slows by a quarter while the donor catches up. That exposed an overshoot: a
+sender with any credit sent a full run. Runs now end at the credit. Over 12 seeds without a slow snapshot, throttled checkpoints
+fell from 13 to 20 of 20 to 0 to 11. With one, the group is still uneven: the worst 2 s delivered 233 messages instead of 0, and 7 seeds
+still have 2 s below half the rate. The cause of that remainder is open.
+
 ## Measurements
 
 Donor and joiner in one JVM with a 96 MiB heap, loopback without TLS, on a 32-core machine with a

@@ -107,6 +107,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     int memberCount = newRoster.getMembers().size();
 
     window.setMemberCount(memberCount);
+    credit.setMemberCount(memberCount);
     timeout.setMemberCount(memberCount);
     if (previous != null
         && !unacceptedRuns.isEmpty()
@@ -219,7 +220,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
     long nowNanos = clock.getNanos();
     while (window.getAvailableBytes(nowNanos) > 0 && (credit.allowsRun() || hasAwaitedSends())) {
-      int maxRunBytes = window.getMaxRunBytes(nowNanos);
+      int maxRunBytes = Math.min(window.getMaxRunBytes(nowNanos), credit.getMaxRunBytes());
       SealedRun run = application.pollRun(maxRunBytes);
       if (run == null) {
         queuedSinceNanos = Long.MAX_VALUE;
@@ -228,7 +229,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       run.setTimestampMicros(wallClock.getEpochMicros());
       unacceptedRuns.add(new SentRun(run, nowNanos));
       window.recordSent(run.getByteCount());
-      credit.recordSent(run.getMessageCount());
+      credit.recordSent(run);
       timeout.recordSent(run.getLastSequence());
       pacer.recordBatch(nowNanos);
       multicast.multicast(run);

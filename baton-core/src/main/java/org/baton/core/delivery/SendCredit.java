@@ -1,5 +1,6 @@
 package org.baton.core.delivery;
 
+import org.baton.core.block.SealedRun;
 import org.baton.core.state.Command;
 
 /** Applies the leader's limits to one sender, which gets its recent share of what they allow. */
@@ -9,9 +10,15 @@ final class SendCredit {
   private boolean throttled;
   private long maxIndex = Long.MAX_VALUE;
   private long orderedIndex;
+  private int memberCount = 1;
   private long inFlightCount;
+  private double meanMessageBytes = 1;
   private double recentOwnCount;
   private double recentGroupCount;
+
+  void setMemberCount(int newMemberCount) {
+    memberCount = newMemberCount;
+  }
 
   void recordCheckpoint(Command.Checkpoint checkpoint) {
     throttled = checkpoint.throttled();
@@ -25,8 +32,9 @@ final class SendCredit {
     orderedIndex = slot.getLastIndex();
   }
 
-  void recordSent(int messageCount) {
-    inFlightCount += messageCount;
+  void recordSent(SealedRun run) {
+    inFlightCount += run.getMessageCount();
+    meanMessageBytes = (double) run.getByteCount() / run.getMessageCount();
   }
 
   void recordOrdered(int messageCount) {
@@ -39,9 +47,20 @@ final class SendCredit {
     return throttled || orderedIndex > maxIndex;
   }
 
-  /** Even a sender without a share may have one run in flight. */
   boolean allowsRun() {
-    double share = (recentOwnCount + 1) / (recentGroupCount + 1);
-    return !isBlocked() && inFlightCount <= share * (double) (maxIndex - orderedIndex);
+    return !isBlocked() && getRemainingCount() >= 0;
+  }
+
+  /**
+   * Returns the size of a run that uses up the credit. Full runs could exceed it many times over.
+   */
+  int getMaxRunBytes() {
+    return (int) ((getRemainingCount() + 1) * meanMessageBytes);
+  }
+
+  /** A sender that has been quiet gets an equal share. */
+  private double getRemainingCount() {
+    double share = Math.max((recentOwnCount + 1) / (recentGroupCount + 1), 1.0 / memberCount);
+    return share * (double) (maxIndex - orderedIndex) - (double) inFlightCount;
   }
 }
