@@ -35,6 +35,12 @@ final class SeedOptions {
     seeds = defaultSeeds;
   }
 
+  /** Runs no more seeds in parallel than the heap holds. */
+  void limitThreadsToHeap(long bytesPerSeed) {
+    threadCount =
+        (int) Math.min(threadCount, Math.max(1, Runtime.getRuntime().maxMemory() / bytesPerSeed));
+  }
+
   /** Returns the receiver of trace lines, or null without {@code --trace}. */
   @Nullable Consumer<String> getTraceOutput(PrintWriter output) {
     return trace ? output::println : null;

@@ -3,11 +3,16 @@ package org.baton.cli;
 import java.io.PrintWriter;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.baton.simulator.CountRange;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.overload.OverloadRun;
+import org.baton.simulator.overload.OverloadSettings;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.TraceLoggerProvider;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -46,23 +51,34 @@ final class SimulateCommand implements Callable<Integer> {
           "Give the members disks, and add disk faults, power loss and restarts from disk.")
   private boolean archive;
 
+  @Option(
+      names = "--overload",
+      description =
+          "Give work a cost, draw bursts and slow hosts, and check goodput and delivery gaps during them. The defaults become 6..60 members, 1 to 10 per host.")
+  private boolean overload;
+
   @Override
   public Integer call() {
     Optional<CountRange> memberCounts =
         members.map(text -> MEMBER_COUNTS.parseSubrange("--members", text));
     Optional<CountRange> hostSizes =
         membersPerHost.map(text -> HOST_SIZES.parseSubrange("--members-per-host", text));
+    if (overload && archive) {
+      throw new IllegalArgumentException(
+          "--overload and --archive exclude each other; most overload seeds have an archive");
+    }
+    if (overload) {
+      seeds.limitThreadsToHeap(
+          OverloadSettings.estimateHeapBytes(memberCounts.map(CountRange::max).orElse(0)));
+    }
     TraceLoggerProvider.install();
     PrintWriter output = command.commandLine().getOut();
     boolean passed =
         seeds.runSeeds(
-            seed ->
-                RandomRun.run(
-                    seed,
-                    drawSettings(seed, memberCounts, hostSizes),
-                    seeds.getTraceOutput(output)),
+            seed -> runSeed(seed, memberCounts, hostSizes, seeds.getTraceOutput(output)),
             "bin/baton simulate"
                 + (archive ? " --archive" : "")
+                + (overload ? " --overload" : "")
                 + members.map(text -> " --members " + text).orElse("")
                 + membersPerHost.map(text -> " --members-per-host " + text).orElse(""),
             /* stopsAtFailure= */ false,
@@ -70,14 +86,22 @@ final class SimulateCommand implements Callable<Integer> {
     return passed ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private RunSettings drawSettings(
-      long seed, Optional<CountRange> memberCounts, Optional<CountRange> hostSizes) {
+  private Outcome runSeed(
+      long seed,
+      Optional<CountRange> memberCounts,
+      Optional<CountRange> hostSizes,
+      @Nullable Consumer<String> traceOutput) {
     SeededRandom random = new SeededRandom(Long.reverse(seed));
-    RunSettings settings =
-        RunSettings.draw(seed, memberCounts.map(it -> it.drawCount(random)).orElse(0));
-    if (hostSizes.isPresent()) {
-      settings = settings.withMembersPerHost(hostSizes.get().drawCount(random));
+    int memberCount = memberCounts.map(it -> it.drawCount(random)).orElse(0);
+    int hostSize = hostSizes.map(it -> it.drawCount(random)).orElse(0);
+    if (overload) {
+      return OverloadRun.runSeed(
+          seed, OverloadSettings.draw(seed, memberCount, hostSize), traceOutput);
     }
-    return archive ? settings.withArchive(seed) : settings;
+    RunSettings settings = RunSettings.draw(seed, memberCount);
+    if (hostSize > 0) {
+      settings = settings.withMembersPerHost(hostSize);
+    }
+    return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);
   }
 }

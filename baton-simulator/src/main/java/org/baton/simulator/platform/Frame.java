@@ -10,7 +10,7 @@ public record Frame(
     Network.Priority priority,
     byte[] header,
     byte[] body) {
-  int getByteCount() {
+  public int getByteCount() {
     return header.length + body.length;
   }
 }

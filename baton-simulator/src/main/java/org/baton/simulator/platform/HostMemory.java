@@ -1,7 +1,6 @@
 package org.baton.simulator.platform;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.security.Key;
 import java.util.HashMap;
@@ -23,15 +22,17 @@ final class HostMemory {
   private final SeededRandom random;
   private final DoubleSupplier lossRate;
   private final Map<SharedMemory.Key, Entry> entries = new HashMap<>();
+  private final @Nullable ByteInterner interner;
   private long writeCount;
 
-  HostMemory(SeededRandom random, DoubleSupplier lossRate) {
+  HostMemory(SeededRandom random, DoubleSupplier lossRate, @Nullable ByteInterner interner) {
+    this.interner = interner;
     this.lossRate = lossRate;
     this.random = random;
   }
 
-  /** A process gets copies from its own {@code allocator}, which detects leaks and late reads. */
-  SharedMemory attach(ByteBufAllocator allocator, LongSupplier clock) {
+  /** A process gets buffers from its own {@code allocator}, which detects leaks and late reads. */
+  SharedMemory attach(TrackingAllocator allocator, LongSupplier clock) {
     return new SharedMemory() {
       private long previousWriteCount;
       private long nextEvictionNanos = Long.MIN_VALUE;
@@ -43,16 +44,19 @@ final class HostMemory {
         }
         byte[] bytes = new byte[byteCount];
         writer.accept(ByteBuffer.wrap(bytes));
+        if (interner != null) {
+          bytes = interner.internBytes(ByteBuffer.wrap(bytes));
+        }
         if (!random.nextBoolean(lossRate.getAsDouble())) {
           entries.put(key, new Entry(bytes, ++writeCount));
         }
-        return copy(bytes);
+        return toBuffer(bytes);
       }
 
       @Override
       public @Nullable ByteBuf find(Key key) {
         Entry entry = entries.get(key);
-        return entry == null ? null : copy(entry.bytes());
+        return entry == null ? null : toBuffer(entry.bytes());
       }
 
       @Override
@@ -65,8 +69,10 @@ final class HostMemory {
         previousWriteCount = writeCount;
       }
 
-      private ByteBuf copy(byte[] bytes) {
-        return allocator.buffer(bytes.length, bytes.length).writeBytes(bytes);
+      private ByteBuf toBuffer(byte[] bytes) {
+        return interner != null
+            ? allocator.wrapShared(bytes)
+            : allocator.buffer(bytes.length, bytes.length).writeBytes(bytes);
       }
     };
   }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -64,6 +65,9 @@ public final class SimulatedProcess implements Platform, Network {
 
   /** While this is in the future, it is the time that the running handler has reached. */
   private long handlerEndNanos;
+
+  /** The stack reads the clock once per iteration. */
+  private long stackClockNanos;
 
   private long maxStallNanos;
   private int pauseCount;
@@ -227,8 +231,14 @@ public final class SimulatedProcess implements Platform, Network {
     costs.onFrameRead(frame);
     advanceThreadTo(costs.chargeFrame(frame, getThreadNanos()));
     world.getTrace().updateHash(self.id() + 31L * Arrays.hashCode(frame.header()) + byteCount);
-    ByteBuf buffer = allocator.heapBuffer(byteCount, byteCount);
-    buffer.writeBytes(frame.header()).writeBytes(frame.body());
+    ByteBuf buffer =
+        world.findInterner() != null && frame.body().length > 0
+            ? Unpooled.wrappedBuffer(
+                allocator.wrapShared(frame.header()), allocator.wrapShared(frame.body()))
+            : allocator
+                .heapBuffer(byteCount, byteCount)
+                .writeBytes(frame.header())
+                .writeBytes(frame.body());
     requireNonNull(member).getReceiver().onFrame(frame.source().getSelf(), buffer);
     buffer.release();
   }
@@ -272,6 +282,7 @@ public final class SimulatedProcess implements Platform, Network {
       }
       busyUntilNanos = getThreadNanos() + 1000 + random.nextLong(20_000 + maxStallNanos);
       if (!shutDown) {
+        stackClockNanos = nanoTime();
         setAlarm(running.runOnce());
       }
     } catch (AbandonedThreadError _) {
@@ -386,7 +397,8 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public Optional<SharedMemory> getSharedMemory() {
     if (sharedMemory == null && self.sharedMemoryId() != 0) {
-      sharedMemory = world.getHostMemory(self.sharedMemoryId()).attach(allocator, this::nanoTime);
+      sharedMemory =
+          world.getHostMemory(self.sharedMemoryId()).attach(allocator, () -> stackClockNanos);
     }
     return Optional.ofNullable(sharedMemory);
   }
@@ -416,7 +428,7 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body) {
-    byte[] bodyBytes = body == null ? NO_BODY : ByteBufUtil.getBytes(body);
+    byte[] bodyBytes = body == null ? NO_BODY : copyBody(body);
     Frame frame = new Frame(this, destination, priority, header, bodyBytes);
     if (frame.getByteCount() > MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
@@ -428,6 +440,11 @@ public final class SimulatedProcess implements Platform, Network {
     } else {
       transmit(frame);
     }
+  }
+
+  private byte[] copyBody(ByteBuf body) {
+    ByteInterner interner = world.findInterner();
+    return interner == null ? ByteBufUtil.getBytes(body) : interner.internBytes(body.nioBuffer());
   }
 
   private void transmit(Frame frame) {

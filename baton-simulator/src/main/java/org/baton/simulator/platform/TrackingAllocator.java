@@ -23,15 +23,30 @@ final class TrackingAllocator extends AbstractByteBufAllocator {
     return liveBytes;
   }
 
+  /** Counts the buffer like any other, but never overwrites {@code sharedBytes}. */
+  ByteBuf wrapShared(byte[] sharedBytes) {
+    countBuffers(1, sharedBytes.length);
+    return new UnpooledHeapByteBuf(this, sharedBytes, sharedBytes.length) {
+      @Override
+      protected void deallocate() {
+        countBuffers(-1, sharedBytes.length);
+        super.deallocate();
+      }
+    };
+  }
+
+  private void countBuffers(int change, int byteCount) {
+    liveBufferCount += change;
+    liveBytes += (long) change * byteCount;
+  }
+
   @Override
   protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
-    liveBufferCount++;
-    liveBytes += initialCapacity;
+    countBuffers(1, initialCapacity);
     return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity) {
       @Override
       protected void deallocate() {
-        liveBufferCount--;
-        liveBytes -= initialCapacity;
+        countBuffers(-1, initialCapacity);
         super.deallocate();
       }
 

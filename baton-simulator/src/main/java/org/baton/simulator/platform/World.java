@@ -16,6 +16,7 @@ public final class World {
   private final Trace trace;
   private final SimulatedNetwork network;
   private final Map<Long, HostMemory> hostMemories = new HashMap<>();
+  private final ByteInterner interner = new ByteInterner();
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
@@ -51,7 +52,9 @@ public final class World {
   HostMemory getHostMemory(long sharedMemoryId) {
     return hostMemories.computeIfAbsent(
         sharedMemoryId,
-        _ -> new HostMemory(splitRandom(), () -> network.getConditions().lossRate()));
+        _ ->
+            new HostMemory(
+                splitRandom(), () -> network.getConditions().lossRate(), findInterner()));
   }
 
   long getMaxTaskDelayNanos() {
@@ -70,6 +73,11 @@ public final class World {
 
   public boolean hasCosts() {
     return costFactory != null;
+  }
+
+  /** A world with costs carries real data rates, at which members cannot each keep a copy. */
+  @Nullable ByteInterner findInterner() {
+    return hasCosts() ? interner : null;
   }
 
   ProcessCosts createCosts(SimulatedProcess process) {
