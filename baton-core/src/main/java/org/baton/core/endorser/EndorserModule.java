@@ -202,7 +202,7 @@ public final class EndorserModule
   private boolean isModuleAtFault(long waitStartNanos) {
     return probe.hasSucceededSince(waitStartNanos)
         && rosterChangeNanos <= waitStartNanos
-        && !blocks.isOldestBlockInOutput()
+        && blocks.findAwaitedPredecessor().filter(probe::mayExist).isEmpty()
         && replacement.isRunningCurrentModules()
         && !replacement.isDelayedByAnotherModule(ModuleKind.TOTAL_ORDER);
   }

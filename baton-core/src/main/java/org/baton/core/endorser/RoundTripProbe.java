@@ -1,13 +1,17 @@
 package org.baton.core.endorser;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
+import org.baton.core.block.Lanes;
 import org.baton.core.order.OrderingTimeout;
 import org.baton.core.system.ChannelIds;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 
@@ -24,15 +28,19 @@ final class RoundTripProbe {
 
   record Request(long startNanos) implements Message {}
 
-  record Reply(long startNanos) implements Message {}
+  /** {@code writtenPosition} is the last block of the sender's lane. */
+  record Reply(long startNanos, long writtenPosition) implements Message {}
 
   private final Clock clock;
+  private final Lanes lanes;
   private final Channel<Message> channel;
   private final Set<Peer> awaitedVoters = new HashSet<>();
+  private final Map<Long, Long> writtenPositions = new HashMap<>();
   private long startNanos = Long.MIN_VALUE / 2;
 
   RoundTripProbe(ModuleContext context) {
     this.clock = context.require(Clock.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
     this.channel =
         new Channel<>(context, ChannelIds.ROUND_TRIP_PROBE, Message.class, this::onMessage);
   }
@@ -42,6 +50,7 @@ final class RoundTripProbe {
     if (startNanos < sinceNanos) {
       startNanos = clock.getNanos();
       List<Peer> voters = roster.getVoters().stream().filter(roster::isEligible).toList();
+      writtenPositions.clear();
       awaitedVoters.clear();
       awaitedVoters.addAll(voters);
       channel.send(voters, new Request(startNanos));
@@ -52,13 +61,21 @@ final class RoundTripProbe {
     return startNanos >= sinceNanos && awaitedVoters.isEmpty();
   }
 
+  /** Returns false if the block's writer had not written it when it answered the last probe. */
+  boolean mayExist(BlockId block) {
+    return block.sequence() <= writtenPositions.getOrDefault(block.writerId(), Long.MAX_VALUE);
+  }
+
   private void onMessage(Peer source, Message message) {
     switch (message) {
-      case Request request -> channel.send(source, new Reply(request.startNanos()));
+      case Request request ->
+          channel.send(
+              source, new Reply(request.startNanos(), lanes.getStatistics().writtenPosition()));
       case Reply reply -> {
         if (reply.startNanos() == startNanos
             && clock.getNanos() - startNanos <= MAX_ROUND_TRIP_NANOS) {
           awaitedVoters.remove(source);
+          writtenPositions.put(source.id(), reply.writtenPosition());
         }
       }
     }

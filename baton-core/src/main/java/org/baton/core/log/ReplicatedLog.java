@@ -75,11 +75,6 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   }
 
   @Override
-  public boolean canPropose() {
-    return gate.canPropose(getReplica());
-  }
-
-  @Override
   public void sendSlot(long slotIndex, List<Peer> destinations, boolean isRelayRequested) {
     SlotLog log = getReplica().getLog();
     Slot slot = log.find(slotIndex);

@@ -14,7 +14,7 @@ public interface SlotExchange {
   Service<SlotExchange, Service.None, Events> SERVICE =
       Service.of(SlotExchange.class, Service.None.class, Events.class);
 
-  /** Appends a slot with the submitted runs and commands, if {@link #canPropose} still holds. */
+  /** Appends a slot with the submitted runs and commands, if this member still can. */
   void propose();
 
   /** Sends a slot, and this member's latest decision. */
@@ -26,9 +26,6 @@ public interface SlotExchange {
   /** Sends the latest decision to each destination to which it has not been sent. */
   void sendDecision(List<Peer> destinations);
 
-  /** Tells whether this member is the proposer, and has something to propose. */
-  boolean canPropose();
-
   long getLastIndex();
 
   long getDecidedIndex();
@@ -38,7 +35,7 @@ public interface SlotExchange {
 
   /** The notifications. */
   interface Events {
-    /** {@link #canPropose} has become true. */
+    /** This member is the proposer, and has something to propose. It expects a {@link #propose}. */
     void onProposable();
 
     /**

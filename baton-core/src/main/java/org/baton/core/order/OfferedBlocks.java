@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -130,10 +131,11 @@ public final class OfferedBlocks {
         : OptionalLong.of(pendingBlocks.firstEntry().getValue().offerNanos());
   }
 
-  /** Tells whether the output names the oldest pending block, behind one that has yet to arrive. */
-  public boolean isOldestBlockInOutput() {
+  /** If the output has the oldest pending block, returns the missing block that precedes it. */
+  public Optional<BlockId> findAwaitedPredecessor() {
     BlockId oldest = pendingBlocks.firstEntry().getKey();
-    return output.stream().anyMatch(range -> range.block().equals(oldest));
+    boolean isInOutput = output.stream().anyMatch(range -> range.block().equals(oldest));
+    return isInOutput ? Optional.of(output.element().block()) : Optional.empty();
   }
 
   /**

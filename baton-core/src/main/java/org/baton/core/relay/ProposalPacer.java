@@ -45,7 +45,7 @@ final class ProposalPacer {
 
   /** Makes the pending proposal, if there is one and the window and the interval allow it. */
   void proposeIfDue() {
-    if (!isProposalPending || !log.canPropose()) {
+    if (!isProposalPending) {
       return;
     }
     boolean isWindowFull = log.getLastIndex() - log.getDecidedIndex() >= window;

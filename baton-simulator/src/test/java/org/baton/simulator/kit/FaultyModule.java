@@ -81,10 +81,12 @@ enum FaultyModule implements ModuleFactory {
   ORDERS_FORGED_BLOCKS(ModuleKind.TOTAL_ORDER, "rotating-sequencer") {
     @Override
     ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
-      List<RunRange> forged =
-          List.of(RunRange.ofBlock(new BlockId(roster.getSelf().id(), 1_000_000)));
+      RunRange forged = RunRange.ofBlock(new BlockId(roster.getSelf().id(), 1_000_000));
       return replaceCall(
-          context, onset, "onAgreed", call -> List.of(withArgument(call, 0, forged)));
+          context,
+          onset,
+          "onAgreed",
+          call -> List.of(withArgument(call, 0, List.of(forged)), call));
     }
   },
   DECLARES_UNBOUNDED_LATENCY(ModuleKind.TOTAL_ORDER, "timestamp-merge") {
