@@ -1,5 +1,7 @@
 # How slots, votes and decisions travel
 
+The relays of `sequencer` are now the fixed module `core.relay`, and the other overlays are gone. See [endorser.md](endorser.md).
+
 ## Problem
 
 With 400 members on 32 cores, a member has 80 ms of CPU time per second, and a message costs 10 to 30 µs at

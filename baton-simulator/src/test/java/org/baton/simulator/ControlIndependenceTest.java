@@ -6,15 +6,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.baton.api.Artifact;
+import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.api.View;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.kit.TurnPassingOrder;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +34,21 @@ final class ControlIndependenceTest {
 
   /** The ordering deadline, and a change of leader in the middle of it. */
   private static final Duration MAX_LATENCY = Duration.ofMillis(500);
+
+  /** Holds each turn forever on the members that are not in {@code view}. */
+  private record FailsOnNewMembers(View view) implements ModuleFactory {
+    @Override
+    public ModuleDescription describe() {
+      return TurnPassingOrder.FACTORY.describe();
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      int holdMillis = view.members().contains(roster.getSelf()) ? 0 : FOREVER_MILLIS;
+      return TurnPassingOrder.FACTORY.create(
+          context, roster, new Parameters(Map.of("hold_ms", "" + holdMillis)));
+    }
+  }
 
   static List<ModuleSpec> listOrderModules() {
     return ModuleCatalog.listBuiltIn(ModuleKind.TOTAL_ORDER, 7);
@@ -106,6 +128,34 @@ final class ControlIndependenceTest {
           assertThat(cluster.listSwapOutcomes())
               .extracting(SwapRecord::state)
               .containsExactly(SwapRecord.State.COMPLETED, SwapRecord.State.COMPLETED);
+          assertThat(isTurnPassingActive(cluster)).isFalse();
+        });
+  }
+
+  @Test
+  void groupRestartsFromDiskWithAModuleThatOrdersNothing() {
+    RestartScripts.runScript(
+        5,
+        cluster -> {
+          cluster.getWorkload().stop();
+          Artifact jar =
+              cluster
+                  .getCatalog()
+                  .createJar(
+                      List.of(
+                          new FailsOnNewMembers(
+                              cluster.listActive().getFirst().getApplication().getView())));
+          ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, TurnPassingOrder.NAME);
+          Scripts.swap(cluster, module, jar);
+          Scripts.swap(cluster, module, jar);
+          RestartScripts.restartAll(cluster);
+          assertThat(isTurnPassingActive(cluster)).isTrue();
+
+          assertLatencyIsBounded(cluster, () -> {});
+          assertThat(cluster.sumCounter("ordering_deadlines_missed")).isPositive();
+          SwapRequest rollback = cluster.createSwap(SwapRequest.Mode.ROLLBACK, List.of());
+          assertThat(cluster.await(cluster.listActive().getLast().swap(rollback)).state())
+              .isEqualTo(SwapRecord.State.COMPLETED);
           assertThat(isTurnPassingActive(cluster)).isFalse();
         });
   }

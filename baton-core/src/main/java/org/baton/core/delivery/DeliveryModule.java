@@ -152,7 +152,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (finalState != null) {
       events.onRemoved(finalState, executed);
     } else {
-      log.markExecuted(slot.index(), requireNonNull(current).roster());
+      log.markExecuted(slot.getPosition(), requireNonNull(current).roster());
       events.onExecuted(executed);
     }
   }

@@ -21,8 +21,8 @@ public interface GroupLog {
   /** Starts an epoch after the executed slot {@code boundary}, and discards any later slots. */
   void enterEpoch(long epoch, Position boundary, Roster roster);
 
-  /** The slots up to {@code slotIndex} were executed, and {@code roster} is now in force. */
-  void markExecuted(long slotIndex, Roster roster);
+  /** The slots up to {@code position} were executed, and {@code roster} is now in force. */
+  void markExecuted(Position position, Roster roster);
 
   /** Forgets the slots before {@code slotIndex}, which every member has executed. */
   void discardBefore(long slotIndex);

@@ -71,8 +71,8 @@ final class Replica {
     executed = boundary;
   }
 
-  void markExecuted(long slotIndex, Roster newRoster) {
-    executed = log.getPosition(slotIndex);
+  void markExecuted(Position position, Roster newRoster) {
+    executed = position;
     roster = newRoster;
   }
 

@@ -144,11 +144,11 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   }
 
   @Override
-  public void markExecuted(long slotIndex, Roster roster) {
+  public void markExecuted(Position position, Roster roster) {
     if (roster != getReplica().getRoster()) {
       repair.updateRoster(roster);
     }
-    getReplica().markExecuted(slotIndex, roster);
+    getReplica().markExecuted(position, roster);
     gate.update(getReplica());
   }
 

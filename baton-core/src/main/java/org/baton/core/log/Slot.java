@@ -22,7 +22,7 @@ public record Slot(
     return runs.cut();
   }
 
-  Position getPosition() {
+  public Position getPosition() {
     return new Position(round, index);
   }
 

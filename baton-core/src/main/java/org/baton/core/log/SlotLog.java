@@ -214,7 +214,7 @@ final class SlotLog {
     return new LogMessage.Chain(slots, decision, last, decisionAgeNanos);
   }
 
-  Position getPosition(long index) {
+  private Position getPosition(long index) {
     return index == base.index() ? base : requireNonNull(find(index)).getPosition();
   }
 }
