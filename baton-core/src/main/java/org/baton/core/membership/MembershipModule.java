@@ -20,6 +20,7 @@ import org.baton.core.platform.Platform;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
+import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -85,7 +86,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.log = context.require(GroupLog.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.detector = context.require(FailureDetector.SERVICE);
-    this.channel = new Channel<>(context, HealthMessage.class, this::onMessage);
+    this.channel = new Channel<>(context, ChannelIds.HEALTH, HealthMessage.class, this::onMessage);
     this.inheritedSilences = new InheritedSilences(context, platform, channel);
     this.health = new HealthTable(context, platform, channel, inheritedSilences);
     this.reporter = new StatusReporter(context, application, channel, health);
