@@ -75,6 +75,12 @@ not measure the effect on a whole member again.
 
 The signed statement is frozen in the same way, with explicit numbers in place of enum ordinals.
 
+The fixtures hold groups at rest. To cover a crash inside a change, we ran the simulator of 0.1.0 once, with
+five groups of 3 to 7 members, through founding, joins, a crash, a restart and leaves, under load. We copied
+all disks whenever a file appeared or vanished or a member record changed: 920 images. Both versions then
+started all members from each image. Both restarted from the same 905, at the same index, which was never
+below the last accepted one, and accepted a new message. The other 15 precede the group's first record.
+
 **A mistake.** The version in a file's preamble has no checksum. That was harmless while a reader accepted
 one version. With two, one flipped bit turns 3 into 2, and the file would pass its inspection and then be
 decoded with the wrong layout. The test that flips every byte missed it, because it always flips bit 1. A
@@ -87,3 +93,12 @@ whole blocks. An order by timestamps spreads a block over several slots, and wou
 Archive 3 stores a block once per segment, for 40 bytes more per block, and still with one write call per
 slot. Slots name blocks by file offset, so a reader needs no index, and keeps only the blocks since the last
 slot. The writer forgets a block when all its runs are used.
+
+## Addresses
+
+Fixed modules, their copies in a trial, and the channels of all built-in code now state their ids. A hash of
+the message type's name would have needed no edit at all, but would have made each rename a wire change.
+
+A jar's channel needs no id, because every member runs the same jar. We first left those channels numbered
+together with the timers. But the adapter for SPI 1 adds its own timers to the jar's module, so their number
+would have been part of the wire again. Listeners without an id are now numbered for each service.

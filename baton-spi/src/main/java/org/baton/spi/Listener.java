@@ -8,7 +8,7 @@ package org.baton.spi;
  * reply that arrives before its module has started waits; one that arrives after the module has
  * retired is dropped.
  *
- * @param index the position among the listeners without an id, or the negated id
+ * @param index the position among its service's listeners without an id, or the negated id
  * @param <R> the reply interface that the handler implements
  */
 @SuppressWarnings("UnusedTypeParameter") // R lets the compiler match a listener to its service.

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.log.VoteTally;
+import org.baton.core.system.ChannelIds;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
@@ -83,7 +84,8 @@ final class VoteLogAdapter implements Agreement, VoteLog {
     this.roster = roster;
     this.self = roster.getSelf();
     this.output = context.getNotifier(Agreement.SERVICE);
-    this.channel = new Channel<>(context, Message.class, this::onMessage);
+    this.channel =
+        new Channel<>(context, ChannelIds.VOTE_LOG_ADAPTER, Message.class, this::onMessage);
     this.calls = new CallQueue(context);
     this.resendTimer = new Timer(context, this::resendProgress);
     this.tally = new VoteTally(ROUND, roster);

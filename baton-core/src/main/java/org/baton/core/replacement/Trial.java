@@ -13,6 +13,7 @@ import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.Scope;
 import org.baton.core.stack.ServiceStack;
+import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleFactory;
@@ -39,6 +40,15 @@ final class Trial {
       new Scope("trial", Set.of(ReliableMulticast.SERVICE, BlockStore.SERVICE, Lanes.SERVICE));
   private static final Scope DETECTOR_SCOPE = new Scope("trial", Set.of(FailureDetector.SERVICE));
 
+  // Offsets from the trial's first module id. They are on the wire, so never change one.
+  private static final int DETECTOR_DRIVER_OFFSET = 0;
+  private static final int DETECTOR_OFFSET = 1;
+  private static final int BLOCK_STORE_OFFSET = 2;
+  private static final int MULTICAST_DRIVER_OFFSET = 3;
+  private static final int MULTICAST_OFFSET = 4;
+  private static final int ORDER_DRIVER_OFFSET = 5;
+  private static final int ORDER_OFFSET = 6;
+
   private final ServiceStack stack;
   private final LocalMember local;
   private final Roster roster;
@@ -46,7 +56,6 @@ final class Trial {
   private final Consumer<String> failureHandler;
   private final Map<ModuleSpec, TrialDriver> drivers = new LinkedHashMap<>();
   private @Nullable BlockStoreModule store;
-  private long nextModuleId;
 
   Trial(
       ServiceStack stack,
@@ -58,11 +67,9 @@ final class Trial {
     this.local = local;
     this.roster = roster;
     this.firstModuleId = firstModuleId;
-    this.nextModuleId = firstModuleId;
     this.failureHandler = failureHandler;
   }
 
-  /** Every member must start the same modules in the same order. */
   void start(ModuleSpec spec, ModuleFactory factory) {
     Scope scope =
         switch (spec.kind()) {
@@ -70,12 +77,18 @@ final class Trial {
           case RELIABLE_MULTICAST -> MULTICAST_SCOPE;
           case FAILURE_DETECTOR -> DETECTOR_SCOPE;
         };
+    int idOffset =
+        switch (spec.kind()) {
+          case TOTAL_ORDER -> ORDER_OFFSET;
+          case RELIABLE_MULTICAST -> MULTICAST_OFFSET;
+          case FAILURE_DETECTOR -> DETECTOR_OFFSET;
+        };
     Service<?, ?, ?> service = SwappableServices.getService(spec.kind());
     stack.declareSwappable(scope.resolve(service));
     drivers.put(spec, installDriver(spec.kind(), scope));
     stack.start();
     stack.launch(
-        new ModuleIdentity(nextModuleId++, spec.name(), scope),
+        new ModuleIdentity(firstModuleId + idOffset, spec.name(), scope),
         service,
         SwappableServices.bindConstructor(factory, spec, roster),
         SwappableServices.createSupervisor(
@@ -100,8 +113,8 @@ final class Trial {
   }
 
   void close() {
-    for (long moduleId = firstModuleId; moduleId < nextModuleId; moduleId++) {
-      stack.remove(moduleId);
+    for (int idOffset = 0; idOffset < PendingSwap.TRIAL_MODULE_IDS; idOffset++) {
+      stack.remove(firstModuleId + idOffset);
     }
     if (store != null) {
       store.close();
@@ -112,20 +125,26 @@ final class Trial {
     return switch (kind) {
       case TOTAL_ORDER ->
           install(
+              ORDER_DRIVER_OFFSET,
               scope,
               context -> new OrderTrialDriver(context, roster, local.config().batchInterval()));
       case RELIABLE_MULTICAST -> {
-        store = install(scope, context -> new BlockStoreModule(context, local, false));
+        store =
+            install(
+                BLOCK_STORE_OFFSET, scope, context -> new BlockStoreModule(context, local, false));
         // Not a queued request, because probes that have already arrived would precede it.
         store.enterEpoch(roster, Map.of());
-        yield install(scope, context -> new TrialDriver.Multicast(context, roster));
+        yield install(
+            MULTICAST_DRIVER_OFFSET, scope, context -> new TrialDriver.Multicast(context, roster));
       }
-      case FAILURE_DETECTOR -> install(scope, context -> new TrialDriver.Detector(context, roster));
+      case FAILURE_DETECTOR ->
+          install(
+              DETECTOR_DRIVER_OFFSET, scope, context -> new TrialDriver.Detector(context, roster));
     };
   }
 
   private <M extends ProtocolModule> M install(
-      Scope scope, Function<FixedModuleContext, M> constructor) {
-    return stack.install(new ModuleIdentity(nextModuleId++, "trial", scope), constructor);
+      int idOffset, Scope scope, Function<FixedModuleContext, M> constructor) {
+    return stack.install(new ModuleIdentity(firstModuleId + idOffset, "trial", scope), constructor);
   }
 }

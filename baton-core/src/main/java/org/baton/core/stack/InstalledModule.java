@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -35,10 +37,11 @@ final class InstalledModule implements FixedModuleContext {
   private final Set<Route> publishedRoutes = new LinkedHashSet<>();
   private final List<Declaration> providers = new ArrayList<>();
   private final List<Declaration> subscriptions = new ArrayList<>();
-  private final List<Declaration> listeners = new ArrayList<>();
+  private final Map<Class<?>, List<Handler>> listenersByReplyType = new HashMap<>();
   private final IntObjectHashMap<Declaration> listenersById = new IntObjectHashMap<>();
   private @Nullable ProtocolModule instance;
   private HandlerGuard.@Nullable Execution execution;
+  private int maxListenerIndex = -1;
   private Phase phase = Phase.DECLARING;
 
   InstalledModule(
@@ -67,7 +70,11 @@ final class InstalledModule implements FixedModuleContext {
 
   @Override
   public <R> Listener<R> listen(Service<?, R, ?> service, R handler) {
-    listeners.add(new Declaration(declare(service), createHandler(service.replies(), handler)));
+    declare(service);
+    List<Handler> listeners =
+        listenersByReplyType.computeIfAbsent(service.replies(), _ -> new ArrayList<>());
+    listeners.add(createHandler(service.replies(), handler));
+    maxListenerIndex = Math.max(maxListenerIndex, listeners.size() - 1);
     return new Listener<>(identity.id(), listeners.size() - 1);
   }
 
@@ -204,21 +211,21 @@ final class InstalledModule implements FixedModuleContext {
   }
 
   boolean owns(Listener<?> listener) {
-    return listener.moduleId() == getId() && findDeclaration(listener.index()) != null;
+    return listener.moduleId() == getId()
+        && (listener.index() < 0
+            ? listenersById.containsKey(-listener.index())
+            : listener.index() <= maxListenerIndex);
   }
 
   @Nullable Handler findListener(int index, Class<?> replyType) {
-    Declaration listener = findDeclaration(index);
+    if (index >= 0) {
+      List<Handler> listeners = listenersByReplyType.getOrDefault(replyType, List.of());
+      return index < listeners.size() ? listeners.get(index) : null;
+    }
+    Declaration listener = listenersById.get(-index);
     return listener != null && listener.route().getService().replies() == replyType
         ? listener.handler()
         : null;
-  }
-
-  private @Nullable Declaration findDeclaration(int listenerIndex) {
-    if (listenerIndex < 0) {
-      return listenersById.get(-listenerIndex);
-    }
-    return listenerIndex < listeners.size() ? listeners.get(listenerIndex) : null;
   }
 
   void reportFault(Throwable cause) {

@@ -18,5 +18,8 @@ public final class ChannelIds {
   public static final int RELAY = 14;
   public static final int ROUND_TRIP_PROBE = 15;
 
+  /** Shares its module with an order algorithm, whose own ids start at 1. */
+  public static final int VOTE_LOG_ADAPTER = Short.MAX_VALUE;
+
   private ChannelIds() {}
 }

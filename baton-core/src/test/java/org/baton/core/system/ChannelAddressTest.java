@@ -77,6 +77,18 @@ class ChannelAddressTest {
     assertThat(received).containsExactly("7: 1");
   }
 
+  @Test
+  void timersDoNotMoveAChannelWithoutAnId() {
+    startStack(
+        context -> {
+          var _ = new Timer(context, () -> {});
+          var channel = new Channel<>(context, Ping.class, (_, _) -> {});
+          return () -> channel.send(REMOTE, new Ping(1));
+        });
+
+    assertThat(sentFrames).containsExactly(CONTROL_FRAME.replace("fff9", "0000"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 7, 32_768})
   void repeatedOrInvalidIdIsRefused(int id) {
