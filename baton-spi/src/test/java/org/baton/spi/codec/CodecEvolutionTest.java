@@ -20,7 +20,7 @@ class CodecEvolutionTest {
 
     record Order(long id) {}
 
-    record Batch(List<Order> orders, Side side) implements Older {}
+    record Batch(List<Older.Order> orders, Older.Side side) implements Older {}
   }
 
   private sealed interface Newer {
@@ -33,14 +33,14 @@ class CodecEvolutionTest {
         boolean urgent,
         int count,
         double price,
-        Side side,
+        Newer.Side side,
         List<Long> ids,
         Map<String, Long> limits,
         Optional<Long> parentId) {}
 
     record Order(long id, String note, Details details) {}
 
-    record Batch(List<Order> orders, Side side, long sequence) implements Newer {}
+    record Batch(List<Newer.Order> orders, Newer.Side side, long sequence) implements Newer {}
 
     record Cancel() implements Newer {}
   }
