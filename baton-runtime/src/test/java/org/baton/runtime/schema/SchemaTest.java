@@ -1,0 +1,77 @@
+package org.baton.runtime.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.api.Compression;
+import org.baton.core.FixedModule;
+import org.baton.core.block.Block;
+import org.baton.protocols.Rosters;
+import org.baton.runtime.BatonRuntime;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.service.BlockId;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Compares every control message and stored record with schema.txt. See docs/formats.md. */
+class SchemaTest {
+  private static final Path FILE = Path.of("src/test/schema.txt");
+  private static final List<CodecUse> USES = new ArrayList<>();
+
+  @BeforeAll
+  static void findUses() throws Exception {
+    for (Class<?> anchor :
+        List.of(ModuleFactory.class, Rosters.class, Block.class, BatonRuntime.class)) {
+      USES.addAll(CodecUse.findUses(anchor));
+    }
+  }
+
+  @Test
+  void everyChannelHasAnExplicitId() {
+    assertThat(USES)
+        .filteredOn(use -> use.kind() == CodecUse.Kind.CHANNEL)
+        .isNotEmpty()
+        .allMatch(use -> use.channelId().isPresent());
+  }
+
+  @Test
+  void schemaIsCompatibleAndRecorded() throws IOException {
+    Schema schema = createSchema();
+    String update = System.getProperty("baton.schema", "");
+    if (!update.equals("replace")) {
+      assertThat(schema.listBrokenLines(Files.readString(FILE)))
+          .as("the lines of %s that changed incompatibly; see docs/formats.md", FILE)
+          .isEmpty();
+    }
+    if (update.equals("replace") || update.equals("extend")) {
+      Files.writeString(FILE, schema.toText());
+    }
+    assertThat(FILE)
+        .as("a compatible change; record it by running this test with -Dbaton.schema=extend")
+        .hasContent(schema.toText());
+  }
+
+  private static Schema createSchema() {
+    Schema schema = new Schema();
+    USES.forEach(schema::addUse);
+    for (FixedModule module : FixedModule.values()) {
+      schema.addConstant("FixedModule." + module + " id", module.getIdentity().id());
+    }
+    Block block =
+        Block.assemble(
+            Samples.createRecord(BlockId.class),
+            List.of(Samples.createRecord(Block.RunHeader.class)),
+            Compression.ZSTD,
+            ByteBuffer.wrap(new byte[] {1, 2, 3}));
+    schema.addConstant(
+        "Block bytes", ByteBufUtil.hexDump(Unpooled.wrappedBuffer(block.sliceBytes())));
+    return schema;
+  }
+}
