@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.baton.api.Credentials;
 import org.baton.api.Member;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
@@ -33,10 +34,11 @@ class PageTest extends MonitorTestBase {
     swaps.get();
   }
 
-  private static void swapWhileAlive(Process browserTest, Member member) {
+  private void swapWhileAlive(Process browserTest, Member member) {
     while (browserTest.isAlive()) {
       member.multicast(new byte[1]).join();
-      member.swap(SwapRequest.of(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "phi-accrual"))).join();
+      var request = SwapRequest.of(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "phi-accrual"));
+      member.swap(Credentials.inDirectory(directory, "operator").sign("orders", request)).join();
     }
   }
 }
