@@ -17,7 +17,8 @@ with Spin 6.5.2.
 | `agreement` | One slot per index is chosen, members decide only chosen slots, and nobody executes a void slot. |
 | `durability` | A majority of its epoch's voters holds each chosen slot with its blocks. |
 | `viewHandoff` | After any crashes that leave a majority of both views, and with every removed member gone as early as allowed, a survivor can serve the end of the old epoch or the old voters can decide it again. |
-| `acceptedSurvives` | The latest settled generation has every message that any generation accepts. |
+| `deliveredSurvives` | A generation that replays or delivers anything has all that any earlier one ever delivers. |
+| `restartCompletes` | If all disks answer, they hold a snapshot and the required history. |
 | `singleGroup` | Once a generation is settled, no earlier one has a majority of unfenced voters. |
 
 All searches below are exhaustive (no bitstate hashing, no partial order reduction), and found no
@@ -35,15 +36,16 @@ violation. The rows marked "large" run with `model/check --large`.
 | log, large | view {0,1,2} to {2}, 1 election, 4 proposals | 6,207,027 |
 | log, large | 3 voters, 2 elections, length 3, 3 proposals | 13,097,217 |
 | log, large | view {0,1,2} to {1,2,3}, no election, 3 proposals | 2,365,524 |
-| restart | 3 disks, 1 restart, 1 view change, any voter sets, 1 message | 1,571,996 |
-| restart | 2 restarts, views of 3 voters or 1 | 758,102 |
-| restart | 1 restart, 2 view changes, views of 1 voter | 1,599,510 |
-| restart, large | 1 restart, 1 view change, 2 messages | 7,941,653 |
-| restart, large | 2 restarts, 2 messages | 5,225,127 |
-| restart, large | 2 restarts, 1 view change, views of 1 voter | 4,622,064 |
-| restart, large | 3 restarts, views of 1 voter | 5,851,327 |
+| restart | 4 disks of which 1 is faulty, 2 restarts, 1 message | 660,674 |
+| restart | 1 restart, 1 view change to 2 or 3 voters | 513,015 |
+| restart | 1 restart, 1 change between disjoint views of 2 voters | 384,559 |
+| restart | 1 restart, 1 change of 2 archive members, 2 messages | 1,486,710 |
+| restart | no faulty disk, an interrupted forced restart between 2 others | 1,181,804 |
+| restart, large | 2 restarts, 2 messages | 12,568,717 |
+| restart, large | 1 restart, 1 view change to any voter set | 22,244,904 |
+| restart, large | 2 restarts, 1 change between disjoint views | 14,579,261 |
 
-Views of one voter look degenerate, but they are the cheapest way to get disjoint majorities, which
+Views of two voters look degenerate, but they are the cheapest way to get disjoint majorities, which
 is what breaks reconfiguration protocols.
 
 Each of 17 planted bugs (the `BUG_` switches) must violate a named property, or the check fails.
@@ -73,7 +75,7 @@ Each of 17 planted bugs (the `BUG_` switches) must violate a named property, or 
   dismissal came. Reading the code found it, the simulator confirmed the loss of an accepted message
   with no crash, and it remains as `BUG_DISMISSAL_TIMEOUT`.
 - **The first restart design was incomplete.** It fenced the last view and its prepared successor, and
-  took the longest archive. Four rules were missing, and each is now a planted bug:
+  took the longest archive. Four rules were missing, and each became a planted bug of that model:
   - The prepared successor needs an archive majority too (`BUG_IGNORE_PREPARED_ARCHIVERS`).
   - Fences are only the first phase of Paxos. The old views must record the new one before it accepts
     anything (`BUG_SETTLE_WITHOUT_OLD_MAJORITY`).
@@ -91,6 +93,6 @@ Each of 17 planted bugs (the `BUG_` switches) must violate a named property, or 
 - A member executes a slot as soon as it can, so a delay before execution appears only as a later
   decision. Each election has its own round number by construction.
 - In the restart: torn writes and corrupt segments, several identities in one directory, view changes
-  within a generation that is not yet settled, and the operator's forced restart. A directory that is
-  restored from an older copy breaks the assumption that a disk keeps what it synced.
+  within a generation that is not yet settled, hosts with several disks, seeds, and a forced restart
+  that takes effect.
 - Speculative start of the next epoch, which Baton does not need: a swap continues on the same log.

@@ -1,328 +1,455 @@
 /*
- * Restart from disk as a new generation, racing view changes and other restarts.
+ * Restarts from disk with one faulty data directory, racing view changes and other restarts.
  *
- * A generation is the ballot of the restart that founded it. Its log is abstracted to the set of
- * messages that it has ordered, because log.pml checks the order within a generation.
+ * A generation is the ballot of the restart that founded it. A history is a set: bit 0 is a
+ * snapshot, and the other bits are messages in their order, which log.pml checks.
  *
  * Power loss needs no step of its own: all state that the properties depend on is on disk, and a
  * generation or a restart that loses power takes no further step. Conversely, any generation may
- * keep running, as it does behind a partition, until fences stop it. A directory that is lost or
- * empty never answers for its former identity.
+ * keep running, as it does behind a partition, until fences stop it. A fenced disk takes no write of
+ * an earlier generation, so a restart can collect all its answers in one step.
+ *
+ * The faulty disk has no state. It acknowledges every write, ignores its fences, and answers each
+ * restart with any record that was ever written and any prefix of the history. That covers an empty,
+ * a truncated and a restored directory. Each disk is on its own host.
+ *
+ * With FORCED, the last disk alone forces that generation, and crashes after any of its writes before
+ * its first view is delivered. Other restarts have lower and higher generations.
  *
  * model/check sets the bounds below. Each BUG_ switch breaks one rule, and must violate a property.
  */
 
-#define DISK_COUNT 3
+#define DISK_COUNT 4
+#define ALL_DISKS 15 /* A set has one bit per disk. */
+#ifndef FAULTY
+#define FAULTY 1 /* One disk, or the empty set. No view may consist of it. */
+#endif
 #ifndef RESTARTS
 #define RESTARTS 1
 #endif
 #ifndef VIEW_CHANGES
-#define VIEW_CHANGES 1
+#define VIEW_CHANGES 0
 #endif
 #ifndef MESSAGES
 #define MESSAGES 1
 #endif
+#ifndef FORCED
+#define FORCED NONE
+#endif
+#ifndef CONTINUING
+#define CONTINUING 15 /* The set of generations that take steps after their replay. */
+#endif
 #ifndef FIRST_VOTERS
-#define FIRST_VOTERS 7 /* One bit per disk. */
+#define FIRST_VOTERS ALL_DISKS
 #endif
 #ifndef VOTER_SETS
-#define VOTER_SETS 128 /* Bit n allows the voter set n in a later view. */
+#define VOTER_SETS 32768 /* Bit n allows the voter set n in a later view. */
+#endif
+#ifndef ARCHIVE_SIZE
+#define ARCHIVE_SIZE DISK_COUNT /* The last voters archive. */
 #endif
 
 #define GENERATION_COUNT (RESTARTS + 1)
-#define VIEW_COUNT (1 + VIEW_CHANGES + RESTARTS)
+#define VIEW_COUNT (GENERATION_COUNT + VIEW_CHANGES) /* View g is the first of generation g. */
 #define NONE 7
+#define SNAPSHOT 1
+#define FORCING_DISK (DISK_COUNT - 1)
 
 #define contains(set, element) (((set) >> (element)) & 1)
-#define countElements(set) (contains(set, 0) + contains(set, 1) + contains(set, 2))
-#define isMajority(set, all) (2 * countElements((set) & (all)) > countElements(all))
+#define countElements(set) (contains(set, 0) + contains(set, 1) + contains(set, 2) + contains(set, 3))
+#define getMajority(set) (countElements(set) / 2 + 1)
+#define isMajority(set, all) (countElements((set) & (all)) >= getMajority(all))
 
 typedef View {
-  unsigned voters : 3;
-  unsigned archivers : 3;
+  unsigned voters : 4;
+  unsigned archivers : 4;
   unsigned generation : 2;
-  unsigned liveViews : 6; /* The views that may be live until this one is settled, with itself. */
-  unsigned syncedDisks : 3 /* The disks that have recorded it as prepared. */
+  unsigned minHistory : 3;  /* What was delivered when it was prepared. */
+  unsigned baseViews : 6;   /* The views that may be in force until it is committed. */
+  unsigned syncedDisks : 4  /* The disks that have its latest uncommitted record. */
 }
 
-/* A view record is a view and whether it is settled, as one number. */
-#define toRecord(view, settled) (2 * (view) + (settled))
-#define getRank(record) (views[(record) / 2].generation * 2 * VIEW_COUNT + (record))
-#define getLiveViews(record) ((record) % 2 -> 1 << (record) / 2 : views[(record) / 2].liveViews)
+/* A record is a view and a stage, as one number. A restart's proposal lists only the base views. */
+#define PROPOSED 0
+#define PREPARED 1
+#define COMMITTED 2
+#define toRecord(view, stage) (3 * (view) + (stage))
+#define getView(record) ((record) / 3)
+#define getStage(record) ((record) % 3)
+#define getGeneration(record) views[getView(record)].generation
+#define getRank(record) (getGeneration(record) * 3 * VIEW_COUNT + (record))
+#define listViews(record) \
+  ((getStage(record) == COMMITTED -> 0 : views[getView(record)].baseViews) | \
+   (getStage(record) != PROPOSED) << getView(record))
 
 typedef Disk {
+  byte archives[GENERATION_COUNT];
+  byte copies[GENERATION_COUNT]; /* From restarts. They do not count towards a delivery. */
   unsigned fence : 2; /* Earlier generations can no longer write to this disk. */
-  unsigned record : 4;
-  unsigned archiveGeneration : 2;
-  unsigned archive : 3
+  unsigned record : 5 = COMMITTED
 }
 
 typedef Generation {
-  byte reportedArchives[DISK_COUNT]; /* What each archive member has reported as synced. */
   unsigned log : 3;
-  unsigned currentView : 3 = NONE;
-  unsigned preparedView : 3 = NONE;
-  unsigned isFounded : 1;
-  /* The replies to the fence, until the generation is founded. */
-  unsigned fencedDisks : 3;
-  unsigned highestRecord : 4;
-  unsigned archiveGeneration : 2
+  unsigned delivered : 3; /* Includes the replay. */
+  unsigned record : 5;
+  unsigned currentView : 3 = NONE
 }
 
 View views[VIEW_COUNT];
 Disk disks[DISK_COUNT];
 Generation generations[GENERATION_COUNT];
-byte viewChangeCount, messageCount, acceptedMessages;
+int issuedRecords = 1 << COMMITTED;
+byte viewChangeCount, messageCount;
+byte replacedRecord; /* What the forcing disk keeps along with the forced record. */
+
+/* The parameters of one step. They are 0 between steps, so that they add no states. */
+byte selectedDisks, faultyRecord, faultyLength;
 
 /* Scratch variables, which are valid within one d_step. */
-hidden byte i, j, holders, isComplete, durableMessages, viewSet, newView;
-hidden byte acceptedSurvives, singleGroup;
+hidden byte i, j, members, holders, isEnabled, highestRecord, viewSet, source, history, newView;
+hidden byte deliveredSurvives, singleGroup, restartCompletes;
 
 #define check(property, condition) property = (condition); assert(property)
+#define getStored(disk) (disks[disk].archives[source] | disks[disk].copies[source])
 #define self generations[_pid]
-#define isSettled(generation) (generations[generation].currentView != NONE)
-
-/* Sets durableMessages to those that a majority of a view's archive members have reported. */
-inline findDurableMessages(view) {
-  durableMessages = 0;
-  for (i : 0 .. MESSAGES - 1) {
-    holders = 0;
-    for (j : 0 .. DISK_COUNT - 1) {
-      holders = holders | contains(self.reportedArchives[j], i) << j
-    }
-    durableMessages = durableMessages | isMajority(holders, views[view].archivers) << i
-  }
-}
+#define isEstablished(generation) (generations[generation].currentView != NONE)
 
 /*
- * Every generation continues from all messages that an earlier one ever accepts. Once a generation
- * is settled, no earlier one has a majority of voters that are not fenced.
+ * A generation that delivers anything has all that any earlier one ever delivers. Once it is
+ * established, no earlier one has a majority of voters that are not fenced.
  */
-inline checkProperties() {
-  for (i : 0 .. GENERATION_COUNT - 1) {
+inline checkSafety() {
+  for (i : 1 .. RESTARTS) {
     for (j : 0 .. i - 1) {
       if
-      :: isSettled(i) && isSettled(j) ->
-        holders = (disks[0].fence <= j) | (disks[1].fence <= j) << 1 | (disks[2].fence <= j) << 2;
-        check(singleGroup, !isMajority(holders, views[generations[j].currentView].voters))
+      :: i != FORCED && j != FORCED && generations[i].delivered != 0 ->
+        holders = (disks[0].fence <= j) | (disks[1].fence <= j) << 1 | (disks[2].fence <= j) << 2 |
+          (disks[3].fence <= j) << 3;
+        check(singleGroup, !isEstablished(i) || !isEstablished(j) ||
+          !isMajority(holders, views[generations[j].currentView].voters));
+        check(deliveredSurvives, (generations[j].delivered & ~generations[i].delivered) == 0)
       :: else
       fi
     }
-    if
-    :: isSettled(i) -> durableMessages = generations[i].log
-    :: else
-    fi
   }
-  check(acceptedSurvives, (acceptedMessages & ~durableMessages) == 0)
+  skip
 }
 
-/* The replicated state machine: it settles the prepared view, and derives what is accepted. */
-inline finishStep() {
-  if
-  :: self.preparedView != NONE ->
-    isComplete = true;
-    viewSet = views[self.preparedView].liveViews;
-#ifdef BUG_SETTLE_WITHOUT_OLD_MAJORITY
-    viewSet = 1 << self.preparedView;
-#endif
-    for (i : 0 .. VIEW_COUNT - 1) {
-      isComplete = isComplete &&
-        (!contains(viewSet, i) || isMajority(views[self.preparedView].syncedDisks, views[i].voters))
-    }
-#ifndef BUG_SETTLE_BEFORE_ARCHIVE_HANDOFF
-    /* The new archive members hold all that was accepted, or that a restart has recovered. */
-    findDurableMessages(self.preparedView);
-    viewSet = (isSettled(_pid) -> acceptedMessages : self.log) & self.log;
-    isComplete = isComplete && (viewSet & ~durableMessages) == 0;
-#endif
-    if
-    :: isComplete ->
-      self.currentView = self.preparedView;
-      self.preparedView = NONE;
-      views[self.currentView].syncedDisks = 0
-    :: else
-    fi
-  :: else
-  fi;
-  if
-  :: isSettled(_pid) ->
-    findDurableMessages(self.currentView);
-    acceptedMessages = acceptedMessages | durableMessages
-  :: else
-  fi;
-  checkProperties()
-}
-
-#define canWrite(disk) (self.isFounded && (IGNORES_FENCE || disks[disk].fence <= _pid))
-#ifdef BUG_WRITE_AFTER_FENCE
-#define IGNORES_FENCE true
-#else
-#define IGNORES_FENCE false
-#endif
-#define isArchiver(disk, view) ((view) != NONE && contains(views[view].archivers, disk))
-
-inline raiseFence(disk) {
-  disks[disk].fence = (disks[disk].fence < _pid -> _pid : disks[disk].fence)
-}
-
-/* An archive of an earlier generation is replaced atomically. */
-#define canArchive(disk) \
-  (canWrite(disk) && (isArchiver(disk, self.currentView) || isArchiver(disk, self.preparedView)) \
-   && (self.reportedArchives[disk] != self.log || disks[disk].archiveGeneration < _pid))
-inline syncArchive(disk) {
-  raiseFence(disk);
-  disks[disk].archiveGeneration = _pid;
-  disks[disk].archive = self.log;
-  self.reportedArchives[disk] = self.log;
-  finishStep()
-}
-
-#define ownRecord \
-  (self.preparedView != NONE -> toRecord(self.preparedView, 0) : toRecord(self.currentView, 1))
-#define canRecord(disk) (canWrite(disk) && disks[disk].record != ownRecord)
-inline syncRecord(disk) {
-  raiseFence(disk);
-  disks[disk].record = ownRecord;
-  if
-  :: self.preparedView != NONE ->
-    views[self.preparedView].syncedDisks = views[self.preparedView].syncedDisks | 1 << disk
-  :: else
-  fi;
-  finishStep()
-}
-
-#ifdef BUG_CHOOSE_ARCHIVE_BY_LENGTH
-#define getArchiveRank(generation, archive) countElements(archive)
-#else
-#define getArchiveRank(generation, archive) ((generation) * (MESSAGES + 1) + countElements(archive))
-#endif
-
-#define canFence(disk) (!self.isFounded && disks[disk].fence < _pid)
-inline collectFence(disk) {
-  disks[disk].fence = _pid;
-  self.fencedDisks = self.fencedDisks | 1 << disk;
-  if
-  :: getRank(disks[disk].record) > getRank(self.highestRecord) ->
-    self.highestRecord = disks[disk].record
-  :: else
-  fi;
-  if
-  :: getArchiveRank(disks[disk].archiveGeneration, disks[disk].archive) >
-     getArchiveRank(self.archiveGeneration, self.log) ->
-    self.archiveGeneration = disks[disk].archiveGeneration;
-    self.log = disks[disk].archive
-  :: else
-  fi
-}
-
-/* Sets isComplete if the fences cover every view that the highest record lists. */
-inline checkFences() {
-  viewSet = getLiveViews(self.highestRecord);
-  isComplete = true;
+/* Clears isEnabled unless a majority of each view in viewSet has the generation's record. */
+inline requireRecord() {
+  holders = views[getView(self.record)].syncedDisks | FAULTY;
   for (i : 0 .. VIEW_COUNT - 1) {
-    j = isMajority(self.fencedDisks, views[i].archivers);
-#ifdef BUG_IGNORE_PREPARED_ARCHIVERS
-    j = j || self.highestRecord == toRecord(i, 0);
-#endif
-    j = j && isMajority(self.fencedDisks, views[i].voters);
-    isComplete = isComplete && (j || !contains(viewSet, i))
+    isEnabled = isEnabled && (!contains(viewSet, i) || isMajority(holders, views[i].voters))
   }
 }
 
-/* Expects the views that may be live in viewSet. */
-inline prepareView() {
-  views[newView].voters = voters;
-  views[newView].archivers = archivers;
-  views[newView].generation = _pid;
-  views[newView].liveViews = viewSet | 1 << newView;
-  self.preparedView = newView
+/* Clears isEnabled unless holders are a majority of each archive set of source in viewSet. */
+inline requireArchives() {
+  for (i : 0 .. VIEW_COUNT - 1) {
+    isEnabled = isEnabled && (!contains(viewSet, i) || views[i].generation != source ||
+      isMajority(holders, views[i].archivers))
+  }
 }
 
-/* The archive members are all voters, or only the last one. */
-inline selectView() {
-  do
-  :: VOTER_SETS >> voters > 1 -> voters++
-  :: contains(VOTER_SETS, voters) -> break
-  od;
+/* Sets source to the generation of the last view in viewSet. */
+inline findSource() {
+  source = 0;
+  for (i : 0 .. VIEW_COUNT - 1) {
+    source = (contains(viewSet, i) && views[i].generation > source -> views[i].generation : source)
+  }
+}
+
+inline issueRecord(view, stage) {
+  self.record = toRecord(view, stage);
+  views[view].syncedDisks = 0;
+  issuedRecords = issuedRecords | (FAULTY != 0) << self.record
+}
+
+/* The answers must meet every majority although one is wrong, unless the set is too small. */
+#ifdef BUG_MAJORITY_ANSWERS
+#define MARGIN 0
+#else
+#define MARGIN 1
+#endif
+#define hasAnswered(set) \
+  (((set) & ~selectedDisks) == 0 || countElements((set) & ~selectedDisks) + MARGIN < getMajority(set))
+
+/* Sets highestRecord, viewSet and source, and isEnabled if selectedDisks are a quorum. */
+inline readRecords() {
+  isEnabled = contains(issuedRecords, faultyRecord) && getGeneration(faultyRecord) < _pid;
+  highestRecord = faultyRecord;
+  for (i : 0 .. DISK_COUNT - 1) {
+    j = disks[i].record;
+#ifndef BUG_KEEP_UNUSED_FORCED_RECORD
+    j = (getGeneration(j) == FORCED -> replacedRecord : j);
+#endif
+    if
+    :: contains(selectedDisks, i) ->
+      isEnabled = isEnabled && disks[i].fence < _pid;
+      highestRecord = (getRank(j) > getRank(highestRecord) -> j : highestRecord)
+    :: else
+    fi
+  }
+  viewSet = listViews(highestRecord);
+#ifdef BUG_FORGET_PREPARED_VIEW
+  viewSet = viewSet & ~((getStage(highestRecord) == PREPARED) << getView(highestRecord));
+#endif
+  findSource();
+  for (i : 0 .. VIEW_COUNT - 1) {
+#ifdef BUG_IGNORE_ARCHIVE_QUORUM
+    j = true;
+#else
+    j = views[i].generation != source || hasAnswered(views[i].archivers);
+#endif
+    isEnabled = isEnabled &&
+      (_pid == FORCED || !contains(viewSet, i) || (j && hasAnswered(views[i].voters)))
+  }
+}
+
+/* Sets history to the gapless prefix that selectedDisks hold between them. */
+inline poolArchives() {
+#ifdef BUG_CHOOSE_NEWEST_ARCHIVE
+  for (i : 0 .. DISK_COUNT * _pid - 1) {
+    j = i % DISK_COUNT;
+    source = (contains(selectedDisks, j) && disks[j].archives[i / DISK_COUNT] -> i / DISK_COUNT : source)
+  }
+#endif
+  history = generations[source].log & ((1 << faultyLength) - 1);
+  for (i : 0 .. DISK_COUNT - 1) {
+    history = history | (contains(selectedDisks, i) -> getStored(i) : 0)
+  }
+  for (i : 0 .. MESSAGES) {
+    history = (contains(generations[source].log & ~history, i) -> history & ((1 << i) - 1) : history)
+  }
+}
+
+inline proposeRestart() {
+  readRecords();
+  poolArchives();
+  j = SNAPSHOT;
+#ifndef BUG_IGNORE_MIN_INDEX
+  for (i : 0 .. VIEW_COUNT - 1) {
+    j = j | (contains(viewSet, i) && views[i].generation == source -> views[i].minHistory : 0)
+  }
+#endif
+  check(restartCompletes, !isEnabled || selectedDisks != ALL_DISKS || (j & ~history) == 0);
   if
-  :: archivers = voters
-  :: countElements(voters) > 1 -> archivers = (voters >= 4 -> 4 : 2)
+  :: isEnabled && (j & ~history) == 0 ->
+    for (i : 0 .. DISK_COUNT - 1) {
+      disks[i].fence = (contains(selectedDisks & ~FAULTY, i) -> _pid : disks[i].fence)
+    }
+    self.log = history;
+    views[_pid].generation = _pid;
+    if
+    :: _pid == FORCED ->
+      replacedRecord = highestRecord;
+      self.record = toRecord(_pid, PROPOSED);
+      self.delivered = history
+    :: else ->
+      views[_pid].baseViews = viewSet;
+      issueRecord(_pid, PROPOSED)
+    fi
+  :: else
   fi
+}
+
+#ifdef BUG_WRITE_AFTER_FENCE
+#define isFenced(disk) false
+#else
+#define isFenced(disk) (disks[disk].fence > _pid)
+#endif
+#define canWrite(disk) \
+  (self.log != 0 && !contains(FAULTY, disk) && !isFenced(disk) && (_pid != FORCED || disk == FORCING_DISK))
+#define isRunning (self.delivered != 0 && contains(CONTINUING, _pid))
+#define isProposing (self.log != 0 && self.delivered == 0)
+
+/* A disk accepts a proposal only after it has copied what follows its own last entry. */
+#define getTail(disk) (self.log & ~(getStored(disk) | getStored(disk) >> 1 | getStored(disk) >> 2))
+#define canRecord(disk) \
+  (canWrite(disk) && disks[disk].record != self.record && (isProposing || getStage(self.record) != PROPOSED))
+inline syncRecord(disk) {
+  viewSet = listViews(self.record);
+  findSource();
+  if
+#ifndef BUG_REPLAY_BEFORE_COPY
+  :: isProposing && getTail(disk) != 0 ->
+    disks[disk].copies[source] = disks[disk].copies[source] | getTail(disk)
+#endif
+  :: else ->
+    disks[disk].fence = (disks[disk].fence < _pid -> _pid : disks[disk].fence);
+#ifdef BUG_REPLAY_BEFORE_RECORD
+    disks[disk].record = (isProposing -> disks[disk].record : self.record);
+#else
+    disks[disk].record = self.record;
+#endif
+    views[getView(self.record)].syncedDisks =
+      views[getView(self.record)].syncedDisks | (getStage(self.record) != COMMITTED) << disk
+  fi
+}
+
+inline replayHistory() {
+  isEnabled = true;
+  viewSet = listViews(self.record);
+  requireRecord();
+  findSource();
+  requireArchives();
+  self.delivered = (isEnabled -> self.log : 0);
+  checkSafety()
+}
+
+/* The first archives of a generation have a snapshot. A later one starts after what is delivered. */
+#define getUnarchived(disk) \
+  (self.log & ~disks[disk].archives[_pid] & ~(isEstablished(_pid) -> self.delivered : 0))
+#define canArchive(disk) \
+  (canWrite(disk) && isRunning && getUnarchived(disk) != 0 && (!isEstablished(_pid) || \
+   contains(views[self.currentView].archivers | views[getView(self.record)].archivers, disk)))
+inline syncArchive(disk) {
+  disks[disk].archives[_pid] = disks[disk].archives[_pid] | getUnarchived(disk)
+}
+
+inline deliverMessage() {
+  history = self.log & ~self.delivered;
+  history = history & -history;
+  isEnabled = true;
+  viewSet = listViews(self.record);
+  source = _pid;
+  holders = FAULTY;
+  for (i : 0 .. DISK_COUNT - 1) {
+    holders = holders | ((history & disks[i].archives[_pid]) != 0) << i
+  }
+  requireArchives();
+  self.delivered = self.delivered | (isEnabled -> history : 0);
+  checkSafety()
+}
+
+/* Replaces an earlier prepared view. The first view of a generation waits for its archives. */
+inline prepareView() {
+  members = selectedDisks;
+  do
+  :: countElements(members) > ARCHIVE_SIZE -> members = members & (members - 1)
+  :: else -> break
+  od;
+  isEnabled = true;
+#ifndef BUG_PREPARE_BEFORE_SNAPSHOTS
+  for (i : 0 .. DISK_COUNT - 1) {
+    isEnabled = isEnabled &&
+      (isEstablished(_pid) || !contains(members & ~FAULTY, i) || disks[i].archives[_pid] != 0)
+  }
+#endif
+  if
+  :: isEnabled ->
+    newView = _pid;
+    if
+    :: isEstablished(_pid) ->
+      newView = GENERATION_COUNT + viewChangeCount;
+      viewChangeCount++;
+      views[newView].baseViews = 1 << self.currentView
+    :: else
+    fi;
+    views[newView].voters = selectedDisks;
+    views[newView].archivers = members;
+    views[newView].generation = _pid;
+    views[newView].minHistory = self.delivered;
+    issueRecord(newView, PREPARED)
+  :: else
+  fi
+}
+
+inline commitView() {
+  isEnabled = true;
+  newView = getView(self.record);
+#ifdef BUG_COMMIT_WITHOUT_OLD_MAJORITY
+  viewSet = 1 << newView;
+#else
+  viewSet = listViews(self.record);
+#endif
+  requireRecord();
+  if
+  :: isEnabled ->
+    self.currentView = newView;
+    issueRecord(newView, COMMITTED)
+  :: else
+  fi;
+  checkSafety()
+}
+
+inline selectUpTo(parameter, maximum) {
+  do
+  :: parameter < maximum -> parameter++
+  :: break
+  od;
+  skip
 }
 
 active [GENERATION_COUNT] proctype runGeneration() {
-  /* The parameters of one step. They are 0 between steps, so that they add no states. */
-  byte voters, archivers;
-
   d_step {
-    _pid == 0 || generations[0].isFounded ->
+    _pid == 0 || isEstablished(0) ->
     if
     :: _pid == 0 ->
-      views[0].voters = FIRST_VOTERS;
-      views[0].archivers = FIRST_VOTERS;
-      self.currentView = 0;
-      self.isFounded = 1;
+      selectedDisks = FIRST_VOTERS;
+      self.log = SNAPSHOT;
+      self.delivered = SNAPSHOT;
       for (i : 0 .. DISK_COUNT - 1) {
-        disks[i].record = toRecord(0, 1)
+        disks[i].archives[0] = SNAPSHOT
       }
+      prepareView();
+      for (i : 0 .. DISK_COUNT - 1) {
+        disks[i].archives[0] = contains(views[0].archivers & ~FAULTY, i)
+      }
+      self.currentView = 0;
+      issueRecord(0, COMMITTED);
+      selectedDisks = 0
     :: else
     fi;
     skip
   };
   do
-  :: d_step { canFence(0) -> collectFence(0) }
-  :: d_step { canFence(1) -> collectFence(1) }
-  :: d_step { canFence(2) -> collectFence(2) }
-  :: d_step { canArchive(0) -> syncArchive(0) }
-  :: d_step { canArchive(1) -> syncArchive(1) }
-  :: d_step { canArchive(2) -> syncArchive(2) }
   :: d_step { canRecord(0) -> syncRecord(0) }
   :: d_step { canRecord(1) -> syncRecord(1) }
   :: d_step { canRecord(2) -> syncRecord(2) }
+  :: d_step { canRecord(3) -> syncRecord(3) }
+  :: d_step { canArchive(0) -> syncArchive(0) }
+  :: d_step { canArchive(1) -> syncArchive(1) }
+  :: d_step { canArchive(2) -> syncArchive(2) }
+  :: d_step { canArchive(3) -> syncArchive(3) }
+  :: d_step { isProposing -> replayHistory() }
+  :: d_step { getStage(self.record) == PREPARED -> commitView() }
+  :: d_step { isEstablished(_pid) && self.log != self.delivered -> deliverMessage() }
 
-  /* A restart founds its generation, whose first view has the generation's number. */
   :: atomic {
-    !self.isFounded && self.fencedDisks > 0 ->
-    selectView();
-    d_step {
-      checkFences();
-      if
-      :: isComplete ->
-#ifdef BUG_FORGET_UNSETTLED_VIEWS
-        viewSet = viewSet & ~(self.highestRecord % 2 -> 0 : 1 << self.highestRecord / 2);
-#endif
-        newView = _pid;
-        prepareView();
-        self.isFounded = 1;
-        self.fencedDisks = 0;
-        self.highestRecord = 0;
-        self.archiveGeneration = 0
-      :: else
-      fi;
-      voters = 0;
-      archivers = 0
-    }
+    self.log == 0 ->
+    faultyRecord = COMMITTED;
+    if
+    :: _pid == FORCED -> selectedDisks = 1 << FORCING_DISK
+    :: else -> selectUpTo(selectedDisks, ALL_DISKS)
+    fi;
+    if
+    :: selectedDisks & FAULTY ->
+      selectUpTo(faultyRecord, 3 * VIEW_COUNT - 1);
+      selectUpTo(faultyLength, (contains(issuedRecords, faultyRecord) -> MESSAGES + 1 : 0))
+    :: else
+    fi;
+    d_step { proposeRestart(); selectedDisks = 0; faultyRecord = 0; faultyLength = 0 }
   }
 
-  /* A view change is prepared. It cancels an earlier one that has not settled. */
   :: atomic {
-    isSettled(_pid) && viewChangeCount < VIEW_CHANGES ->
-    selectView();
-    d_step {
-      viewSet = 1 << self.currentView;
-      newView = GENERATION_COUNT + viewChangeCount;
-      viewChangeCount++;
-      prepareView();
-      voters = 0;
-      archivers = 0
-    }
+    isRunning && (getStage(self.record) == PROPOSED ||
+      (isEstablished(_pid) && _pid != FORCED && viewChangeCount < VIEW_CHANGES)) ->
+    do
+    :: _pid == FORCED -> selectedDisks = 1 << FORCING_DISK; break
+    :: _pid != FORCED && VOTER_SETS >> selectedDisks > 1 -> selectedDisks++
+    :: _pid != FORCED && contains(VOTER_SETS, selectedDisks) -> break
+    od;
+    skip;
+    d_step { prepareView(); selectedDisks = 0 }
   }
 
   /* A message is ordered. This needs no quorum, because votes may precede the fences. */
   :: d_step {
-    isSettled(_pid) && messageCount < MESSAGES ->
-    self.log = self.log | 1 << messageCount;
-    messageCount++
+    isEstablished(_pid) && _pid != FORCED && messageCount < MESSAGES ->
+    messageCount++;
+    self.log = self.log | 1 << messageCount
   }
   od
 }

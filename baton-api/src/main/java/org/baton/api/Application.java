@@ -20,8 +20,9 @@ public interface Application {
   default void onRoles(Roles roles) {}
 
   /**
-   * Reports that this member's generation began with a restart from disk. Called once, when the
-   * state includes {@link Restart#recoveredIndex}, before any view or message of that generation.
+   * Reports a restart from disk, after {@link Restart#recoveredIndex} and before the first view of
+   * the new generation. Like a view, it has one position in the group's order: a member whose
+   * snapshot was taken later does not receive it, and a replay of the archive repeats it.
    */
   default void onRestart(Restart restart) {}
 

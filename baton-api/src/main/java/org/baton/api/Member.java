@@ -63,9 +63,9 @@ public interface Member extends AutoCloseable {
   MemberStatus getStatus();
 
   /**
-   * Restarts the group from this member's archive although a majority of its last view, or of its
-   * archive members, is gone for good. Accepted messages may be lost, and the missing members must
-   * never start again with their data directories unless they can reach the new generation.
+   * Restarts the group from the archives that answer, although data directories that a restart
+   * requires are gone for good. Accepted messages may be lost, and the missing members must never
+   * start again with their data directories unless they can reach the new generation.
    *
    * <p>The future fails with an {@link IllegalStateException} that names the cause, unless {@link
    * ArchiveStatus#pendingRestart} is present and this member has the longest archive.

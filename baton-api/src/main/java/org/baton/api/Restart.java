@@ -3,9 +3,9 @@ package org.baton.api;
 import java.util.List;
 
 /**
- * The start of a generation from disk. Every accepted message has an index up to {@code
- * recoveredIndex}, unless the restart was forced. Messages that an earlier generation delivered
- * after that index are lost, and their indexes are used again.
+ * The start of a generation from disk. Every message that any member has delivered has an index up
+ * to {@code recoveredIndex}. Only a forced restart can lose later ones, and use their indexes
+ * again.
  *
  * @param generation increases with each restart, not always by 1; a new group has generation 1
  * @param forced an operator restarted the group without the required members

@@ -161,6 +161,23 @@ final class FaultyDirectoryTest {
         });
   }
 
+  /** The other directories start later, so the files are lost between verification and use. */
+  @Test
+  void fileThatIsLostWhileItsMemberWaitsIsTakenFromAnIntactCopy() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = new ArrayList<>(listArchiving(cluster));
+          SimulatedMember faulty = members.removeLast();
+          losePowerAfterLag(cluster, members);
+          restart(cluster, List.of(faulty));
+          cluster.runFor(LAG);
+
+          corruptLastFile(cluster, faulty, ".segment");
+          restart(cluster, members);
+        });
+  }
+
   /** The first restart replays a tail that one archive holds. The second runs without that one. */
   @Test
   void replayedMessagesSurviveTheNextRestart() {

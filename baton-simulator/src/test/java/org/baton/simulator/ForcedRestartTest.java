@@ -3,6 +3,7 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.getPendingRestart;
 import static org.baton.simulator.RestartScripts.losePower;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.restartAll;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -57,6 +59,45 @@ final class ForcedRestartTest {
         });
   }
 
+  @Test
+  void forcedGenerationWithoutAMessageNeedsNoSecondForce() {
+    runScript(
+        3,
+        cluster -> {
+          cluster.getWorkload().stop();
+          losePower(cluster, cluster.listRunning());
+          Restart forced =
+              cluster.await(startAlone(cluster, cluster.getMembers().getLast()).forceRestart());
+
+          restartAll(cluster);
+          assertThat(cluster.listActive())
+              .anyMatch(it -> it.getApplication().getRestarts().contains(forced));
+        });
+  }
+
+  /** The second member hears of each step of the forced restart, and applies for admission. */
+  @Test
+  void interruptedForcedRestartDoesNotBlockAnOrdinaryOne() {
+    AtomicBoolean completed = new AtomicBoolean();
+    for (int count = 0; !completed.get(); count++) {
+      int operationCount = count;
+      runScript(
+          3,
+          cluster -> {
+            List<SimulatedMember> members = cluster.listRunning();
+            losePower(cluster, members);
+            List<SimulatedMember> waiting = restart(cluster, members.subList(0, 2));
+            cluster.runFor(Duration.ofSeconds(1));
+            Peer candidate = getPendingRestart(waiting.getFirst()).longestArchive().orElseThrow();
+            SimulatedMember founder =
+                waiting.get(waiting.getFirst().getSelf().equals(candidate) ? 0 : 1);
+
+            completed.set(forceUntilCrash(cluster, founder, operationCount));
+            restart(cluster, cluster.getMembers().stream().filter(it -> !it.isRunning()).toList());
+          });
+    }
+  }
+
   /**
    * Crashes the founder of a forced restart, and lets {@code restartOthers} start a group without
    * it. That group's messages must survive the next power loss, after which the founder is back.
@@ -75,11 +116,7 @@ final class ForcedRestartTest {
             losePower(cluster, members);
 
             SimulatedMember founder = startAlone(cluster, members.getLast());
-            cluster.getFaults().crashAfterDiskOperations(founder, operationCount, true);
-            var _ = founder.forceRestart();
-            awaitCondition(cluster, () -> founder.isActive() || !founder.isRunning(), TIMEOUT);
-            completed.set(founder.getApplication().hasJoined());
-            cluster.getFaults().liftAll();
+            completed.set(forceUntilCrash(cluster, founder, operationCount));
             if (!completed.get()) {
               restartOthers.accept(cluster, members.subList(0, 4));
             }
@@ -87,6 +124,16 @@ final class ForcedRestartTest {
             restartAll(cluster);
           });
     }
+  }
+
+  /** Returns true if the restart has completed within {@code operationCount} disk operations. */
+  private static boolean forceUntilCrash(
+      Cluster cluster, SimulatedMember founder, int operationCount) {
+    cluster.getFaults().crashAfterDiskOperations(founder, operationCount, true);
+    var _ = founder.forceRestart();
+    awaitCondition(cluster, () -> founder.isActive() || !founder.isRunning(), TIMEOUT);
+    cluster.getFaults().liftAll();
+    return founder.getApplication().hasJoined();
   }
 
   private static SimulatedMember startAlone(Cluster cluster, SimulatedMember stopped) {

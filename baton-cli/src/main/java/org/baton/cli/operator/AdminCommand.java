@@ -96,10 +96,11 @@ public abstract class AdminCommand implements Callable<Integer> {
             .distinct()
             .toList();
     if (missing.isEmpty()) {
-      return "No member or archive is missing, so repeat the command in a few seconds";
+      return "Cause: " + pending.unmetRequirement();
     }
-    return "The restart needs a majority of the last members and of their archives. Start the"
-        + " missing members with intact data directories: "
+    return "Cause: "
+        + pending.unmetRequirement()
+        + ". Start the missing members with intact data directories: "
         + PlainText.abbreviateList(missing)
         + (pending.longestArchive().isPresent()
             ? ". If those are permanently lost, run 'baton archive force-restart'"

@@ -1,14 +1,16 @@
 package org.baton.core.archive;
 
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.baton.api.Artifact;
 import org.baton.core.archive.storage.Archive;
+import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
 
@@ -23,14 +25,21 @@ public record ArchiveCatalog(Disk disk) {
   private static final String JAR_PREFIX = "jar_";
   private static final Pattern JAR_NAME = Pattern.compile(JAR_PREFIX + "(\\p{XDigit}+)");
 
-  /** Returns the newest archive that has a snapshot, without verifying it. */
-  Optional<Archive> findLatest() throws IOException {
+  /** Returns the archives of the newest generation that has segments, ordered by their start. */
+  List<Archive> listLatestGeneration() throws IOException {
+    Map<Archive, Long> startSlots = new LinkedHashMap<>();
+    long generation = 0;
     for (Archive archive : listArchives().reversed()) {
-      if (!archive.listSnapshots().isEmpty()) {
-        return Optional.of(archive);
+      List<ArchivePosition> segments = archive.listSegments();
+      if (!segments.isEmpty() && getGeneration(archive) >= generation) {
+        generation = getGeneration(archive);
+        startSlots.put(archive, segments.getFirst().slotIndex());
       }
     }
-    return Optional.empty();
+    return startSlots.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public static long getGeneration(Archive archive) {

@@ -143,6 +143,10 @@ final class ArchiveSession {
     continueWork();
   }
 
+  boolean hasFirstSnapshotFailed() {
+    return !hasSnapshot && clock.getNanos() < nextSnapshotNanos;
+  }
+
   boolean hasSnapshot() {
     return hasSnapshot;
   }

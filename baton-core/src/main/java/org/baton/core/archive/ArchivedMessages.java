@@ -1,6 +1,7 @@
 package org.baton.core.archive;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -21,43 +22,56 @@ public final class ArchivedMessages {
    */
   public static void read(Disk disk, long firstIndex, long lastIndex, Consumer<Message> consumer)
       throws IOException {
+    long nextIndex = firstIndex;
+    for (Archive archive : requireArchives(disk)) {
+      if (nextIndex <= lastIndex) {
+        nextIndex = readArchive(archive, nextIndex, lastIndex, consumer);
+      }
+    }
+  }
+
+  /** Returns the index of the first message that was not passed. */
+  private static long readArchive(
+      Archive archive, long firstIndex, long lastIndex, Consumer<Message> consumer)
+      throws IOException {
     Application filter =
         message -> {
           if (message.index() >= firstIndex && message.index() <= lastIndex) {
             consumer.accept(message);
           }
         };
-    try (ArchiveReader reader = requireArchive(disk).readFromIndex(firstIndex)) {
+    try (ArchiveReader reader = archive.readFromIndex(firstIndex)) {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
         ArchivedSlot.decode(entry).replayTo(filter, entry.previous().lastIndex());
         if (entry.position().lastIndex() >= lastIndex) {
-          return;
+          break;
         }
       }
+      return Math.max(firstIndex, reader.getPosition().lastIndex() + 1);
     }
   }
 
-  /** Returns the index of the oldest message that the archive retains. */
+  /** Returns the index of the oldest message that the directory retains. */
   public static long getFirstIndex(Disk disk) throws IOException {
-    return requireArchive(disk).getStart().lastIndex() + 1;
+    return requireArchives(disk).getFirst().getStart().lastIndex() + 1;
   }
 
   /**
    * Tells whether the group has restarted since, and may have replaced the archive's last messages.
    */
   public static boolean isSuperseded(Disk disk) throws IOException {
-    long generation = ArchiveCatalog.getGeneration(requireArchive(disk));
+    long generation = ArchiveCatalog.getGeneration(requireArchives(disk).getFirst());
     return MemberRecord.read(disk)
         .filter(it -> it.view().version().generation() > generation)
         .isPresent();
   }
 
-  private static Archive requireArchive(Disk disk) throws IOException {
-    return new ArchiveCatalog(disk)
-        .findLatest()
-        .orElseThrow(
-            () ->
-                new IOException(
-                    "data directory " + disk + " has no archive; only archive members have one"));
+  private static List<Archive> requireArchives(Disk disk) throws IOException {
+    List<Archive> archives = new ArchiveCatalog(disk).listLatestGeneration();
+    if (archives.isEmpty()) {
+      throw new IOException(
+          "data directory " + disk + " has no archive; only archive members have one");
+    }
+    return archives;
   }
 }

@@ -117,12 +117,9 @@ public record ArchivedSlot(
     return eventsBefore.isEmpty() && runs.isEmpty() && eventsAfter.isEmpty() && state.isEmpty();
   }
 
-  /** Returns the swaps that the slot's own commands have started or finished. */
-  public List<SwapRecord> listSwaps() {
-    return eventsAfter.stream()
-        .filter(SwapEvent.class::isInstance)
-        .map(event -> ((SwapEvent) event).swap())
-        .toList();
+  /** Tells whether a command of the slot has started or finished a swap. */
+  public boolean hasSwapCommand() {
+    return eventsAfter.stream().anyMatch(SwapEvent.class::isInstance);
   }
 
   public long countMessages() {

@@ -109,6 +109,10 @@ final class Archiver {
           ArchivePosition.ORIGIN, hasFailed() ? State.FAILED : State.NO_SNAPSHOT, false);
       return;
     }
+    if (!durability.established() && session.hasFirstSnapshotFailed()) {
+      // The first view waits for every nominee's snapshot, so this nominee must be replaced.
+      failureEndNanos = clock.getNanos() + RETRY_DELAY_NANOS;
+    }
     if (isGenerationRecorded && synced.slotIndex() >= highestReportedSlot) {
       session.supersedeOtherArchives();
     }

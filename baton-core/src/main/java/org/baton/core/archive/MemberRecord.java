@@ -40,11 +40,16 @@ public record MemberRecord(
   public record Ballot(long generation, long founderId) {}
 
   /**
-   * A generation that this directory's member has forced, and in which it is the only voter. Unless
-   * it has archived a message or a swap, the next start reverts to {@code replacedView}. An
-   * interrupted forced restart therefore outranks nothing.
+   * A generation that this directory's member has forced, and in which it is the only voter. If the
+   * restart was interrupted, the next start reverts to {@code replacedView}.
    */
-  public record ForcedRestart(long generation, long recoveredIndex, ViewRecord replacedView) {}
+  public record ForcedRestart(long generation, long recoveredIndex, ViewRecord replacedView) {
+    /** Tells whether {@code version} shows that the missing members have restarted on their own. */
+    public boolean conflictsWith(ViewRecord.Version version) {
+      return version.generation() > replacedView.version().generation()
+          && version.generation() < generation;
+    }
+  }
 
   /** Creates a record without identities. */
   public static MemberRecord create(LocalMember local, ViewRecord view) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.baton.api.Restart;
 import org.baton.core.archive.Archives;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
@@ -30,6 +31,8 @@ final class ViewChanger {
   private final ArchivePolicy policy;
   private final RepeatedCommand viewCommand;
   private final RepeatedCommand nomination;
+  private long durableEpoch;
+  private boolean hasDurableView;
   private long seenEpoch;
   private long seenRevision;
 
@@ -38,6 +41,7 @@ final class ViewChanger {
     this.policy = new ArchivePolicy(health, archives);
     this.viewCommand = new RepeatedCommand(context);
     this.nomination = new RepeatedCommand(context);
+    context.subscribe(Archives.SERVICE, epoch -> durableEpoch = epoch);
   }
 
   /** Takes the next step. {@code required} may be empty. */
@@ -60,8 +64,7 @@ final class ViewChanger {
     Command.ChangeView change =
         new Command.ChangeView(
             required.epoch(),
-            // A joiner could not record a generation that has no view on disk yet.
-            durability.getBaseViews().isEmpty() ? List.of() : required.admitted(),
+            canAdmit(durability, required.epoch()) ? required.admitted() : List.of(),
             required.promoted().stream().filter(id -> policy.isPromotable(id, nowNanos)).toList(),
             required.removals());
     List<Long> nomineeIds = policy.selectNominees(change, durability, roster, nowNanos);
@@ -96,6 +99,18 @@ final class ViewChanger {
       return Optional.of(new Command.CancelView(durability.getRevision()));
     }
     return change.isEmpty() ? Optional.empty() : Optional.of(change);
+  }
+
+  /**
+   * A joiner must not record a generation that has no view on disk, or that a crash would revert.
+   */
+  private boolean canAdmit(Durability durability, long epoch) {
+    hasDurableView |= durability.established() && durableEpoch == epoch;
+    boolean isRevertible =
+        !hasDurableView
+            && durability.restart().filter(Restart::forced).isPresent()
+            && durability.record().listVoters().size() == 1;
+    return !durability.getBaseViews().isEmpty() && !isRevertible;
   }
 
   /** The first view waits for the inherited majorities, so that it is as large as they are. */

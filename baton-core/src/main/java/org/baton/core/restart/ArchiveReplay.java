@@ -29,37 +29,43 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.Transition;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * Restores an archive into the application, and derives the state in which the next generation
  * starts. The replay runs on the delivery thread; the results are read after it.
  */
 final class ArchiveReplay implements RecoveryPort.Replay {
+  private static final Logger LOG = PlainTextLogger.getLogger(ArchiveReplay.class);
+
   private final DataDirectory directory;
   private final StoredHistory history;
+  private final List<String> jarHashes;
   private final Map<Long, Long> senderSequences = new HashMap<>();
   private final List<Artifact> jars = new ArrayList<>();
   private List<SwapRecord> abortedSwaps = List.of();
   private @Nullable GroupState lastState;
 
-  ArchiveReplay(Disk disk, StoredHistory history) {
+  ArchiveReplay(Disk disk, StoredHistory history, List<String> jarHashes) {
+    this.jarHashes = jarHashes;
     this.directory = new DataDirectory(disk);
     this.history = history;
   }
 
   @Override
   public long replayTo(Application application) throws IOException {
-    ArchivePosition position = history.extents().getFirst().start();
-    try (InputStream input = directory.openSnapshot(history.extents().getFirst())) {
-      SnapshotHeader header = SnapshotHeader.readFrom(input);
-      lastState = header.state();
-      senderSequences.putAll(header.senderSequences());
-      application.restore(position.lastIndex(), input);
-    }
+    Inventory.Extent first = history.extents().getFirst();
+    directory.readVerified(first, () -> restoreSnapshot(first, application));
+    ArchivePosition position = first.start();
     for (Inventory.Extent extent : history.extents()) {
-      directory.readEntries(
-          extent, position, (slot, index) -> replaySlot(slot, index, application));
+      ArchivePosition start = position;
+      directory.readVerified(
+          extent,
+          () ->
+              directory.readEntries(
+                  extent, start, (slot, index) -> replaySlot(slot, index, application)));
       position = extent.end();
     }
     abortPendingSwap(position.lastIndex());
@@ -90,6 +96,16 @@ final class ArchiveReplay implements RecoveryPort.Replay {
         first, Optional.of(new EpochStart.RestartNotice(restart, abortedSwaps)));
   }
 
+  private void restoreSnapshot(Inventory.Extent extent, Application application)
+      throws IOException {
+    try (InputStream input = directory.openSnapshot(extent)) {
+      SnapshotHeader header = SnapshotHeader.readFrom(input);
+      lastState = header.state();
+      senderSequences.putAll(header.senderSequences());
+      application.restore(extent.start().lastIndex(), input);
+    }
+  }
+
   private void replaySlot(ArchivedSlot slot, long previousIndex, Application application) {
     slot.replayTo(application, previousIndex);
     for (DeliveredRun run : slot.runs()) {
@@ -112,9 +128,13 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   }
 
   /** If no directory had its jar, a module fails to load, and the group installs its fallback. */
-  private void readJars() {
+  private void readJars() throws IOException {
     for (String hash : requireNonNull(lastState).deployment().getRetainedJarHashes()) {
-      directory.readJar(hash).ifPresent(jars::add);
+      if (jarHashes.contains(hash)) {
+        jars.add(directory.readVerifiedJar(hash));
+      } else {
+        LOG.error("no data directory that has answered holds the jar {}", hash);
+      }
     }
   }
 

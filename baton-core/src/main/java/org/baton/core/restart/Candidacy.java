@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
@@ -134,11 +135,7 @@ final class Candidacy {
           .filter(member -> Tally.isSuccessor(self, member, members))
           .forEach(member -> ownIds.add(member.id()));
     }
-    boolean isArchiveMember =
-        offered.listArchiveSets().stream()
-            .flatMap(List::stream)
-            .anyMatch(it -> ownIds.contains(it.id()));
-    if (!isArchiveMember || copier.copyTail(offered.history())) {
+    if (!offered.hasArchiveMember(ownIds) || copier.copyTail(offered.history())) {
       records.recordView(record, List.copyOf(ownIds));
     }
   }
@@ -160,13 +157,14 @@ final class Candidacy {
       return Optional.empty();
     }
     Proposal current = new Proposal(record, history);
-    List<Peer> pending = table.listMembers(it -> !it.hasRecorded(record));
-    channel.send(pending.stream().filter(it -> !it.equals(self)).toList(), current);
+    channel.send(selectRecipients(current, table), current);
     acceptProposal(current);
 
     Set<Long> acceptedIds = table.collectIds(it -> it.hasRecorded(record));
     Optional<ArchiveReplay> replay =
-        pending.contains(self) ? Optional.empty() : copier.prepareReplay(history);
+        table.listMembers(it -> it.hasRecorded(record)).contains(self)
+            ? copier.prepareReplay(history)
+            : Optional.empty();
     if (replay.isPresent() && current.isCommittedBy(acceptedIds)) {
       Restart restart = new Restart(generation, end.lastIndex(), false, List.of());
       return Optional.of(new Decision(restart, replay.get(), record));
@@ -181,6 +179,22 @@ final class Candidacy {
             "the restart is not yet stored by "
                 + RestartQuorum.formatNames(missing.isEmpty() ? List.of(self) : missing));
     return Optional.empty();
+  }
+
+  /** Asks for no copy if the others suffice, because it uses the space for the next snapshot. */
+  private List<Peer> selectRecipients(Proposal current, StatusTable table) {
+    Predicate<RestartStatus> isReady =
+        it ->
+            !it.isStalled()
+                && !it.getMemberIds().isEmpty()
+                && (!current.hasArchiveMember(it.getMemberIds())
+                    || current.history().listTailOffers(it.inventory()).isEmpty());
+    boolean needsCopies = !current.isCommittedBy(table.collectIds(isReady));
+    return table
+        .listMembers(it -> !it.hasRecorded(current.record()) && (needsCopies || isReady.test(it)))
+        .stream()
+        .filter(it -> !it.equals(self))
+        .toList();
   }
 
   private Optional<Decision> advanceForcedRestart(MemberRecord.Ballot own, RestartQuorum fenced) {

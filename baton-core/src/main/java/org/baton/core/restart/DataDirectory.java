@@ -6,12 +6,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.baton.api.Artifact;
 import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.ArchivedSlot;
+import org.baton.core.archive.SnapshotHeader;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveReader;
@@ -19,12 +19,18 @@ import org.baton.core.archive.storage.ArchiveState;
 import org.baton.core.archive.storage.FileCopy;
 import org.baton.core.platform.Disk;
 import org.baton.core.restart.Inventory.Extent;
+import org.baton.core.state.GroupState;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
 /** Verifies, reads and copies the archives and jars that a restart needs. Every method blocks. */
 final class DataDirectory {
   private static final Logger LOG = PlainTextLogger.getLogger(DataDirectory.class);
+
+  @FunctionalInterface
+  interface Read {
+    void run() throws IOException;
+  }
 
   private final Disk disk;
   private final ArchiveCatalog catalog;
@@ -42,17 +48,30 @@ final class DataDirectory {
       extents.add(inspectArchive(archive));
     }
     return new Inventory(
-        extents,
-        catalog.listJarHashes().stream().filter(hash -> readJar(hash).isPresent()).toList());
+        extents, catalog.listJarHashes().stream().filter(this::verifyJar).toList());
   }
 
-  /** Logs why a jar is unusable. */
-  Optional<Artifact> readJar(String hash) {
+  private boolean verifyJar(String hash) {
     try {
-      return Optional.of(catalog.readJar(hash));
+      catalog.readJar(hash);
+      return true;
     } catch (IOException e) {
       LOG.warn("data directory {}: {}", disk, e.getMessage());
-      return Optional.empty();
+      return false;
+    }
+  }
+
+  Artifact readVerifiedJar(String hash) throws StaleInventoryException {
+    try {
+      return catalog.readJar(hash);
+    } catch (IOException e) {
+      throw new StaleInventoryException(e);
+    }
+  }
+
+  GroupState readState(Extent extent) throws IOException {
+    try (InputStream input = openSnapshot(extent)) {
+      return SnapshotHeader.readFrom(input).state();
     }
   }
 
@@ -84,10 +103,24 @@ final class DataDirectory {
   void exportFile(StoredFile file, OutputStream output) throws IOException {
     switch (file) {
       case StoredFile.Snapshot(Extent extent) ->
-          FileCopy.exportSnapshot(getArchive(extent), extent.start(), output);
+          readVerified(
+              extent, () -> FileCopy.exportSnapshot(getArchive(extent), extent.start(), output));
       case StoredFile.Segment(Extent extent, ArchivePosition position) ->
-          FileCopy.exportSegment(getArchive(extent), position, extent.end(), output);
-      case StoredFile.Jar(String hash) -> output.write(catalog.readJar(hash).copyBytes());
+          readVerified(
+              extent,
+              () -> FileCopy.exportSegment(getArchive(extent), position, extent.end(), output));
+      case StoredFile.Jar(String hash) -> output.write(readVerifiedJar(hash).copyBytes());
+    }
+  }
+
+  /**
+   * Throws {@link StaleInventoryException} if {@code read} fails and {@code extent} has changed.
+   */
+  void readVerified(Extent extent, Read read) throws IOException {
+    try {
+      read.run();
+    } catch (IOException e) {
+      throw inspectArchive(getArchive(extent)).equals(extent) ? e : new StaleInventoryException(e);
     }
   }
 
@@ -118,8 +151,10 @@ final class DataDirectory {
     return new Inventory(List.of(inspectArchive(archive)), List.of());
   }
 
-  void deleteArchive(Extent extent) throws IOException {
-    getArchive(extent).delete();
+  void deleteArchives(List<Extent> extents) throws IOException {
+    for (Extent extent : extents) {
+      getArchive(extent).delete();
+    }
   }
 
   private Extent inspectArchive(Archive archive) throws IOException {

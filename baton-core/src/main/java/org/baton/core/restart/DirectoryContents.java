@@ -1,13 +1,9 @@
 package org.baton.core.restart;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.baton.api.SwapRecord;
 import org.baton.core.archive.MemberRecord;
-import org.baton.core.archive.SnapshotHeader;
 import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.platform.Disk;
 import org.baton.core.restart.Inventory.Extent;
@@ -20,9 +16,18 @@ import org.slf4j.Logger;
  * What a member finds in its data directory when it starts.
  *
  * @param used a member of some group has used the directory, even if nothing in it is intact
+ * @param unusedForcedRestart see {@link ForcedProgress#UNUSED}
  */
-record DirectoryContents(boolean used, Optional<MemberRecord> record, Inventory inventory) {
+record DirectoryContents(
+    boolean used,
+    Optional<MemberRecord> record,
+    Inventory inventory,
+    Optional<MemberRecord.ForcedRestart> unusedForcedRestart) {
   private static final Logger LOG = PlainTextLogger.getLogger(DirectoryContents.class);
+
+  private DirectoryContents(Optional<MemberRecord> record, Inventory inventory) {
+    this(true, record, inventory, Optional.empty());
+  }
 
   /** Verifies the files, and blocks. The message of an exception tells an operator what to do. */
   static DirectoryContents read(Disk disk, LocalMember local) throws IOException {
@@ -34,7 +39,7 @@ record DirectoryContents(boolean used, Optional<MemberRecord> record, Inventory 
     try {
       record = MemberRecord.read(disk);
     } catch (CorruptFileException e) {
-      if (e.hasUnknownVersion() && inventory.extents().stream().allMatch(Extent::damaged)) {
+      if (e.hasUnknownVersion()) {
         throw e;
       }
       LOG.warn("data directory {}: {}", disk, e.getMessage());
@@ -42,17 +47,15 @@ record DirectoryContents(boolean used, Optional<MemberRecord> record, Inventory 
     }
     if (record.isPresent()) {
       checkGroup(record.get(), local);
-      return revertUnusedForcedRestart(directory, inventory, record.get());
+      return revertIfInterrupted(directory, inventory, record.get());
     }
     if (inventory.extents().stream().anyMatch(it -> it.damaged() || it.end().lastIndex() > 0)) {
       LOG.warn("data directory {}: the view record is missing", disk);
       return recoverRecord(directory, inventory, local);
     }
     // An interrupted founding leaves an archive that belongs to no group.
-    for (Extent extent : inventory.extents()) {
-      directory.deleteArchive(extent);
-    }
-    return new DirectoryContents(false, Optional.empty(), Inventory.EMPTY);
+    directory.deleteArchives(inventory.extents());
+    return new DirectoryContents(false, Optional.empty(), Inventory.EMPTY, Optional.empty());
   }
 
   private static void checkGroup(MemberRecord record, LocalMember local) throws IOException {
@@ -72,45 +75,34 @@ record DirectoryContents(boolean used, Optional<MemberRecord> record, Inventory 
     Optional<Extent> snapshot =
         inventory.extents().reversed().stream().filter(Extent::hasSnapshot).findFirst();
     if (snapshot.isEmpty()) {
-      return new DirectoryContents(true, Optional.empty(), inventory);
+      return new DirectoryContents(Optional.empty(), inventory);
     }
-    try (InputStream input = directory.openSnapshot(snapshot.get())) {
-      ViewRecord view = SnapshotHeader.readFrom(input).state().durability().orElseThrow().record();
-      return new DirectoryContents(true, Optional.of(MemberRecord.create(local, view)), inventory);
-    }
+    ViewRecord view = directory.readState(snapshot.get()).durability().orElseThrow().record();
+    return new DirectoryContents(Optional.of(MemberRecord.create(local, view)), inventory);
   }
 
   /** See {@link MemberRecord.ForcedRestart}. A crash in this method changes no later result. */
-  private static DirectoryContents revertUnusedForcedRestart(
+  private static DirectoryContents revertIfInterrupted(
       DataDirectory directory, Inventory inventory, MemberRecord record) throws IOException {
     MemberRecord.ForcedRestart forced = record.forcedRestart().orElse(null);
-    if (forced == null || isUsed(forced, directory, inventory)) {
-      return new DirectoryContents(true, Optional.of(record), inventory);
+    if (forced == null) {
+      return new DirectoryContents(Optional.of(record), inventory);
+    }
+    ForcedProgress progress = ForcedProgress.read(forced, directory, inventory);
+    if (progress != ForcedProgress.INTERRUPTED) {
+      return new DirectoryContents(
+          true,
+          Optional.of(record),
+          inventory,
+          Optional.of(forced).filter(_ -> progress == ForcedProgress.UNUSED));
     }
     LOG.warn(
-        "the forced generation {} had no message, swap or second member, and is reverted",
+        "the forced restart as generation {} was interrupted, and is reverted",
         forced.generation());
-    List<Extent> remaining = new ArrayList<>(inventory.extents());
-    for (Extent extent : inventory.listExtents(forced.generation())) {
-      directory.deleteArchive(extent);
-      remaining.remove(extent);
-    }
+    directory.deleteArchives(inventory.listExtents(forced.generation()));
+    List<Extent> remaining =
+        inventory.extents().stream().filter(it -> it.generation() != forced.generation()).toList();
     return new DirectoryContents(
-        true,
-        Optional.of(record.revertForcedRestart()),
-        new Inventory(remaining, inventory.jarHashes()));
-  }
-
-  private static boolean isUsed(
-      MemberRecord.ForcedRestart forced, DataDirectory directory, Inventory inventory)
-      throws IOException {
-    List<SwapRecord> swaps = new ArrayList<>();
-    for (Extent extent : inventory.listExtents(forced.generation())) {
-      if (extent.damaged() || extent.end().lastIndex() > forced.recoveredIndex()) {
-        return true;
-      }
-      directory.readEntries(extent, extent.start(), (slot, _) -> swaps.addAll(slot.listSwaps()));
-    }
-    return !swaps.isEmpty();
+        Optional.of(record.revertForcedRestart()), new Inventory(remaining, inventory.jarHashes()));
   }
 }

@@ -1,14 +1,12 @@
 package org.baton.core.restart;
 
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.core.archive.DiskQueue;
-import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.platform.Disk;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -32,7 +30,12 @@ final class HistoryCopier {
   private boolean failed;
   private int failedDownloadCount;
 
-  HistoryCopier(ModuleContext context, LocalMember local, Executor protocolExecutor) {
+  /** {@code onStaleInventory} gets the message of a {@link StaleInventoryException}. */
+  HistoryCopier(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      Consumer<String> onStaleInventory) {
     this.local = local;
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
@@ -42,7 +45,15 @@ final class HistoryCopier {
             local,
             protocolExecutor,
             StoredFile.class,
-            (file, output) -> new DataDirectory(getDisk()).exportFile(file, output));
+            (file, output) -> {
+              try {
+                new DataDirectory(getDisk()).exportFile(file, output);
+              } catch (StaleInventoryException e) {
+                protocolExecutor.execute(
+                    () -> onStaleInventory.accept(String.valueOf(e.getMessage())));
+                throw e;
+              }
+            });
   }
 
   Inventory getInventory() {
@@ -60,15 +71,10 @@ final class HistoryCopier {
 
   /**
    * Returns true if the data directory has caught up with {@code history}, and otherwise copies
-   * files until a failure. What precedes one of its archives was already durable elsewhere.
+   * files until a failure.
    */
   boolean copyTail(PooledHistory history) {
-    Optional<ArchivePosition> localEnd =
-        inventory.listExtents(history.generation()).stream()
-            .filter(extent -> !extent.start().isAfter(history.end()))
-            .map(Inventory.Extent::end)
-            .max(Comparator.comparingLong(ArchivePosition::slotIndex));
-    List<PooledHistory.Offer> offers = history.listOffers(localEnd, inventory.jarHashes());
+    List<PooledHistory.Offer> offers = history.listTailOffers(inventory);
     copyFile(
         offers,
         history,
@@ -108,7 +114,7 @@ final class HistoryCopier {
       deleteSpooledFiles();
       return Optional.empty();
     }
-    return Optional.of(new ArchiveReplay(overlay, stored.get()));
+    return Optional.of(new ArchiveReplay(overlay, stored.get(), readable.jarHashes()));
   }
 
   /** Ends all transfers, and deletes their spool files. */

@@ -1,5 +1,6 @@
 package org.baton.core.restart;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -16,6 +17,16 @@ record PooledHistory(long generation, ArchivePosition end, List<Source> sources)
 
   Stream<Extent> selectExtents() {
     return sources.stream().flatMap(it -> it.inventory().listExtents(generation).stream());
+  }
+
+  /** Ignores what precedes an archive of {@code local}, which was already durable elsewhere. */
+  List<Offer> listTailOffers(Inventory local) {
+    Optional<ArchivePosition> localEnd =
+        local.listExtents(generation).stream()
+            .filter(extent -> !extent.start().isAfter(end))
+            .map(Extent::end)
+            .max(Comparator.comparingLong(ArchivePosition::slotIndex));
+    return listOffers(localEnd, local.jarHashes());
   }
 
   /** Returns the alternatives for the next file that a member lacks, or none. */

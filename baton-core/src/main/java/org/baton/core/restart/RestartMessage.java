@@ -1,5 +1,6 @@
 package org.baton.core.restart;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,19 +14,29 @@ sealed interface RestartMessage {
   /**
    * Asks for an answer. A waiting receiver promises {@code ballot} if it can.
    *
+   * @param highestVersion the highest record that the inquirer has heard of
    * @param seedAddress the destination, if that is a seed whose member is still unknown
    */
   record Inquiry(
-      RestartStatus status, Optional<MemberRecord.Ballot> ballot, Optional<String> seedAddress)
+      RestartStatus status,
+      Optional<ViewRecord.Version> highestVersion,
+      Optional<MemberRecord.Ballot> ballot,
+      Optional<String> seedAddress)
       implements RestartMessage {}
 
-  /** {@code record} is present if the inquirer knew only an earlier one. */
+  /** {@code record} is the one on disk, if the inquirer knew only an earlier one. */
   record Answer(RestartStatus status, Optional<ViewRecord> record, Optional<String> seedAddress)
       implements RestartMessage {}
 
   /** A waiting receiver syncs {@code record}. An archive member first copies {@code history}. */
   record Proposal(ViewRecord record, PooledHistory history) implements RestartMessage {
-    List<List<Peer>> listArchiveSets() {
+    boolean hasArchiveMember(Collection<Long> memberIds) {
+      return listArchiveSets().stream()
+          .flatMap(List::stream)
+          .anyMatch(it -> memberIds.contains(it.id()));
+    }
+
+    private List<List<Peer>> listArchiveSets() {
       return record.views().stream()
           .filter(view -> view.generation() == history.generation())
           .map(DurableView::archiveMembers)

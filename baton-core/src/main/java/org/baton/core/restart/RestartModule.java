@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import org.baton.api.ArchiveStatus;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
-import org.baton.api.Termination;
 import org.baton.core.admission.SeedAddresses;
 import org.baton.core.archive.ArchiveModule;
 import org.baton.core.archive.MemberRecord;
@@ -50,7 +49,8 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   private static final long ENTERED_ROUND_NANOS = SECONDS.toNanos(1);
   private static final int ROUNDS_PER_WARNING = 100;
 
-  private record ForceRequest(Runnable onFounding, Consumer<String> onRefused) {}
+  private record ForceRequest(
+      long reportedIndex, Runnable onFounding, Consumer<String> onRefused) {}
 
   private final Peer self;
   private final Startup startup;
@@ -67,7 +67,8 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   private @Nullable Durability durability;
   private @Nullable ForceRequest forceRequest;
   private Optional<Peer> candidate = Optional.empty();
-  private boolean hasReadDirectory;
+  private Optional<MemberRecord.ForcedRestart> unusedForcedRestart = Optional.empty();
+  private boolean participating;
   private boolean replaying;
   private boolean entered;
   private int roundCount;
@@ -89,7 +90,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
         new Channel<>(context, ChannelIds.RESTART, RestartMessage.class, this::onMessage);
     this.roundTimer = new Timer(context, this::runRound);
     this.contacts = new Contacts(local);
-    this.copier = new HistoryCopier(context, local, protocolExecutor);
+    this.copier = new HistoryCopier(context, local, protocolExecutor, startup::terminateToRejoin);
     this.candidacy = new Candidacy(self, records, copier, channel);
     context.subscribe(Group.SERVICE, this);
   }
@@ -99,7 +100,8 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     startup.start(
         founder,
         found -> {
-          hasReadDirectory = true;
+          participating = true;
+          unusedForcedRestart = found.unusedForcedRestart();
           copier.setInventory(found.inventory());
           found.record().ifPresent(records::adopt);
           roundTimer.schedule(0);
@@ -125,7 +127,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     } else if (forceRequest != null) {
       onRefused.accept("a forced restart is already in progress on " + self);
     } else {
-      forceRequest = new ForceRequest(onFounding, onRefused);
+      forceRequest = new ForceRequest(statuses.getLastIndex(), onFounding, onRefused);
       candidacy.force(clock.getNanos());
     }
   }
@@ -181,8 +183,9 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   private RestartStatus createStatus() {
     return new RestartStatus(
         getPhase(),
-        Optional.ofNullable(statuses)
-            .map(StatusTable::getRecord)
+        records
+            .getSynced()
+            .map(MemberRecord::view)
             .map(it -> new RestartStatus.Known(it.groupId(), it.version())),
         records
             .getSynced()
@@ -201,13 +204,16 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   }
 
   private void runRound() {
+    if (!participating) {
+      return;
+    }
     roundTimer.schedule(entered ? ENTERED_ROUND_NANOS : ROUND_NANOS);
     StatusTable table = updateStatuses();
     if (table == null) {
       reportToSeeds();
       return;
     }
-    table.removeExpired(clock.getNanos());
+    table.removeExpired(clock.getNanos(), records.getSynced().orElseThrow().view());
     table.addStatus(self, createStatus(), clock.getNanos());
     candidate = table.findCandidate().map(StatusTable.Entry::member);
     boolean isCandidate = table.findActive().isEmpty() && candidate.equals(Optional.of(self));
@@ -223,6 +229,8 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     if (active != null) {
       withdraw(active + " is in a running group");
       membership.getJoinClient().applyTo(active);
+    } else if (forceRequest != null && table.getLastIndex() < forceRequest.reportedIndex()) {
+      withdraw("the archive with index " + forceRequest.reportedIndex() + " no longer answers");
     } else if (isCandidate) {
       candidacy.advance(createQuorum(table), clock.getNanos()).ifPresent(this::startGeneration);
     } else {
@@ -257,13 +265,15 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     Durability own = requireNonNull(durability);
     long generation = table.getRecord().version().generation();
     if (generation > own.getGeneration()) {
-      terminate("the group has restarted as generation " + generation);
+      startup.terminateToRejoin("the group has restarted as generation " + generation);
     } else if (!own.established()) {
-      terminate("the restart as generation " + own.getGeneration() + " lost its majority");
+      startup.terminateToRejoin(
+          "the restart as generation " + own.getGeneration() + " lost its majority");
     } else if (!isCandidate) {
       candidacy.withdraw();
     } else if (candidacy.isRestartDue(createQuorum(table), clock.getNanos())) {
-      terminate("the group has lost its majority, and restarts from this member's archive");
+      startup.terminateToRejoin(
+          "the group has lost its majority, and restarts from this member's archive");
     }
     inquire(table, isCandidate);
   }
@@ -282,7 +292,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
             ? durability.getGeneration()
             : records.getSynced().orElseThrow().promise().generation();
     if (table.getFencedGeneration() > generation) {
-      terminate(
+      startup.terminateToRejoin(
           "the restart as generation "
               + generation
               + " was superseded by generation "
@@ -301,7 +311,10 @@ public final class RestartModule implements ProtocolModule, Group.Events {
       channel.send(
           table.findMember(address).orElse(SeedAddresses.createDestination(address)),
           new RestartMessage.Inquiry(
-              status, candidacy.getBallot(), Optional.of(address).filter(silentSeeds::contains)));
+              status,
+              Optional.of(table.getRecord().version()),
+              candidacy.getBallot(),
+              Optional.of(address).filter(silentSeeds::contains)));
     }
   }
 
@@ -310,19 +323,20 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     if (!entered) {
       channel.send(
           contacts.selectSeeds().stream().map(SeedAddresses::createDestination).toList(),
-          new RestartMessage.Inquiry(createStatus(), Optional.empty(), Optional.empty()));
+          new RestartMessage.Inquiry(
+              createStatus(), Optional.empty(), Optional.empty(), Optional.empty()));
     }
   }
 
   private void onMessage(Peer source, RestartMessage message) {
     StatusTable table = updateStatuses();
-    if (!hasReadDirectory || (entered && table == null)) {
+    if (!participating || (entered && table == null)) {
       return;
     }
     switch (message) {
       case RestartMessage.Inquiry inquiry -> answerInquiry(source, inquiry, table);
       case RestartMessage.Answer answer -> {
-        if (table != null && table.addStatus(source, answer.status(), clock.getNanos())) {
+        if (table != null && addStatus(table, source, answer.status())) {
           answer.record().ifPresent(table::addRecord);
           answer.seedAddress().ifPresent(address -> contacts.recordSeedAnswer(address, source));
         }
@@ -334,7 +348,8 @@ public final class RestartModule implements ProtocolModule, Group.Events {
       }
       case RestartMessage.Stop _ -> {
         if (getPhase() == Phase.STALLED) {
-          terminate("the group has lost its majority, and " + source + " restarts it from disk");
+          startup.terminateToRejoin(
+              "the group has lost its majority, and " + source + " restarts it from disk");
         }
       }
     }
@@ -343,9 +358,8 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   /** A directory without a record answers too, and from then on waits for the group. */
   private void answerInquiry(
       Peer source, RestartMessage.Inquiry inquiry, @Nullable StatusTable table) {
-    RestartStatus.Known known = inquiry.status().known().orElse(null);
-    if ((table != null && !table.addStatus(source, inquiry.status(), clock.getNanos()))
-        || known == null) {
+    ViewRecord.Version highest = inquiry.highestVersion().orElse(null);
+    if ((table != null && !addStatus(table, source, inquiry.status())) || highest == null) {
       return;
     }
     if (getPhase() == Phase.WAITING) {
@@ -353,10 +367,12 @@ public final class RestartModule implements ProtocolModule, Group.Events {
       inquiry.ballot().ifPresent(records::promise);
     }
     Optional<ViewRecord> record =
-        Optional.ofNullable(table)
-            .map(StatusTable::getRecord)
-            .filter(it -> it.version().isAfter(known.version()));
+        records.getSynced().map(MemberRecord::view).filter(it -> it.version().isAfter(highest));
     channel.send(source, new RestartMessage.Answer(createStatus(), record, inquiry.seedAddress()));
+  }
+
+  private boolean addStatus(StatusTable table, Peer source, RestartStatus status) {
+    return table.addStatus(source, status, clock.getNanos()) && !yieldsTo(source, status);
   }
 
   private void withdraw(String reason) {
@@ -367,7 +383,20 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     }
   }
 
-  private void terminate(String detail) {
-    membership.terminate(new Termination(Termination.Cause.RESTARTED, detail));
+  /** The other members' generation may have accepted messages, and the forced one has none. */
+  private boolean yieldsTo(Peer source, RestartStatus status) {
+    MemberRecord.ForcedRestart forced = unusedForcedRestart.orElse(null);
+    if (forced == null
+        || getPhase() != Phase.WAITING
+        || status.known().filter(it -> forced.conflictsWith(it.version())).isEmpty()
+        || records.getLatest().flatMap(MemberRecord::forcedRestart).isEmpty()) {
+      return false;
+    }
+    participating = false;
+    startup.abandonForcedRestart(
+        copier.getInventory().listExtents(forced.generation()),
+        "%s has restarted without the unused forced generation %d"
+            .formatted(source, forced.generation()));
+    return true;
   }
 }

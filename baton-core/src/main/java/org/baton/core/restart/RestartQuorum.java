@@ -34,15 +34,14 @@ record RestartQuorum(
   /** Prefers the candidate's unmet requirement, because only that member asks everyone. */
   PendingRestart summarize() {
     ViewRecord record = table.getRecord();
-    Optional<PooledHistory> history = table.findHistory();
     Optional<StatusTable.Entry> candidate = table.findCandidate();
     return new PendingRestart(
         record.version().generation(),
         record.listVoters(),
         countVoters(record.listVoters()).listMissing(),
         listMissingArchives(),
-        history.flatMap(_ -> candidate).map(StatusTable.Entry::member),
-        history.map(it -> it.end().lastIndex()).orElse(0L),
+        table.findHistory().flatMap(_ -> candidate).map(StatusTable.Entry::member),
+        table.getLastIndex(),
         candidate
             .flatMap(it -> it.status().unmetRequirement())
             .or(this::findUnmetRequirement)

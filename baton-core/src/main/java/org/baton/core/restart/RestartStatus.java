@@ -9,7 +9,7 @@ import org.baton.core.state.ViewRecord;
 /**
  * What one member tells another while either of them is looking for a running group.
  *
- * @param known the highest view record that it has on disk, or has heard of
+ * @param known the view record that it has on disk
  * @param recorded empty if its directory has no record, or cannot write one
  * @param inventory empty once it has entered a generation
  * @param copyFailed its directory could not store the last file that it copied

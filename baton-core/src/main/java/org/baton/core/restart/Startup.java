@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
@@ -72,11 +73,7 @@ public final class Startup {
             startAfresh(founder);
           }
         },
-        cause -> {
-          String reason = cause instanceof IOException ? cause.getMessage() : cause.toString();
-          String detail = "cannot use the data directory " + disk + ": " + reason;
-          membership.terminate(new Termination(Termination.Cause.FAILED, detail));
-        });
+        this::onDirectoryFailed);
   }
 
   /** Applies for admission without a timeout, and never founds a group. Idempotent. */
@@ -96,7 +93,41 @@ public final class Startup {
           replay.getJars().forEach(library::addJar);
           group.enter(replay.createEpochStart(local.self(), restart, fenced));
         };
-    application.replay(replay, () -> protocolExecutor.execute(enterGeneration));
+    AtomicReference<Runnable> nextStep = new AtomicReference<>(enterGeneration);
+    application.replay(
+        target -> {
+          try {
+            return replay.replayTo(target);
+          } catch (StaleInventoryException e) {
+            nextStep.set(() -> terminateToRejoin(String.valueOf(e.getMessage())));
+            return 0;
+          }
+        },
+        () -> protocolExecutor.execute(nextStep.get()));
+  }
+
+  /** Deletes the archives of an unused forced restart, so that the next start reverts it. */
+  void abandonForcedRestart(List<Inventory.Extent> extents, String reason) {
+    DataDirectory directory = new DataDirectory(local.platform().getDisk().orElseThrow());
+    membership.getJoinClient().stopApplying();
+    diskQueue.run(
+        () -> {
+          directory.deleteArchives(extents);
+          return reason;
+        },
+        this::terminateToRejoin,
+        this::onDirectoryFailed);
+  }
+
+  void terminateToRejoin(String detail) {
+    membership.terminate(new Termination(Termination.Cause.RESTARTED, detail));
+  }
+
+  private void onDirectoryFailed(Throwable cause) {
+    String reason = cause instanceof IOException ? cause.getMessage() : cause.toString();
+    String detail =
+        "cannot use the data directory " + local.platform().getDisk().orElseThrow() + ": " + reason;
+    membership.terminate(new Termination(Termination.Cause.FAILED, detail));
   }
 
   private void startAfresh(boolean founder) {

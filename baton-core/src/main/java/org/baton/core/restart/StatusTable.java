@@ -51,8 +51,14 @@ final class StatusTable {
     return true;
   }
 
-  void removeExpired(long nowNanos) {
+  /** Also forgets a record that no directory holds any more, such as a reverted one. */
+  void removeExpired(long nowNanos, ViewRecord ownRecord) {
     entriesByAddress.values().removeIf(entry -> nowNanos - entry.heardNanos() > EXPIRY_NANOS);
+    if (selectEntries(_ -> true)
+        .flatMap(it -> it.status().known().stream())
+        .allMatch(it -> record.version().isAfter(it.version()))) {
+      record = ownRecord;
+    }
   }
 
   Stream<Entry> selectEntries(Predicate<RestartStatus> condition) {
@@ -141,6 +147,11 @@ final class StatusTable {
         .max(Comparator.comparing((Long it) -> it <= maxGeneration).thenComparingLong(it -> it))
         .flatMap(generation -> StoredHistory.assemble(pool.listExtents(generation)))
         .map(it -> new PooledHistory(it.getGeneration(), it.getEnd(), sources));
+  }
+
+  /** Returns the index of the last message of the pooled history, or 0. */
+  long getLastIndex() {
+    return findHistory().map(it -> it.end().lastIndex()).orElse(0L);
   }
 
   /** Returns the generation of the last view. A member record of format 3 does not name it. */

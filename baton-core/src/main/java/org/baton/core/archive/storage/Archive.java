@@ -181,7 +181,7 @@ public final class Archive {
     return RecordReader.open(disk, getSegmentName(start));
   }
 
-  List<ArchivePosition> listSegments() throws IOException {
+  public List<ArchivePosition> listSegments() throws IOException {
     return listPositions(SEGMENT);
   }
 

@@ -48,10 +48,13 @@ final class RecordReader implements Closeable {
     }
     formatVersion = readBytes(Integer.BYTES, Integer.BYTES).getInt();
     if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
-      throw CorruptFileException.ofUnknownVersion(
-          name,
+      String problem =
           "it has format version %d, and this release reads versions %d to %d"
-              .formatted(formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
+              .formatted(formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION);
+      // The checksum of the first record covers the version.
+      throw readRecord() == null
+          ? createError(problem)
+          : CorruptFileException.ofUnknownVersion(name, problem);
     }
     FileRecord first = readRecord();
     if (first == null || first.kind() != RecordKind.START) {

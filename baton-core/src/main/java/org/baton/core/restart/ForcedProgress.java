@@ -1,0 +1,38 @@
+package org.baton.core.restart;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.core.archive.ArchivedSlot;
+import org.baton.core.archive.MemberRecord;
+import org.baton.core.restart.Inventory.Extent;
+
+/** How far a {@link MemberRecord.ForcedRestart} has come, according to its only archive. */
+enum ForcedProgress {
+  /** No application has been told of it. */
+  INTERRUPTED,
+
+  /** Its first view is durable, but it has no message or swap. */
+  UNUSED,
+
+  USED;
+
+  /** Blocks. */
+  static ForcedProgress read(
+      MemberRecord.ForcedRestart forced, DataDirectory directory, Inventory inventory)
+      throws IOException {
+    List<ArchivedSlot> slots = new ArrayList<>();
+    boolean established = false;
+    for (Extent extent : inventory.listExtents(forced.generation())) {
+      if (extent.damaged() || extent.end().lastIndex() > forced.recoveredIndex()) {
+        return USED;
+      }
+      established |= extent.hasSnapshot() && !directory.readState(extent).isProvisional();
+      directory.readEntries(extent, extent.start(), (slot, _) -> slots.add(slot));
+    }
+    if (!established && slots.stream().allMatch(slot -> slot.eventsBefore().isEmpty())) {
+      return INTERRUPTED;
+    }
+    return slots.stream().anyMatch(ArchivedSlot::hasSwapCommand) ? USED : UNUSED;
+  }
+}
