@@ -33,7 +33,7 @@ final class FaultSchedule {
   private final FaultInjector faults;
   private final RunSettings settings;
   private final SeededRandom random;
-  private final long endNanos;
+  private final FaultPeriod period;
   private final Map<Milestone, Long> triggerDeadlines = new EnumMap<>(Milestone.class);
   private final RareFrameFilter rareFrames = new RareFrameFilter();
   private long nextMildPauseNanos;
@@ -43,7 +43,7 @@ final class FaultSchedule {
     this.faults = cluster.getFaults();
     this.settings = settings;
     this.random = cluster.getWorld().splitRandom();
-    this.endNanos = endNanos;
+    this.period = new FaultPeriod(cluster, endNanos);
   }
 
   void start() {
@@ -53,7 +53,7 @@ final class FaultSchedule {
   }
 
   private void scheduleNext() {
-    scheduleBeforeEnd(
+    period.schedule(
         random.nextExponential((double) settings.meanFaultInterval().toNanos()),
         () -> {
           if (random.nextBoolean(settings.triggerRate())) {
@@ -85,13 +85,7 @@ final class FaultSchedule {
     if (getNanos() < triggerDeadlines.getOrDefault(milestone, 0L)) {
       triggerDeadlines.clear();
       cluster.getTotals().add("triggers", milestone.name(), 1);
-      scheduleBeforeEnd(random.nextNanos(0.001, 100), () -> injectFault(member));
-    }
-  }
-
-  private void scheduleBeforeEnd(long delayNanos, Runnable action) {
-    if (getNanos() + delayNanos < endNanos) {
-      cluster.schedule(delayNanos, action);
+      period.schedule(random.nextNanos(0.001, 100), () -> injectFault(member));
     }
   }
 
@@ -105,7 +99,7 @@ final class FaultSchedule {
     inject(kind, target, running);
     // A second fault at the time when the first one's recovery is under way.
     if (settings.profile() != Profile.MILD && random.nextBoolean(0.3)) {
-      scheduleBeforeEnd(random.nextNanos(1, 500), () -> injectFault(null));
+      period.schedule(random.nextNanos(1, 500), () -> injectFault(null));
     } else if (random.nextBoolean(settings.triggerRate() / 3)) {
       triggerDeadlines.put(Milestone.RARE_FRAME, getNanos() + TRIGGER_TIMEOUT_NANOS);
     }
@@ -171,7 +165,7 @@ final class FaultSchedule {
       if (canRemove(member)) {
         faults.crash(member, silent);
         if (random.nextBoolean(0.5)) {
-          scheduleBeforeEnd(random.nextNanos(1, 5000), () -> restart(member));
+          period.schedule(random.nextNanos(1, 5000), () -> restart(member));
         }
       }
     }

@@ -37,14 +37,15 @@ public final class RandomRun {
     return new Simulation(seed, settings.cluster(), traceOutput)
         .run(
             cluster -> {
-              if (settings.cluster().archive().isPresent()) {
-                runDiskSchedule(cluster, settings);
+              Runnable schedule =
+                  () -> runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
+              if (settings.profile() == Profile.MILD) {
+                schedule.run();
+              } else if (settings.cluster().archive().isPresent()) {
+                new ArchiveRun(cluster, settings).run(schedule);
               } else {
-                runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
-                // A permanent pause is not mild.
-                if (settings.profile() != Profile.MILD) {
-                  PersistentFaultCheck.demandProgress(cluster);
-                }
+                schedule.run();
+                PersistentFaultCheck.demandProgress(cluster);
               }
             });
   }
@@ -73,19 +74,6 @@ public final class RandomRun {
             .getFirst()
             .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)));
     runSchedule(cluster, settings, swaps);
-  }
-
-  /** Disk faults last longer than the others, because one restart can take seconds. */
-  private static void runDiskSchedule(Cluster cluster, RunSettings settings) {
-    DiskSchedule disks =
-        new DiskSchedule(
-            cluster, cluster.getWorld().getNanos() + 3 * settings.duration().toNanos());
-    if (settings.profile() != Profile.MILD) {
-      cluster.schedule(0, disks::start);
-    }
-    runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
-    cluster.runFor(settings.duration().multipliedBy(2));
-    disks.finish();
   }
 
   private static void runSchedule(Cluster cluster, RunSettings settings, SwapSchedule swaps) {

@@ -1,0 +1,171 @@
+package org.baton.simulator.schedule;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.baton.api.Member;
+import org.baton.api.PendingRestart;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.FaultInjector;
+import org.baton.simulator.cluster.PersistentFaultCheck;
+import org.baton.simulator.cluster.ProgressCheck;
+import org.baton.simulator.cluster.SimulatedApplication;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.SeededRandom;
+import org.baton.simulator.platform.Trace;
+
+/**
+ * The steps of a run with disks. After each period of faults, the group must recover without an
+ * operator. A period damages one directory at most, so nothing may be lost.
+ */
+final class ArchiveRun {
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(40);
+
+  /** How long a healthy group may take to notice damage and to repair it. */
+  private static final Duration REPAIR_TIME = Duration.ofSeconds(6);
+
+  private final Cluster cluster;
+  private final FaultInjector faults;
+  private final RunSettings settings;
+  private final ClusterSettings.Archive archive;
+  private final SeededRandom random;
+
+  ArchiveRun(Cluster cluster, RunSettings settings) {
+    this.cluster = cluster;
+    this.faults = cluster.getFaults();
+    this.settings = settings;
+    this.archive = settings.cluster().archive().orElseThrow();
+    this.random = cluster.getWorld().splitRandom();
+  }
+
+  /** {@code otherFaults} starts the load, and runs the swaps and the faults that need no disk. */
+  void run(Runnable otherFaults) {
+    // Disk faults last longer than the others, because one restart can take seconds.
+    cluster.schedule(0, createSchedule(settings.duration().multipliedBy(3))::start);
+    otherFaults.run();
+    finishPeriod(settings.duration().multipliedBy(2));
+    if (random.nextBoolean(0.3)) {
+      runSecondPeriod();
+    }
+    if (random.nextBoolean(0.2)) {
+      runForcedRestart();
+    }
+  }
+
+  /** Damages another directory, which is safe only if the group has repaired the first. */
+  private void runSecondPeriod() {
+    cluster.runFor(REPAIR_TIME);
+    cluster.print(Trace.SIMULATOR, "starts the second period");
+    if (random.nextBoolean(0.5)) {
+      shrinkDisks();
+    }
+    cluster.getWorkload().start(settings.workload());
+    createSchedule(settings.duration()).start();
+    finishPeriod(settings.duration());
+  }
+
+  /** Leaves each disk room for the jars, and for the snapshots and messages of one more archive. */
+  private void shrinkDisks() {
+    long usedBytes =
+        cluster.getMembers().stream()
+            .mapToLong(it -> cluster.getDirectories().getFiles(it).getUsedBytes())
+            .max()
+            .orElseThrow();
+    long snapshotBytes =
+        settings.cluster().snapshotBytes() + 1000L * cluster.getIncarnations().size();
+    long burstBytes =
+        (long) settings.workload().maxBurstLength() * settings.workload().maxPayloadBytes()
+            + (settings.workload().largeRate() > 0 ? Member.MAX_MESSAGE_BYTES : 0);
+    long intervalBytes = Math.max(archive.snapshotIntervalBytes(), snapshotBytes) + burstBytes;
+    cluster
+        .getMembers()
+        .forEach(
+            it ->
+                cluster
+                    .getDirectories()
+                    .limitCapacity(it, 2 * usedBytes + 3 * (snapshotBytes + intervalBytes)));
+  }
+
+  /** A sole archive has no copy, and only a run that protects its majority keeps two members. */
+  private DiskSchedule createSchedule(Duration duration) {
+    boolean isRedundant = archive.memberCount() != 1 && settings.protectsMajority();
+    return new DiskSchedule(
+        new FaultPeriod(cluster, cluster.getWorld().getNanos() + duration.toNanos()),
+        isRedundant && random.nextBoolean(0.8));
+  }
+
+  private void finishPeriod(Duration remainingTime) {
+    cluster.runFor(remainingTime);
+    cluster.getWorkload().stop();
+    PersistentFaultCheck.demandProgress(cluster);
+    demandRecovery();
+  }
+
+  private void demandRecovery() {
+    cluster.print(Trace.SIMULATOR, "starts all nodes, and demands a group");
+    faults.liftAll();
+    // The fault log could not tell whom a crash hit if its successor started at the same time.
+    cluster.runFor(Duration.ofMillis(1));
+    cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT);
+    new ProgressCheck(cluster).awaitConvergence();
+  }
+
+  /** A member that has left, or is about to, may have a directory that the restart needs. */
+  private boolean startAllNodes() {
+    for (SimulatedMember member : List.copyOf(cluster.getMembers())) {
+      if (SimulatedApplication.isUnexpectedFailure(member.getApplication().getTermination())) {
+        throw cluster.abort("member_failed", "the group cannot recover with " + member);
+      } else if (!member.isRunning()) {
+        faults.restart(member);
+      }
+    }
+    return cluster.getMembers().stream()
+        .allMatch(it -> it.isActive() && it.getStatus().hasMajority());
+  }
+
+  /**
+   * Forces a restart with some of the directories, and crashes its founder at a disk operation.
+   * Whether or not it took effect, the next two restarts must complete without an operator.
+   */
+  private void runForcedRestart() {
+    losePowerUnderLoad();
+    List<SimulatedMember> members = List.copyOf(cluster.getMembers());
+    random
+        .sample(members, random.nextInt(members.size() / 2, members.size() - 1))
+        .forEach(faults::restart);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.listRunning().stream()
+        .filter(ArchiveRun::hasLongestArchive)
+        .findFirst()
+        .ifPresent(this::forceRestart);
+    demandRecovery();
+    losePowerUnderLoad();
+    demandRecovery();
+  }
+
+  private void forceRestart(SimulatedMember founder) {
+    faults.crashAfterDiskOperations(founder, PowerLosses.drawOperationCount(random), true);
+    faults.forceRestart(founder);
+    cluster.getWorkload().start(settings.workload());
+    cluster.runFor(Duration.ofSeconds(4));
+    cluster.getWorkload().stop();
+  }
+
+  private void losePowerUnderLoad() {
+    cluster.getWorkload().start(settings.workload());
+    cluster.runFor(Duration.ofNanos(random.nextNanos(100, 1000)));
+    cluster.getWorkload().stop();
+    cluster.listRunning().forEach(member -> faults.crash(member, true));
+    cluster.runFor(Duration.ofNanos(random.nextNanos(10, 1000)));
+  }
+
+  private static boolean hasLongestArchive(SimulatedMember member) {
+    return member
+        .getStatus()
+        .archive()
+        .pendingRestart()
+        .flatMap(PendingRestart::longestArchive)
+        .equals(Optional.of(member.getSelf()));
+  }
+}

@@ -1,0 +1,86 @@
+package org.baton.simulator.schedule;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.DirectoryFaults;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.simulator.platform.SeededRandom;
+
+/** The one data directory that a schedule may damage, any number of times. */
+final class FaultyDirectory {
+  private enum Damage {
+    EMPTY,
+    RESTORE,
+    TRUNCATE,
+    FLIP_BIT,
+    DELETE
+  }
+
+  private final Cluster cluster;
+  private final DirectoryFaults directories;
+  private final SeededRandom random;
+  private final int nodeIndex;
+  private final List<SimulatedDisk> backups = new ArrayList<>();
+
+  FaultyDirectory(Cluster cluster, int nodeIndex) {
+    this.cluster = cluster;
+    this.directories = cluster.getDirectories();
+    this.random = cluster.getWorld().splitRandom();
+    this.nodeIndex = nodeIndex;
+    takeBackup();
+  }
+
+  /** Returns the latest incarnation that has used the directory. */
+  SimulatedMember getOwner() {
+    return cluster.getMembers().get(nodeIndex);
+  }
+
+  void takeBackup() {
+    backups.add(directories.copyDirectory(getOwner()));
+  }
+
+  /** The owner must not be running. */
+  void injectDamage() {
+    SimulatedMember owner = getOwner();
+    switch (random.choose(List.of(Damage.values()))) {
+      case EMPTY -> directories.emptyDirectory(owner);
+      case RESTORE ->
+          directories.restoreDirectory(
+              owner, random.nextBoolean(0.5) ? backups.getLast() : random.choose(backups));
+      case TRUNCATE ->
+          chooseFiles().forEach(name -> directories.truncateFile(owner, name, drawOffset(name)));
+      case FLIP_BIT ->
+          chooseFiles().forEach(name -> directories.flipBit(owner, name, drawOffset(name)));
+      case DELETE -> deleteFiles();
+    }
+  }
+
+  /** The owner may be running. */
+  void deleteFiles() {
+    chooseFiles().forEach(name -> directories.deleteFile(getOwner(), name));
+  }
+
+  /** Chooses one file that is not empty, all that have its extension, or all. */
+  private List<String> chooseFiles() {
+    SimulatedDisk files = directories.getFiles(getOwner());
+    List<String> names =
+        files.listFiles().stream().filter(name -> files.getSize(name) > 0).toList();
+    if (names.isEmpty() || random.nextBoolean(0.15)) {
+      return names;
+    }
+    String chosen = random.choose(names);
+    String extension = chosen.substring(chosen.lastIndexOf('.') + 1);
+    return random.nextBoolean(0.7)
+        ? List.of(chosen)
+        : names.stream().filter(name -> name.endsWith(extension)).toList();
+  }
+
+  /** Favors the header, and the last entries, whose damage looks like a torn write. */
+  private int drawOffset(String name) {
+    int size = directories.getFiles(getOwner()).getSize(name);
+    int distance = (int) random.nextLogUniform(1, size);
+    return random.choose(List.of(distance - 1, size - distance, random.nextInt(0, size - 1)));
+  }
+}
