@@ -28,6 +28,7 @@ import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.Role;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,26 @@ class ReleaseDataDirectoryTest {
           assertThat(archived).endsWith(messages.getLast());
           assertThat(messages).containsSequence(archived);
         });
+  }
+
+  /** No directory is complete, so whichever restarts the group copies files of the release. */
+  @Test
+  void groupRestartsFromTheFilesOfSeveralDirectories() throws IOException {
+    fixture = copyFixture("active-jar", directory);
+    deleteFiles("c", "*.segment");
+    deleteFiles("b", "{*.snapshot,jar_*}");
+    deleteFiles("a", "{*.snapshot,jar_*}");
+
+    startMembers("a b c");
+    assertRestored(readExpected("transcript.txt"), readExpected("modules.txt"));
+  }
+
+  private void deleteFiles(String member, String glob) throws IOException {
+    try (var files = Files.newDirectoryStream(fixture.resolve(member), glob)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
   }
 
   private void assertRestored(List<String> transcript, List<String> modules) {
