@@ -33,3 +33,8 @@ the trial up to 10 ms apart.
 | None | Aborted | Aborted |
 | Lanes open before any frame | 40 of 40 swaps | Aborted |
 | Readers also search beyond a gap | 40 of 40 | 40 of 40 |
+
+## What role changes used to excuse
+
+Restarting the audit at each role change also excused network faults. Without that, 1 of 1,001 random seeds rolled back a correct
+multicast module, after seconds of partitions. With the endorser, none of 1,000 did. Discounting the 2 s after a demotion was not built.

@@ -81,8 +81,8 @@ P-256 certificate.
 | Verify the chain at the start of its validity, against today's authorities | Chosen. |
 
 To start a swap, a request must be unexpired and its certificate valid now. To load a jar, it need only be
-authentic. Removing an authority does invalidate its jars, which is the one means of revocation, so replacing an
-authority includes swapping the active jars in again.
+authentic. Removing an authority at first invalidated its jars, which was the one means of revocation, so replacing an
+authority included swapping the active jars in again.
 
 ## The admin protocol
 

@@ -111,12 +111,37 @@ third of the thread never exceeded it. Running time omits those stalls, and the 
 The budget stays exhausted for a while after the culprit's removal, so it cannot blame whichever handler ends next.
 It blames a module that used a quarter of the handler time since the excess was last zero.
 
-A fourth audit left three findings, which are open:
+A fourth audit left three findings, which led to the next section:
 
 - If the fallback is slow too, the delays add up: removals took 5.16, 5.48 and 6.40 s.
 - A correct fallback with handlers of 3 ms failed once, 26 ms after its installation, beside a slow order module. Probably it
   inherited the time of its predecessor, which had the same name. Accounting by installation would prevent that.
 - A detector with a nominal 38% of the thread was rolled back in three of three cases, once without a slow module. Its real share was not measured.
+
+## One budget that suspends
+
+Each limit above treated one pattern of stalls, by failing a module sooner, and so failed correct ones too. We replaced them.
+The watchdog only abandons a single handler, after 0.7 s; 0.8 s, a 1 s pause and a report interval stay below an eviction's 2.3 s.
+Running time includes handler time. A stall suspends the modules instead of failing one, and is charged to one installation.
+
+A simulated handler can now take virtual time. We drew 3 to 24 members, all three modules and their fallbacks with handlers of
+20 ms to stuck, onsets up to 1.5 s apart, and silent crashes of one member or of up to three coordinators:
+
+| Design | Runs | Removals after 5 s | Median | Maximum |
+| --- | --- | --- | --- | --- |
+| Count handler time, and suspend for as long as the stall | 300 | 17 | 2.95 s | 13.6 s |
+| Also extend the suspension after 0.5 s of stalls, until a checkpoint lists no silence. Chosen | 1,200 | 0 | 2.34 s | 4.98 s |
+| The same without counting handler time | 300 | 1 | 2.47 s | 8.5 s |
+| Extend after 0.3 s | 1,200 | 0 | 2.33 s | 4.98 s |
+| Extend after 0.3 s, always by 5 s | 1,200 | 0 | 2.32 s | 3.47 s |
+
+We expected half of the thread to be enough, and 28 scripted cases with simultaneous onsets agreed. But members that stall in turn
+expire each other's elections, whose timeouts are 200 to 600 ms. The last row has the better margin, but one long collection inside a
+handler would stop a member's modules for 5 s. The chosen row's margin is thin, and we did not trace its slowest run.
+
+On five real processes on a loaded machine, with 90 ms sleeps in all six modules and a stopped leader, the removal took 6.55 s before
+and 2.63 s after, in one run each. The price is a later rollback, because a suspended module uses up no budget: the sixth came after
+21 s instead of 6.5 s. A correct fallback of the same name, and a detector with 40% of the thread, are kept (`SlowModuleTest`).
 
 ## Threads of a member
 

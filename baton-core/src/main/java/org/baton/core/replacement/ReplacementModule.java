@@ -42,6 +42,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private static final int MAX_PROPOSAL_BYTES = 12 << 10;
   private static final Codec<SwapProposal> PROPOSAL_CODEC = Codec.of(SwapProposal.class);
 
+  private final ServiceStack stack;
   private final ApplicationPort application;
   private final Consumer<Termination> terminator;
   private final Clock clock;
@@ -66,6 +67,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
       ServiceStack stack,
       ApplicationPort application,
       Consumer<Termination> terminator) {
+    this.stack = stack;
     this.application = application;
     this.terminator = terminator;
     this.clock = context.require(Clock.SERVICE);
@@ -127,6 +129,9 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     updateOutage();
     running.retire(checkpoint.stableSlot());
+    if (checkpoint.silenceMillis().isEmpty()) {
+      stack.endExtendedSuspension();
+    }
   }
 
   private void onModuleFault() {

@@ -145,9 +145,7 @@ final class SwapVoter {
       trialStartNanos = clock.getNanos();
       factories.forEach(trial::start);
     } else if (!trialPassed) {
-      if (initial.getVoters().stream()
-          .anyMatch(it -> initial.isEligible(it) && !current.isEligible(it))) {
-        // The trial keeps its initial roles, so it may be waiting for the demoted member.
+      if (trial.isDelayedByLiveModule() || hasNewDemotion(initial, current)) {
         trialStartNanos = clock.getNanos();
       }
       String shortfall = trial.findShortfall();
@@ -156,6 +154,12 @@ final class SwapVoter {
         refuse("the trial timed out " + SwappableServices.describeFault(self, shortfall));
       }
     }
+  }
+
+  /** A trial keeps its initial roles, so it may be waiting for a member that has lost them. */
+  private static boolean hasNewDemotion(Roster initial, Roster current) {
+    return initial.getVoters().stream()
+        .anyMatch(it -> initial.isEligible(it) && !current.isEligible(it));
   }
 
   private void onTrialFailed(String reason) {

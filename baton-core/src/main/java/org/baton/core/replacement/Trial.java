@@ -10,6 +10,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.block.Lanes;
 import org.baton.core.stack.FixedModuleContext;
+import org.baton.core.stack.HandlerTimeBudget;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.Scope;
 import org.baton.core.stack.ServiceStack;
@@ -55,6 +56,7 @@ final class Trial {
   private final long firstModuleId;
   private final Consumer<String> failureHandler;
   private final Map<ModuleSpec, TrialDriver> drivers = new LinkedHashMap<>();
+  private final HandlerTimeBudget.Account timeAccount = new HandlerTimeBudget.Account();
   private @Nullable BlockStoreModule store;
 
   Trial(
@@ -98,7 +100,12 @@ final class Trial {
               stack.bindNullProvider(scope.resolve(service));
               failureHandler.accept(
                   spec + " failed " + SwappableServices.describeFault(local.self(), cause));
-            }));
+            }),
+        timeAccount);
+  }
+
+  boolean isDelayedByLiveModule() {
+    return stack.isDelayedByOthers(timeAccount);
   }
 
   /** Returns what a module has yet to show, or null if all have passed. */

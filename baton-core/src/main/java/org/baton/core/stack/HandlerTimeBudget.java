@@ -1,6 +1,7 @@
 package org.baton.core.stack;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <b>stall</b> occurs when the time in supervised handlers exceeds all other time by {@link
  * #MAX_EXCESS_NANOS}. All supervised modules are then suspended until the other time has caught up,
- * and the stall is charged to the {@link Account} that used most of it. See
+ * and the stall is charged to the {@link Account} that used most of it.
+ *
+ * <p>Long stalls on different members would still expire one election after another. After those, a
+ * suspension is <b>extended</b> until the group has no member to remove. See
  * journal/threads-and-watchdog.md.
  */
 public final class HandlerTimeBudget {
@@ -28,7 +32,13 @@ public final class HandlerTimeBudget {
   /** Two pauses of the process inside handlers stay below this. */
   private static final long MAX_CHARGED_NANOS = 2 * MAX_HANDLER_NANOS + MAX_EXCESS_NANOS;
 
-  /** A charge decreases by 1 ns in this many nanoseconds without any excess. */
+  /** Stalls of all modules that add up to this extend a suspension. */
+  private static final long EXTENSION_THRESHOLD_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The deadline for the removal of a crashed member. */
+  private static final long MAX_EXTENSION_NANOS = SECONDS.toNanos(5);
+
+  /** A charge decreases by 1 ns in this many nanoseconds without an excess or a suspension. */
   private static final int DECAY_DIVISOR = 10;
 
   /** The handler time of all instances of one installation. */
@@ -40,11 +50,13 @@ public final class HandlerTimeBudget {
     private long clearedAtIdleNanos;
   }
 
+  private final Account totalAccount = new Account();
   private final List<Account> recentAccounts = new ArrayList<>();
   private @Nullable Account lastChargedAccount;
   private long idleNanosAtLastStall;
   private long updatedNanos;
   private long excessNanos;
+  private long extensionNanos;
   private long idleNanos;
   private long untakenHandlerNanos;
   private boolean suspended;
@@ -64,6 +76,13 @@ public final class HandlerTimeBudget {
         && idleNanos - idleNanosAtLastStall < MAX_HANDLER_NANOS;
   }
 
+  /** Has no effect before the extension starts, because its cause may be older than the stall. */
+  void endExtension() {
+    if (excessNanos == 0) {
+      extensionNanos = 0;
+    }
+  }
+
   /** Returns the handler time since the previous call. */
   long takeHandlerNanos() {
     long handlerNanos = untakenHandlerNanos;
@@ -79,9 +98,11 @@ public final class HandlerTimeBudget {
       // A pause of the process gives the fixed modules no time.
       otherNanos = Math.min(otherNanos, MAX_EXCESS_NANOS);
     }
-    idleNanos += Math.max(otherNanos - excessNanos, 0);
+    long surplusNanos = Math.max(otherNanos - excessNanos, 0);
     excessNanos = Math.max(excessNanos - otherNanos, 0);
-    if (excessNanos == 0) {
+    idleNanos += Math.max(surplusNanos - extensionNanos, 0);
+    extensionNanos = Math.max(extensionNanos - surplusNanos, 0);
+    if (excessNanos == 0 && extensionNanos == 0) {
       suspended = false;
       recentAccounts.forEach(account -> account.recentNanos = 0);
       recentAccounts.clear();
@@ -106,12 +127,21 @@ public final class HandlerTimeBudget {
       suspended = true;
       chargeStall(Collections.max(recentAccounts, Comparator.comparingLong(it -> it.recentNanos)));
     }
-    return (account.clearedAtIdleNanos - idleNanos) / DECAY_DIVISOR > MAX_CHARGED_NANOS;
+    return getChargedNanos(account) > MAX_CHARGED_NANOS;
+  }
+
+  private long getChargedNanos(Account account) {
+    return Math.max(account.clearedAtIdleNanos - idleNanos, 0) / DECAY_DIVISOR;
   }
 
   private void chargeStall(Account account) {
-    account.clearedAtIdleNanos =
-        Math.max(account.clearedAtIdleNanos, idleNanos) + DECAY_DIVISOR * excessNanos;
+    for (Account charged : List.of(account, totalAccount)) {
+      charged.clearedAtIdleNanos =
+          idleNanos + DECAY_DIVISOR * (getChargedNanos(charged) + excessNanos);
+    }
+    if (getChargedNanos(totalAccount) >= EXTENSION_THRESHOLD_NANOS) {
+      extensionNanos = MAX_EXTENSION_NANOS;
+    }
     lastChargedAccount = account;
     idleNanosAtLastStall = idleNanos;
   }

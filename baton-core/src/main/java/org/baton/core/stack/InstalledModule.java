@@ -185,7 +185,7 @@ final class InstalledModule implements FixedModuleContext {
     }
     HandlerGuard.Execution started = stack.getGuard().begin(this);
     execution = started;
-    budget.beginHandler(stack.getNanos());
+    budget.beginHandler(stack.getNanos(), stack.hasDeferredCalls());
     Throwable failure = call.invoke(target);
     stack.getGuard().end(started);
     execution = null;

@@ -23,9 +23,10 @@ final class ModuleBudget {
     this.account = account;
   }
 
-  void beginHandler(long nowNanos) {
+  /** The backlog of a suspension is no flood, so each of its handlers has a window of its own. */
+  void beginHandler(long nowNanos, boolean hasBacklog) {
     sharedTime.recordOtherTime(nowNanos);
-    if (Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS) {
+    if (hasBacklog || Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
       windowCost = 0;
     }

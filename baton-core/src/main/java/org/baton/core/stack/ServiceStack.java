@@ -115,6 +115,8 @@ public final class ServiceStack {
 
   private void bindLaunched(InstalledModule module, Route route) {
     if (!module.isConstructed()) {
+      // More requests can arrive during a suspension than a route holds.
+      route.bindNullProvider();
       deferredCalls.add(Call.toStep(module, () -> bindLaunched(module, route)));
       return;
     }
@@ -180,6 +182,11 @@ public final class ServiceStack {
   /** Tells whether a stall by another module has just delayed the modules of {@code account}. */
   public boolean isDelayedByOthers(HandlerTimeBudget.Account account) {
     return handlerTimeBudget.isDelayedByOthers(account);
+  }
+
+  /** The group has just decided a slot, and has no member to remove. */
+  public void endExtendedSuspension() {
+    handlerTimeBudget.endExtension();
   }
 
   /** Drops all queued and waiting calls, and releases their buffers. */
@@ -289,6 +296,10 @@ public final class ServiceStack {
       throw new IllegalStateException("two different services are named " + service);
     }
     return route;
+  }
+
+  boolean hasDeferredCalls() {
+    return !deferredCalls.isEmpty();
   }
 
   ListenerDirectory getListeners() {
