@@ -39,6 +39,7 @@ class WatchdogTest {
     stack.runPending();
     while (faults.isEmpty() && stack.getMaxSleepNanos() < Long.MAX_VALUE) {
       LockSupport.parkNanos(stack.getMaxSleepNanos());
+      stack.endExtendedSuspension();
       stack.runPending();
     }
   }
