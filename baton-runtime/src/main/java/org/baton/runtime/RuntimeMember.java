@@ -92,7 +92,15 @@ final class RuntimeMember implements ManagedMember {
               config, network.getPort(), sharedMemory.map(MappedSharedMemory::getId).orElse(0L));
       ProtocolLoop loop = new ProtocolLoop(network);
       JarReleaseDetector jars = new JarReleaseDetector(loader);
-      RuntimePlatform platform = new RuntimePlatform(self, network, disk, sharedMemory, jars, loop);
+      RuntimePlatform platform =
+          new RuntimePlatform(
+              self,
+              network,
+              disk,
+              sharedMemory,
+              config.sharedMemoryDirectory().filter(_ -> self.sharedMemoryId() != 0),
+              jars,
+              loop);
       StackMember stackMember = createMember.apply(self, platform);
       RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
       network.setAdminHandler(new AdminServer(member));

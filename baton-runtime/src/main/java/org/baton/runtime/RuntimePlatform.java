@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
+import org.baton.core.memory.NodeMemory;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
@@ -29,6 +31,7 @@ import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.memory.MappedSharedMemory;
+import org.baton.runtime.memory.NodeDirectory;
 import org.baton.transport.TcpNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +47,7 @@ final class RuntimePlatform implements Platform {
   private final TcpNetwork network;
   private final @Nullable FileDisk disk;
   private final Optional<MappedSharedMemory> sharedMemory;
+  private final NodeDirectory nodeDirectory;
   private final ModuleLoader moduleLoader;
   private final ProtocolLoop protocolLoop;
   private final RandomGenerator random;
@@ -57,6 +61,7 @@ final class RuntimePlatform implements Platform {
       TcpNetwork network,
       @Nullable FileDisk disk,
       Optional<MappedSharedMemory> sharedMemory,
+      Optional<Path> sharedMemoryDirectory,
       ModuleLoader moduleLoader,
       ProtocolLoop loop) {
     this.sharedMemory = sharedMemory;
@@ -64,6 +69,9 @@ final class RuntimePlatform implements Platform {
     this.network = network;
     this.moduleLoader = moduleLoader;
     this.protocolLoop = loop;
+    nodeDirectory =
+        new NodeDirectory(
+            sharedMemoryDirectory, self.id(), createThreadBuilder("node", self).daemon().factory());
     random = new SplittableRandom(self.id());
     // Other members wait for the protocol thread. See bin/crowded.options.
     ThreadFactory deliveryThreads =
@@ -162,6 +170,16 @@ final class RuntimePlatform implements Platform {
     return sharedMemory.map(SharedMemory.class::cast);
   }
 
+  @Override
+  public NodeMemory createNodeMemory() {
+    return nodeDirectory.createNode();
+  }
+
+  @Override
+  public Optional<NodeMemory> attachNodeMemory(long nodeId) {
+    return nodeDirectory.attachToNode(nodeId);
+  }
+
   /** On POSIX systems the file is unlinked at once, so even a crash leaves nothing behind. */
   @Override
   public SeekableByteChannel createSpoolFile() throws IOException {
@@ -178,6 +196,7 @@ final class RuntimePlatform implements Platform {
     backgroundExecutor.shutdownNow();
     deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
     resultExecutor.stopIdleThreads();
+    nodeDirectory.close();
     network.close();
     sharedMemory.ifPresent(MappedSharedMemory::close);
     if (disk != null) {

@@ -5,6 +5,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.baton.core.memory.NodeMemory;
 
 /** The threads, time, network and storage of one member. */
 public interface Platform {
@@ -65,6 +66,19 @@ public interface Platform {
   default Optional<SharedMemory> getSharedMemory() {
     return Optional.empty();
   }
+
+  /**
+   * Creates the memory of a node that has this member's id and is in term 0. It is private if this
+   * member cannot share memory. Blocks. {@link #shutDown} closes it, but not its views.
+   */
+  NodeMemory createNodeMemory();
+
+  /**
+   * Attaches to a node that a member with this member's {@link org.baton.api.Peer#sharedMemoryId}
+   * created. Empty if it is missing, closed or full, or has no living member. Blocks. {@link
+   * #shutDown} closes it, but not its views.
+   */
+  Optional<NodeMemory> attachNodeMemory(long nodeId);
 
   /** Creates an empty temporary file that is deleted when it is closed. Blocks. */
   SeekableByteChannel createSpoolFile() throws IOException;

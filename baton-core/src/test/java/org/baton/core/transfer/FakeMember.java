@@ -15,6 +15,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ import java.util.random.RandomGenerator;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.core.delivery.Group;
+import org.baton.core.memory.NodeMemory;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Receiver;
@@ -140,6 +142,16 @@ final class FakeMember implements Platform {
   @Override
   public Executor getBackgroundExecutor() {
     return task -> schedule(network.random.nextLong(FakeNetwork.DELAY_NANOS / 10), task);
+  }
+
+  @Override
+  public NodeMemory createNodeMemory() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Optional<NodeMemory> attachNodeMemory(long nodeId) {
+    return Optional.empty();
   }
 
   @Override

@@ -18,6 +18,8 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
 import org.baton.core.member.StackMember;
+import org.baton.core.memory.InProcessNode;
+import org.baton.core.memory.NodeMemory;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
@@ -55,6 +57,8 @@ public final class SimulatedProcess implements Platform, Network {
   private final SerialExecutor resultThread;
   private final SerialExecutor backgroundThread;
   private @Nullable SharedMemory sharedMemory;
+  private final SerialExecutor nodeThread;
+  private final List<NodeMemory> nodeMemories = new ArrayList<>();
   private @Nullable StackMember member;
   private ProcessCosts costs = ProcessCosts.NONE;
   private long inboxBytes;
@@ -90,6 +94,7 @@ public final class SimulatedProcess implements Platform, Network {
     clockOriginNanos = random.getGenerator().nextLong() >> 2;
     deliveryThread = new SerialExecutor(events, this::drawTaskDelayNanos, this::runTask);
     resultThread = new SerialExecutor(events, this::drawTaskDelayNanos, this::runTask);
+    nodeThread = new SerialExecutor(events, this::drawTaskDelayNanos, this::runTask);
     backgroundThread = new SerialExecutor(events, () -> 0, this::runTask);
   }
 
@@ -111,12 +116,14 @@ public final class SimulatedProcess implements Platform, Network {
   /** Stops all threads until a matching {@link #resume}. Frames queue up meanwhile. */
   public void pause() {
     pauseCount++;
-    List.of(deliveryThread, resultThread, backgroundThread).forEach(SerialExecutor::suspend);
+    List.of(deliveryThread, resultThread, backgroundThread, nodeThread)
+        .forEach(SerialExecutor::suspend);
   }
 
   public void resume() {
     pauseCount--;
-    List.of(deliveryThread, resultThread, backgroundThread).forEach(SerialExecutor::resume);
+    List.of(deliveryThread, resultThread, backgroundThread, nodeThread)
+        .forEach(SerialExecutor::resume);
     wakeAfter(drawTaskDelayNanos());
   }
 
@@ -167,6 +174,7 @@ public final class SimulatedProcess implements Platform, Network {
     crashed = true;
     silent = isSilent;
     resultThread.stop();
+    nodeMemories.forEach(NodeMemory::close);
     costs.onProcessEnded();
     if (disk != null) {
       disk.interruptTasks();
@@ -404,6 +412,26 @@ public final class SimulatedProcess implements Platform, Network {
   }
 
   @Override
+  public NodeMemory createNodeMemory() {
+    return self.sharedMemoryId() == 0 || crashed
+        ? InProcessNode.attachPrivately(self.id())
+        : attachTo(world.createNode(self.id()), self.id());
+  }
+
+  @Override
+  public Optional<NodeMemory> attachNodeMemory(long nodeId) {
+    return world
+        .findNode(nodeId)
+        .filter(node -> !crashed && node.isAttachable())
+        .map(node -> attachTo(node, nodeId));
+  }
+
+  private NodeMemory attachTo(InProcessNode node, long nodeId) {
+    nodeMemories.add(node.attach(nodeId, self.id(), new SimulatedNodeThread(events, nodeThread)));
+    return nodeMemories.getLast();
+  }
+
+  @Override
   public SeekableByteChannel createSpoolFile() {
     spoolFiles.add(new MemoryFile());
     return spoolFiles.getLast();
@@ -418,6 +446,7 @@ public final class SimulatedProcess implements Platform, Network {
     inbox.clear();
     costs.onProcessEnded();
     backgroundThread.stop();
+    nodeMemories.forEach(NodeMemory::close);
     if (!crashed) {
       world.getNetwork().resetConnections(this);
       if (disk != null) {

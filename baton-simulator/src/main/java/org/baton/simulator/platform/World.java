@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.baton.core.memory.InProcessNode;
 import org.baton.core.stack.HandlerGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ public final class World {
   private final Trace trace;
   private final SimulatedNetwork network;
   private final Map<Long, HostMemory> hostMemories = new HashMap<>();
+  private final Map<Long, InProcessNode> nodesById = new HashMap<>();
   private final ByteInterner interner = new ByteInterner();
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
@@ -55,6 +58,22 @@ public final class World {
         _ ->
             new HostMemory(
                 splitRandom(), () -> network.getConditions().lossRate(), findInterner()));
+  }
+
+  /** Small chunks make short runs reuse memory. A world with costs carries real data rates. */
+  InProcessNode createNode(long nodeId) {
+    InProcessNode node =
+        new InProcessNode(
+            hasCosts() ? 1 << 20 : 16 << 10,
+            hasCosts() ? interner::internBytes : null,
+            events::getNanos);
+    nodesById.put(nodeId, node);
+    return node;
+  }
+
+  /** Returns the memory of a node, unless it is private. */
+  public Optional<InProcessNode> findNode(long nodeId) {
+    return Optional.ofNullable(nodesById.get(nodeId));
   }
 
   long getMaxTaskDelayNanos() {

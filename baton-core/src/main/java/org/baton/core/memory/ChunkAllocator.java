@@ -1,0 +1,167 @@
+package org.baton.core.memory;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Finds chunks for one writer, which may have been deposed without knowing it.
+ *
+ * <p>A chunk's tag is the log position of its end, plus 1 while memory backs it. A chunk is free if
+ * it ends at or below a published start of the log, and overlaps no pin. A writer extends its pin,
+ * and then claims a free chunk with a compare-and-set. Tags only grow, so a stale claim fails.
+ */
+final class ChunkAllocator {
+  static final int NO_CHUNK = -1;
+
+  /** The first chunks are always backed, and keep the protocol running when memory is exhausted. */
+  static final int RESERVED_CHUNK_COUNT = 8;
+
+  /** A chunk that is deallocated and used again costs page faults in every member. */
+  private static final int MAX_IDLE_CHUNK_COUNT = 96;
+
+  private static final int MAX_DEALLOCATIONS_PER_CALL = 4;
+  private static final long BACKED = 1;
+
+  private record PinnedRange(int slotIndex, long start, long end) {}
+
+  private final NodeRegion region;
+  private final Pin writerPin;
+  private final int chunkBytes;
+
+  // The result of the last scan. Chunks beyond the tags had never been used.
+  private final List<Long> tags = new ArrayList<>();
+  private final BitSet occupied = new BitSet();
+
+  ChunkAllocator(NodeRegion region, Pin writerPin) {
+    this.region = region;
+    this.writerPin = writerPin;
+    this.chunkBytes = region.getChunkBytes();
+  }
+
+  /**
+   * Claims consecutive chunks for the positions from {@code position}, and returns the index of the
+   * first, or {@link #NO_CHUNK}. It prefers low indexes, whose pages the readers have mapped.
+   */
+  int claim(int chunkCount, long position, long publishedStart, boolean mayUseReserve) {
+    extendPin(position + (long) chunkCount * chunkBytes);
+    while (true) {
+      scanChunks(publishedStart);
+      int first = findFreeChunks(RESERVED_CHUNK_COUNT, chunkCount);
+      if (!allocateChunks(first, chunkCount)) {
+        first = findFreeChunks(0, chunkCount);
+        if (!mayUseReserve || !allocateChunks(first, chunkCount)) {
+          return NO_CHUNK;
+        }
+      }
+      int claimedCount = 0;
+      while (claimedCount < chunkCount
+          && replaceTag(
+              first + claimedCount, position + (claimedCount + 1L) * chunkBytes + BACKED)) {
+        claimedCount++;
+      }
+      if (claimedCount == chunkCount) {
+        return first;
+      }
+    }
+  }
+
+  /** Deallocates a few of the chunks that a backlog left. Returns true if more remain. */
+  boolean deallocateIdleChunks(long publishedStart) {
+    // The tag lies inside this writer's pin, so nobody claims the chunk during its deallocation.
+    long tag = publishedStart + Long.BYTES;
+    extendPin(tag);
+    scanChunks(publishedStart);
+    BitSet idle = new BitSet();
+    for (int index = RESERVED_CHUNK_COUNT; index < tags.size(); index++) {
+      idle.set(index, !occupied.get(index) && isBacked(index));
+    }
+    int excessCount = idle.cardinality() - MAX_IDLE_CHUNK_COUNT;
+    int index = tags.size();
+    for (int i = 0; i < Math.min(excessCount, MAX_DEALLOCATIONS_PER_CALL); i++) {
+      index = idle.previousSetBit(index - 1);
+      if (replaceTag(index, tag)) {
+        region.deallocate(Layout.getChunkAddress(index, chunkBytes), chunkBytes);
+      }
+    }
+    return excessCount > MAX_DEALLOCATIONS_PER_CALL;
+  }
+
+  private void extendPin(long end) {
+    writerPin.setEnd(Math.max(writerPin.getEnd(), end));
+  }
+
+  /** Reads the tags before the pins, because a writer extends its pin before it sets a tag. */
+  private void scanChunks(long publishedStart) {
+    tags.clear();
+    for (int index = 0; index < Layout.CHUNK_COUNT; index++) {
+      long tag = region.getWord(Layout.CHUNK_TAGS + index);
+      if (tag == 0 && index >= RESERVED_CHUNK_COUNT) {
+        break;
+      }
+      tags.add(tag);
+    }
+    List<PinnedRange> pins = readPinsBelow(publishedStart);
+    for (int index = 0; index < tags.size(); index++) {
+      long end = tags.get(index) & ~BACKED;
+      boolean isOccupied = end > publishedStart;
+      for (int i = 0; i < pins.size() && !isOccupied; i++) {
+        isOccupied = pins.get(i).start() < end && end - chunkBytes < pins.get(i).end();
+      }
+      occupied.set(index, isOccupied);
+    }
+  }
+
+  private List<PinnedRange> readPinsBelow(long position) {
+    List<PinnedRange> ranges = new ArrayList<>();
+    int slotCount = (int) region.getWord(Layout.SLOT_COUNT);
+    for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+      for (int pinIndex = 0; pinIndex < Pin.COUNT_PER_SLOT; pinIndex++) {
+        Pin pin = new Pin(region, slotIndex, pinIndex);
+        long start = pin.getStart();
+        if (start < position) {
+          ranges.add(new PinnedRange(slotIndex, start, pin.getEnd()));
+        }
+      }
+    }
+    // The other threads of a killed process can outlive its node thread.
+    ranges.removeIf(
+        range ->
+            !region.isThreadAlive(range.slotIndex()) && !region.isSlotInUse(range.slotIndex()));
+    return ranges;
+  }
+
+  private int findFreeChunks(int fromIndex, int chunkCount) {
+    int first = occupied.nextClearBit(fromIndex);
+    for (int next = occupied.nextSetBit(first);
+        next >= 0 && next < first + chunkCount;
+        next = occupied.nextSetBit(first)) {
+      first = occupied.nextClearBit(next);
+    }
+    return first;
+  }
+
+  /** Allocation keeps the contents, so it is harmless if another writer claims the chunk first. */
+  private boolean allocateChunks(int first, int chunkCount) {
+    for (int index = first; index < first + chunkCount; index++) {
+      if (index >= Layout.CHUNK_COUNT
+          || !(isBacked(index)
+              || region.allocate(Layout.getChunkAddress(index, chunkBytes), chunkBytes))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean replaceTag(int index, long tag) {
+    return region.compareAndSetWord(Layout.CHUNK_TAGS + index, getScannedTag(index), tag);
+  }
+
+  private boolean isBacked(int index) {
+    return (getScannedTag(index) & BACKED) != 0;
+  }
+
+  private long getScannedTag(int index) {
+    return index < tags.size() ? tags.get(index) : 0;
+  }
+}

@@ -1,0 +1,54 @@
+package org.baton.core.memory;
+
+/** The indexes of a region's words, and the addresses in its data area. */
+final class Layout {
+  private static final int CACHE_LINE_WORDS = 8;
+
+  // The words of the node.
+  static final int HEAD = 0;
+  static final int DELEGATE_SIGNAL = CACHE_LINE_WORDS;
+  static final int SLOT_COUNT = 2 * CACHE_LINE_WORDS;
+  static final int ATTACH_COUNT = SLOT_COUNT + 1;
+  private static final int NODE_WORDS = 3 * CACHE_LINE_WORDS;
+
+  // The words of a slot. The delegate polls only the first cache line.
+  static final int MEMBER_ID = 0;
+  static final int HEARTBEAT = 1;
+  static final int ACKNOWLEDGED = 2;
+  static final int REPORT_VERSION = 3;
+  static final int RING_END = 4;
+  static final int RING_START = CACHE_LINE_WORDS;
+  static final int PINS = 2 * CACHE_LINE_WORDS;
+  static final int STATES = 3 * CACHE_LINE_WORDS;
+  static final int STATE_WORDS = CACHE_LINE_WORDS;
+  private static final int SLOT_WORDS = STATES + 2 * STATE_WORDS;
+
+  static final int CHUNK_COUNT = 16_384;
+  static final int CHUNK_TAGS = NODE_WORDS + NodeRegion.MAX_SLOT_COUNT * SLOT_WORDS;
+  static final int WORD_COUNT = CHUNK_TAGS + CHUNK_COUNT;
+
+  // The data of a slot: its ring, and two reports.
+  static final int ENTRY_HEADER_BYTES = Long.BYTES;
+  static final int RING_BYTES = 4 << 20;
+  static final int REPORT_ENTRY_BYTES = 32 << 10;
+  static final int SLOT_DATA_BYTES = RING_BYTES + 2 * REPORT_ENTRY_BYTES;
+
+  private Layout() {}
+
+  static int getSlotWord(int slotIndex, int field) {
+    return NODE_WORDS + slotIndex * SLOT_WORDS + field;
+  }
+
+  static long getSlotAddress(int slotIndex) {
+    return (long) slotIndex * SLOT_DATA_BYTES;
+  }
+
+  static long getChunkAddress(int chunkIndex, int chunkBytes) {
+    return getSlotAddress(NodeRegion.MAX_SLOT_COUNT) + (long) chunkIndex * chunkBytes;
+  }
+
+  /** Returns the distance from an entry with a body of {@code byteCount} to the next entry. */
+  static int getEntryBytes(int byteCount) {
+    return ENTRY_HEADER_BYTES + ((byteCount + Long.BYTES - 1) & -Long.BYTES);
+  }
+}

@@ -1,0 +1,196 @@
+package org.baton.core.memory;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log as the holder of one term sees it: all published records, and those that it has appended
+ * since. A deposed writer can go on appending and reading, but nobody else sees the result.
+ */
+public final class LogWriter extends LogView {
+  private final ChunkAllocator allocator;
+  private Head head;
+  private long nextStart;
+  private long nextCheckpoint;
+  private long segmentAddress;
+  private long appendAddress;
+
+  /** A term starts a new segment, because its predecessor may still write to the last one. */
+  private long remainingSegmentBytes;
+
+  private boolean isSegmentReserved;
+
+  /** The start of the log from which it is worth looking for idle chunks again. */
+  private long nextDeallocationStart;
+
+  LogWriter(NodeMemory memory, Pin pin, Head head) {
+    super(memory, pin, head.state().start());
+    this.head = head;
+    allocator = new ChunkAllocator(region, pin);
+    nextStart = head.state().start();
+    nextCheckpoint = head.state().checkpoint();
+    segmentAddress = head.lastSegmentAddress();
+    loadSegments(head);
+  }
+
+  /** Returns the state of this writer's takeover or last successful commit. */
+  public NodeState getState() {
+    return head.state();
+  }
+
+  public boolean isDeposed() {
+    return !head.isCurrent(region);
+  }
+
+  /**
+   * Appends a record that {@code body} writes to a buffer of {@code byteCount} bytes, and returns
+   * its position. If {@code body} throws, nothing is appended.
+   *
+   * @throws UncheckedIOException if even the reserved memory is exhausted
+   */
+  public long append(int type, int byteCount, Consumer<ByteBuffer> body) {
+    long position = appendRecord(type, byteCount, body, true);
+    if (position == NodeMemory.NO_POSITION) {
+      throw new UncheckedIOException(
+          new IOException(
+              "the node's memory has no space for a record of %d bytes; its log holds %d bytes"
+                  .formatted(byteCount, getEnd() - getStart())));
+    }
+    return position;
+  }
+
+  public long append(int type, byte[] body) {
+    return append(type, body.length, buffer -> buffer.put(body));
+  }
+
+  /**
+   * Appends a record that can be obtained again, such as a block. Returns {@link
+   * NodeMemory#NO_POSITION} instead of using the reserved memory.
+   */
+  public long tryAppend(int type, int byteCount, Consumer<ByteBuffer> body) {
+    return appendRecord(type, byteCount, body, false);
+  }
+
+  /** Sets {@link NodeState#checkpoint} with the next commit. */
+  public void setCheckpoint(long position) {
+    nextCheckpoint = position;
+  }
+
+  /**
+   * Gives up the records before {@code position} with the next successful commit. Readers keep
+   * those that are in their views already.
+   */
+  public void truncate(long position) {
+    if (position > getEnd()) {
+      throw new IllegalArgumentException("position " + position + " exceeds the end " + getEnd());
+    }
+    nextStart = Math.max(nextStart, position);
+  }
+
+  /**
+   * Publishes all changes since the last commit atomically, and wakes nobody. Returns false, for
+   * good, if this writer is deposed. Without changes, it costs one read.
+   */
+  public boolean commit() {
+    NodeState state = head.state();
+    if (getEnd() == state.end()
+        && nextStart == state.start()
+        && nextCheckpoint == state.checkpoint()) {
+      return !isDeposed();
+    }
+    NodeState next =
+        new NodeState(state.term(), state.delegateId(), nextStart, nextCheckpoint, getEnd(), false);
+    Head published = isOpen() ? memory.publish(head, next, segmentAddress) : null;
+    if (published == null) {
+      return false;
+    }
+    head = published;
+    if (nextStart > state.start()) {
+      advanceStart(nextStart);
+      if (nextStart >= nextDeallocationStart && !allocator.deallocateIdleChunks(nextStart)) {
+        nextDeallocationStart = nextStart + region.getChunkBytes();
+      }
+    }
+    return true;
+  }
+
+  /** Wakes the node threads of all other members, with one system call for every 32. */
+  public void wakeFollowers() {
+    memory.wakeOtherMembers();
+  }
+
+  /** Deposes this writer without a commit, and wakes the others so that one takes over. */
+  public void resign() {
+    NodeState state = head.state();
+    memory.publish(head, state.withDelegate(state.term(), 0), head.lastSegmentAddress());
+    wakeFollowers();
+  }
+
+  /**
+   * Returns whether a member has called {@link NodeMemory#signalDelegate} since the last call. Call
+   * it before reading the slots.
+   */
+  public boolean pollSignal() {
+    if (!memory.isDelegateSignalled()) {
+      return false;
+    }
+    region.setWord(Layout.DELEGATE_SIGNAL, 0);
+    if (isDeposed()) {
+      memory.signalDelegate();
+    }
+    return true;
+  }
+
+  /**
+   * Removes the oldest message of {@code sender}, and returns a copy that the caller releases.
+   * Returns null if there is none, or if this writer is deposed.
+   */
+  public @Nullable ByteBuf pollMessage(MemberSlot sender, ByteBufAllocator bufferAllocator) {
+    MessageRing ring = sender.getRing();
+    // The end is read first, so a message for a later term or from a later owner is never taken.
+    long ringEnd = ring.getEnd();
+    return isDeposed() || !sender.isOwner() ? null : ring.poll(ringEnd, bufferAllocator);
+  }
+
+  private long appendRecord(
+      int type, int byteCount, Consumer<ByteBuffer> body, boolean mayUseReserve) {
+    if (!isOpen()) {
+      throw new IllegalStateException("the writer of term " + head.state().term() + " is closed");
+    }
+    long position = getEnd();
+    long header = (long) type << Integer.SIZE | byteCount;
+    int entryBytes = Layout.getEntryBytes(byteCount);
+    if (entryBytes <= remainingSegmentBytes && (mayUseReserve || !isSegmentReserved)) {
+      region.writeEntry(appendAddress, header, byteCount, body);
+    } else {
+      int chunkBytes = region.getChunkBytes();
+      int chunkCount = Math.ceilDiv(SEGMENT_HEADER_BYTES + entryBytes, chunkBytes);
+      int chunkIndex =
+          allocator.claim(chunkCount, position - SEGMENT_HEADER_BYTES, getStart(), mayUseReserve);
+      if (chunkIndex == ChunkAllocator.NO_CHUNK) {
+        return NodeMemory.NO_POSITION;
+      }
+      long address = Layout.getChunkAddress(chunkIndex, chunkBytes);
+      region.writeEntry(address + SEGMENT_HEADER_BYTES, header, byteCount, body);
+      linkSegment(address);
+      remainingSegmentBytes = Math.max(chunkBytes - SEGMENT_HEADER_BYTES, entryBytes);
+      isSegmentReserved = chunkIndex < ChunkAllocator.RESERVED_CHUNK_COUNT;
+    }
+    appendAddress += entryBytes;
+    remainingSegmentBytes -= entryBytes;
+    setEnd(position + entryBytes);
+    return position;
+  }
+
+  private void linkSegment(long address) {
+    region.writeEntry(address, getEnd(), Long.BYTES, body -> body.putLong(segmentAddress));
+    addSegment(getEnd(), address);
+    segmentAddress = address;
+    appendAddress = address + SEGMENT_HEADER_BYTES;
+  }
+}

@@ -1,0 +1,120 @@
+package org.baton.core.memory;
+
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one attached member shows to the others. A slot is reused after its member is gone, so each
+ * getter checks the owner after it has read the value. Thread-safe.
+ */
+public final class MemberSlot {
+  static final int MAX_REPORT_BYTES = Layout.REPORT_ENTRY_BYTES - Layout.ENTRY_HEADER_BYTES;
+
+  private final NodeRegion region;
+  private final int slotIndex;
+  private final long memberId;
+  private final MessageRing ring;
+
+  MemberSlot(NodeRegion region, int slotIndex, long memberId) {
+    this.region = region;
+    this.slotIndex = slotIndex;
+    this.memberId = memberId;
+    ring = new MessageRing(region, slotIndex);
+  }
+
+  public long getMemberId() {
+    return memberId;
+  }
+
+  /** Returns false as soon as the member has detached or its process has died. */
+  public boolean isAlive() {
+    return region.isThreadAlive(slotIndex) && isOwner();
+  }
+
+  /** Returns the time since the member's node thread last ran, or Long.MAX_VALUE if it is dead. */
+  public long getSilenceNanos() {
+    long nowNanos = region.getHostNanos();
+    long silenceNanos = region.isShared() ? Math.max(0, nowNanos - get(Layout.HEARTBEAT)) : 0;
+    return isAlive() ? silenceNanos : Long.MAX_VALUE;
+  }
+
+  /** Returns the last argument of {@link NodeMemory#acknowledge}, or 0 if it is unknown. */
+  public long getAcknowledgedPosition() {
+    long position = get(Layout.ACKNOWLEDGED);
+    return isOwner() ? position : 0;
+  }
+
+  /** Returns the lowest start of the member's readers, or Long.MAX_VALUE if it has none. */
+  public long getReleasedPosition() {
+    long position = Pin.UNUSED;
+    for (int index = Pin.FIRST_READER_INDEX; index < Pin.COUNT_PER_SLOT; index++) {
+      position = Math.min(position, new Pin(region, slotIndex, index).getStart());
+    }
+    return isAlive() ? position : Pin.UNUSED;
+  }
+
+  /** Returns a number that changes with each report, and is 0 before the first. */
+  public long getReportVersion() {
+    return get(Layout.REPORT_VERSION);
+  }
+
+  /** Returns a copy of the member's latest report, if it has one. */
+  public byte @Nullable [] readReport() {
+    for (long version = getReportVersion(); version > 0; version = getReportVersion()) {
+      long address = getReportAddress(version);
+      byte[] report = new byte[(int) region.readHeader(address)];
+      region.readBody(address, report.length).get(report);
+      VarHandle.acquireFence();
+      if (getReportVersion() == version) {
+        return isOwner() ? report : null;
+      }
+    }
+    return null;
+  }
+
+  /** Two buffers alternate, so a member that stops in this method blocks no reader. */
+  void writeReport(byte[] report) {
+    if (report.length > MAX_REPORT_BYTES) {
+      throw new IllegalArgumentException(
+          "the report has " + report.length + " bytes; the limit is " + MAX_REPORT_BYTES);
+    }
+    long version = getReportVersion() + 1;
+    region.writeEntry(
+        getReportAddress(version), report.length, report.length, body -> body.put(report));
+    set(Layout.REPORT_VERSION, version);
+  }
+
+  /** Erases what the previous owner left, starting with its id. */
+  void clear() {
+    set(Layout.MEMBER_ID, 0);
+    set(Layout.HEARTBEAT, region.getHostNanos());
+    set(Layout.ACKNOWLEDGED, 0);
+    set(Layout.REPORT_VERSION, 0);
+    ring.clear();
+    for (int index = 0; index < Pin.COUNT_PER_SLOT; index++) {
+      new Pin(region, slotIndex, index).setStart(Pin.UNUSED);
+    }
+  }
+
+  boolean isOwner() {
+    return get(Layout.MEMBER_ID) == memberId;
+  }
+
+  MessageRing getRing() {
+    return ring;
+  }
+
+  void set(int field, long value) {
+    region.setWord(Layout.getSlotWord(slotIndex, field), value);
+  }
+
+  private long getReportAddress(long version) {
+    return Layout.getSlotAddress(slotIndex)
+        + Layout.RING_BYTES
+        + (version % 2) * Layout.REPORT_ENTRY_BYTES;
+  }
+
+  private long get(int field) {
+    return region.getWord(Layout.getSlotWord(slotIndex, field));
+  }
+}

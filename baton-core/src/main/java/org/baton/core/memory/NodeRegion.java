@@ -1,0 +1,76 @@
+package org.baton.core.memory;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * What {@link NodeMemory} needs from the operating system, for one member. A region has an array of
+ * atomic words, which start as 0, and a sparse data area of entries. An entry is an 8-byte header
+ * and a body, at an address that is a multiple of 8. Thread-safe.
+ */
+public interface NodeRegion {
+  int MAX_SLOT_COUNT = 1024;
+  int WORD_COUNT = Layout.WORD_COUNT;
+
+  /** Returns the size of the data area of a region whose chunks have {@code chunkBytes}. */
+  static long getDataBytes(int chunkBytes) {
+    return Layout.getChunkAddress(Layout.CHUNK_COUNT, chunkBytes);
+  }
+
+  /** Returns false if no other member can ever attach. */
+  boolean isShared();
+
+  /** Returns the unit in which the log allocates the data area. */
+  int getChunkBytes();
+
+  /** Reads a monotonic clock that all members of the node share. */
+  long getHostNanos();
+
+  /** All accesses to words are sequentially consistent. */
+  long getWord(int index);
+
+  void setWord(int index, long value);
+
+  boolean compareAndSetWord(int index, long expected, long value);
+
+  /** Backs a range with memory, and keeps its entries. Returns false if there is not enough. */
+  boolean allocate(long address, long byteCount);
+
+  /** Returns the memory of a range to the operating system. */
+  void deallocate(long address, long byteCount);
+
+  /** Writes an entry to allocated memory. {@code body} gets a buffer of {@code byteCount} bytes. */
+  void writeEntry(long address, long header, int byteCount, Consumer<ByteBuffer> body);
+
+  long readHeader(long address);
+
+  /** Returns a big-endian view, which must not be written. */
+  ByteBuffer readBody(long address, int byteCount);
+
+  /** Takes the lowest slot that is not in use, until {@link #close}, and returns its index. */
+  int claimSlot() throws IOException;
+
+  /** Returns false only if the slot's last owner can no longer access the region. May be slow. */
+  boolean isSlotInUse(int slotIndex);
+
+  /**
+   * Starts this member's node thread. It runs {@code task} at once, after each wake-up, and when
+   * the nanoseconds that {@code task} returned have passed. A private region has no such thread.
+   */
+  void startThread(LongSupplier task) throws IOException;
+
+  void stopThread();
+
+  /** Returns false once the node thread of a slot was stopped or killed. */
+  boolean isThreadAlive(int slotIndex);
+
+  void wakeThread(int slotIndex);
+
+  /** Wakes the node threads of all other slots below {@code slotCount}. */
+  void wakeOtherThreads(int slotCount);
+
+  /** Frees the slot. Words stay readable. */
+  void close();
+}

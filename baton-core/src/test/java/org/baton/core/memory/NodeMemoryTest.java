@@ -1,0 +1,223 @@
+package org.baton.core.memory;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.UncheckedIOException;
+import java.nio.BufferOverflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.baton.core.memory.InProcessNode.NodeThread;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class NodeMemoryTest {
+  private static final int CHUNK_BYTES = 1024;
+
+  private final InProcessNode node = new InProcessNode(CHUNK_BYTES, null, () -> 0);
+  private final NodeMemory first = attach(1);
+  private final NodeMemory second = attach(2);
+  private final LogWriter writer = requireNonNull(first.tryTakeOver(0));
+  private final LogReader reader = requireNonNull(second.openReader(0));
+
+  @Test
+  void commitPublishesRecordsOfEverySizeAtOnce() {
+    List<Integer> sizes = List.of(0, 1, 8, 1000, 1001, 5000, 3, 1000, 0);
+    sizes.forEach(size -> appendRecord(writer, size, size));
+    assertThat(readTypes(writer)).isEqualTo(sizes);
+    assertThat(reader.refresh()).isTrue();
+    assertThat(readTypes(reader)).isEmpty();
+
+    assertThat(writer.commit()).isTrue();
+
+    assertThat(reader.refresh()).isTrue();
+    assertThat(readTypes(reader)).isEqualTo(sizes);
+  }
+
+  @Test
+  void deposedWriterPublishesNothingAndDamagesNothing() {
+    writer.setCheckpoint(appendRecord(writer, 1, 100));
+    writer.commit();
+    appendRecord(writer, 2, 100);
+
+    LogWriter successor = requireNonNull(second.tryTakeOver(1));
+    appendRecord(successor, 3, 200);
+    appendRecord(writer, 4, 3000);
+    appendRecord(successor, 5, 3000);
+
+    assertThat(writer.commit()).isFalse();
+    assertThat(successor.commit()).isTrue();
+    assertThat(attach(3).tryTakeOver(1)).isNull();
+    assertThat(first.getState()).isEqualTo(new NodeState(2, 2, 0, 0, successor.getEnd(), false));
+    reader.refresh();
+    assertThat(readTypes(reader)).containsExactly(1, 3, 5);
+    reader.close();
+    appendAndTruncate(successor, 1000);
+    assertThat(readTypes(writer)).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void stoppedReaderKeepsItsRecordsAndPinsNoOthers() {
+    appendRecord(writer, 1, 3000);
+    writer.commit();
+    reader.refresh();
+    second.close();
+
+    appendAndTruncate(writer, 1000);
+
+    assertThat(reader.refresh()).isFalse();
+    assertThat(readTypes(reader)).containsExactly(1);
+    assertThat(node.countStoredBytes()).isLessThan(8 * CHUNK_BYTES);
+    assertThat(first.openReader(0)).isNull();
+  }
+
+  @Test
+  void memoryOfABacklogIsDeallocated() {
+    for (int i = 0; i < 1000; i++) {
+      appendRecord(writer, i, 1000);
+    }
+
+    appendAndTruncate(writer, 300);
+
+    assertThat(node.countStoredBytes()).isLessThan(110 * CHUNK_BYTES);
+  }
+
+  @Test
+  void exhaustedMemoryRefusesOptionalRecordsFirst() {
+    appendRecord(writer, 1, 1000);
+    reader.close();
+    node.setFull(true);
+
+    assertThat(writer.tryAppend(2, 8, _ -> {})).isEqualTo(NodeMemory.NO_POSITION);
+    appendRecord(writer, 3, 8);
+    assertThat(writer.tryAppend(4, 8, _ -> {})).isEqualTo(NodeMemory.NO_POSITION);
+    assertThatThrownBy(() -> appendRecord(writer, 5, 8 * CHUNK_BYTES))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("no space for a record of 8192 bytes");
+
+    appendAndTruncate(writer, 1);
+    assertThat(writer.tryAppend(6, 8, _ -> {})).isPositive();
+  }
+
+  @Test
+  void recordWhoseBodyThrowsIsNotAppended() {
+    appendRecord(writer, 1, 10);
+    assertThatThrownBy(() -> writer.append(2, 2000, body -> body.put(new byte[2001])))
+        .isInstanceOf(BufferOverflowException.class);
+    appendRecord(writer, 3, 10);
+    appendRecord(writer, 4, 2000);
+    writer.commit();
+
+    reader.refresh();
+    assertThat(readTypes(reader)).containsExactly(1, 3, 4);
+  }
+
+  @Test
+  void closedNodeHasNoWriter() {
+    second.closeNode();
+
+    assertThat(writer.commit()).isFalse();
+    assertThat(second.tryTakeOver(1)).isNull();
+    assertThat(node.isAttachable()).isFalse();
+  }
+
+  @Test
+  void ringKeepsOrderAcrossWrapsAndServesOnlyTheCurrentTerm() {
+    MemberSlot sender = requireNonNull(first.findMember(2));
+    int offeredCount = 0;
+    for (int polledCount = 0; polledCount < 20; polledCount++) {
+      while (offerMessage(createBody(offeredCount, 900_001))) {
+        offeredCount++;
+      }
+      assertThat(pollMessage(writer, sender)).isEqualTo(createBody(polledCount, 900_001));
+    }
+
+    LogWriter successor = requireNonNull(attach(3).tryTakeOver(1));
+
+    assertThat(pollMessage(writer, sender)).isNull();
+    assertThat(pollMessage(successor, sender)).isEqualTo(createBody(20, 900_001));
+  }
+
+  @Test
+  void nextOwnerOfASlotIsNotMistakenForThePreviousOne() {
+    MemberSlot previous = requireNonNull(first.findMember(2));
+    second.acknowledge(8);
+    second.publishReport(new byte[] {1});
+    offerMessage(new byte[] {2});
+    assertThat(previous.getAcknowledgedPosition()).isEqualTo(8);
+    assertThat(previous.readReport()).containsExactly(1);
+    second.close();
+    reader.close();
+    assertThat(first.hasOtherMembers()).isFalse();
+
+    NodeMemory third = attach(3);
+    second.acknowledge(16);
+
+    MemberSlot next = requireNonNull(first.findMember(3));
+    assertThat(first.findMember(2)).isNull();
+    assertThat(next.getAcknowledgedPosition()).isZero();
+    assertThat(next.readReport()).isNull();
+    assertThat(pollMessage(writer, next)).isNull();
+    third.acknowledge(24);
+    third.publishReport(new byte[] {3});
+    third.offerMessage(0, _ -> {});
+    assertThat(previous.isAlive()).isFalse();
+    assertThat(previous.getAcknowledgedPosition()).isZero();
+    assertThat(previous.readReport()).isNull();
+    assertThat(pollMessage(writer, previous)).isNull();
+  }
+
+  private NodeMemory attach(long memberId) {
+    return node.attach(1, memberId, NodeThread.NONE);
+  }
+
+  private boolean offerMessage(byte[] message) {
+    return second.offerMessage(message.length, body -> body.put(message));
+  }
+
+  private static byte @Nullable [] pollMessage(LogWriter consumer, MemberSlot sender) {
+    ByteBuf message = consumer.pollMessage(sender, UnpooledByteBufAllocator.DEFAULT);
+    if (message == null) {
+      return null;
+    }
+    byte[] bytes = ByteBufUtil.getBytes(message);
+    message.release();
+    return bytes;
+  }
+
+  private static void appendAndTruncate(LogWriter target, int recordCount) {
+    for (int i = 0; i < recordCount; i++) {
+      target.truncate(appendRecord(target, 100 + i, 700));
+      assertThat(target.commit()).isTrue();
+    }
+  }
+
+  private static long appendRecord(LogWriter target, int type, int byteCount) {
+    return target.append(type, createBody(type, byteCount));
+  }
+
+  private static byte[] createBody(int type, int byteCount) {
+    byte[] body = new byte[byteCount];
+    Arrays.fill(body, (byte) type);
+    return body;
+  }
+
+  /** Also checks each body. */
+  private static List<Integer> readTypes(LogView view) {
+    List<Integer> types = new ArrayList<>();
+    for (long position = view.getStart();
+        position < view.getEnd();
+        position = view.getNextPosition(position)) {
+      types.add(view.getType(position));
+      ByteBuffer body = view.read(position);
+      assertThat(body).isEqualTo(ByteBuffer.wrap(createBody(types.getLast(), body.remaining())));
+    }
+    return types;
+  }
+}

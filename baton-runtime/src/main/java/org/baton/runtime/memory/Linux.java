@@ -1,0 +1,166 @@
+package org.baton.runtime.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** The system calls that Java lacks. One downcall serves them all, because linking one is slow. */
+final class Linux {
+  private static final boolean IS_X86 = "amd64".equals(System.getProperty("os.arch"));
+
+  static final boolean IS_AVAILABLE =
+      "Linux".equals(System.getProperty("os.name"))
+          && (IS_X86 || "aarch64".equals(System.getProperty("os.arch")));
+
+  static final int ROBUST_LIST_HEAD_BYTES = 24;
+
+  private static final int AT_FDCWD = -100;
+  private static final int O_RDWR = 2;
+  private static final int O_CLOEXEC = 0x80000;
+  private static final int F_OFD_GETLK = 36;
+  private static final int F_OFD_SETLK = 37;
+  private static final int FLOCK_BYTES = 32;
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
+  private static final int FALLOC_FL_PUNCH_HOLE = 2;
+  private static final int MADV_DONTDUMP = 16;
+  private static final int FUTEX_WAIT_BITSET = 9;
+  private static final int FUTEX_WAKE_BITSET = 10;
+
+  /** A signal, such as a profiler's, can interrupt an allocation. */
+  private static final int MAX_ALLOCATION_ATTEMPTS = 3;
+
+  /** The types of a lock that belongs to a descriptor, so that members can share a process. */
+  enum Lock {
+    SHARED(0),
+    EXCLUSIVE(1),
+    NONE(2);
+
+    private final short code;
+
+    Lock(int code) {
+      this.code = (short) code;
+    }
+  }
+
+  private enum SystemCall {
+    CLOSE(3, 57),
+    MADVISE(28, 233),
+    FCNTL(72, 25),
+    GETTID(186, 178),
+    FUTEX(202, 98),
+    OPENAT(257, 56),
+    SET_ROBUST_LIST(273, 99),
+    FALLOCATE(285, 47);
+
+    @SuppressWarnings("restricted")
+    private static final MethodHandle SYSCALL =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                FunctionDescriptor.of(
+                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
+                    JAVA_LONG));
+
+    private final long number;
+
+    SystemCall(int x86Number, int armNumber) {
+      number = IS_X86 ? x86Number : armNumber;
+    }
+
+    long invoke(long first, long second, long third, long fourth) {
+      return invoke(first, second, third, fourth, 0);
+    }
+
+    long invoke(long first, long second, long third, long fourth, long sixth) {
+      try {
+        return (long) SYSCALL.invokeExact(number, first, second, third, fourth, 0L, sixth);
+      } catch (Throwable e) {
+        throw new LinkageError("the system call " + this + " failed", e);
+      }
+    }
+  }
+
+  private Linux() {}
+
+  static int openFile(Path path) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      long name = arena.allocateFrom(path.toString()).address();
+      int descriptor = (int) SystemCall.OPENAT.invoke(AT_FDCWD, name, O_RDWR | O_CLOEXEC, 0);
+      if (descriptor < 0) {
+        throw new IOException("cannot open " + path);
+      }
+      return descriptor;
+    }
+  }
+
+  static void closeFile(int descriptor) {
+    SystemCall.CLOSE.invoke(descriptor, 0, 0, 0);
+  }
+
+  static boolean tryLockByte(int descriptor, long offset, Lock type) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment flock = createFlock(arena, offset, type);
+      return SystemCall.FCNTL.invoke(descriptor, F_OFD_SETLK, flock.address(), 0) == 0;
+    }
+  }
+
+  /** Returns false only if no other descriptor holds a lock on the byte at {@code offset}. */
+  static boolean isByteLocked(int descriptor, long offset) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment flock = createFlock(arena, offset, Lock.EXCLUSIVE);
+      SystemCall.FCNTL.invoke(descriptor, F_OFD_GETLK, flock.address(), 0);
+      return flock.get(JAVA_SHORT, 0) != Lock.NONE.code;
+    }
+  }
+
+  /** Without this, an access to a mapped page of a full file system would raise SIGBUS. */
+  static boolean allocateRange(int descriptor, long offset, long byteCount) {
+    for (int attempt = 0; attempt < MAX_ALLOCATION_ATTEMPTS; attempt++) {
+      if (SystemCall.FALLOCATE.invoke(descriptor, 0, offset, byteCount) == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static void punchHole(int descriptor, long offset, long byteCount) {
+    int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+    SystemCall.FALLOCATE.invoke(descriptor, mode, offset, byteCount);
+  }
+
+  static void excludeFromCoreDumps(MemorySegment mapping) {
+    SystemCall.MADVISE.invoke(mapping.address(), mapping.byteSize(), MADV_DONTDUMP, 0);
+  }
+
+  /** {@code deadline} is a timespec of the monotonic clock, or {@link MemorySegment#NULL}. */
+  static void waitOnFutex(long address, int expected, int mask, MemorySegment deadline) {
+    SystemCall.FUTEX.invoke(address, FUTEX_WAIT_BITSET, expected, deadline.address(), mask);
+  }
+
+  static void wakeFutex(long address, int mask) {
+    SystemCall.FUTEX.invoke(address, FUTEX_WAKE_BITSET, Integer.MAX_VALUE, 0, mask);
+  }
+
+  static int getThreadId() {
+    return (int) SystemCall.GETTID.invoke(0, 0, 0, 0);
+  }
+
+  static boolean setRobustList(MemorySegment head) {
+    return SystemCall.SET_ROBUST_LIST.invoke(head.address(), ROBUST_LIST_HEAD_BYTES, 0, 0) == 0;
+  }
+
+  private static MemorySegment createFlock(Arena arena, long offset, Lock type) {
+    MemorySegment flock = arena.allocate(FLOCK_BYTES, Long.BYTES);
+    flock.set(JAVA_SHORT, 0, type.code);
+    flock.set(JAVA_LONG, 8, offset);
+    flock.set(JAVA_LONG, 16, 1);
+    return flock;
+  }
+}

@@ -1,0 +1,212 @@
+package org.baton.runtime.memory;
+
+import static java.nio.channels.FileChannel.MapMode.READ_ONLY;
+import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.baton.core.memory.NodeRegion;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
+
+/**
+ * A node's file, mapped completely: the futexes, the words, and the data area. Entries are read
+ * through a second, read-only mapping, so a stray write to a payload crashes only its own process.
+ */
+final class MappedRegion implements NodeRegion {
+  private static final Logger LOG = PlainTextLogger.getLogger(MappedRegion.class);
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int WORDS_BYTES = WORD_COUNT * Long.BYTES;
+  static final long DATA_OFFSET =
+      Math.ceilDiv(FutexThreads.BYTES + WORDS_BYTES, 64 << 10) * (64L << 10);
+  static final long DATA_BYTES = NodeRegion.getDataBytes(CHUNK_BYTES);
+  private static final VarHandle LONGS =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  private final NodeFile file;
+  private final ThreadFactory threadFactory;
+  private final FutexThreads threads;
+  private final ByteBuffer words;
+  private final Mapping readableData;
+  private final Mapping writableData;
+  private int ownSlotIndex;
+
+  /** Takes ownership of {@code file}. */
+  MappedRegion(NodeFile file, ThreadFactory threadFactory) throws IOException {
+    this.file = file;
+    this.threadFactory = threadFactory;
+    try {
+      if (!file.allocateRange(0, DATA_OFFSET)) {
+        throw new IOException("cannot allocate " + DATA_OFFSET + " bytes");
+      }
+      MemorySegment header = file.map(READ_WRITE, 0, DATA_OFFSET);
+      threads = new FutexThreads(header.asSlice(0, FutexThreads.BYTES));
+      words = header.asSlice(FutexThreads.BYTES, WORDS_BYTES).asByteBuffer();
+      writableData = new Mapping(file.map(READ_WRITE, DATA_OFFSET, DATA_BYTES));
+      readableData = new Mapping(file.map(READ_ONLY, DATA_OFFSET, DATA_BYTES));
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public boolean isShared() {
+    return true;
+  }
+
+  @Override
+  public int getChunkBytes() {
+    return CHUNK_BYTES;
+  }
+
+  @Override
+  public long getHostNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWord(int index) {
+    return (long) LONGS.getVolatile(words, index * Long.BYTES);
+  }
+
+  @Override
+  public void setWord(int index, long value) {
+    LONGS.setVolatile(words, index * Long.BYTES, value);
+  }
+
+  @Override
+  public boolean compareAndSetWord(int index, long expected, long value) {
+    return LONGS.compareAndSet(words, index * Long.BYTES, expected, value);
+  }
+
+  @Override
+  public boolean allocate(long address, long byteCount) {
+    return file.allocateRange(DATA_OFFSET + address, byteCount);
+  }
+
+  @Override
+  public void deallocate(long address, long byteCount) {
+    file.deallocateRange(DATA_OFFSET + address, byteCount);
+  }
+
+  @Override
+  public void writeEntry(long address, long header, int byteCount, Consumer<ByteBuffer> body) {
+    // Readers that validate a copy rely on earlier writes of words becoming visible first.
+    VarHandle.storeStoreFence();
+    writableData.putLong(address, header);
+    body.accept(writableData.slice(address + Long.BYTES, byteCount));
+  }
+
+  @Override
+  public long readHeader(long address) {
+    return readableData.getLong(address);
+  }
+
+  @Override
+  public ByteBuffer readBody(long address, int byteCount) {
+    return readableData.slice(address + Long.BYTES, byteCount);
+  }
+
+  @Override
+  public int claimSlot() throws IOException {
+    while (!file.tryLockSlot(ownSlotIndex)) {
+      if (++ownSlotIndex == MAX_SLOT_COUNT) {
+        throw new IOException("the node has " + MAX_SLOT_COUNT + " members already");
+      }
+    }
+    return ownSlotIndex;
+  }
+
+  @Override
+  public boolean isSlotInUse(int slotIndex) {
+    return slotIndex == ownSlotIndex || file.isSlotLocked(slotIndex);
+  }
+
+  @Override
+  public void startThread(LongSupplier task) throws IOException {
+    threads.start(ownSlotIndex, threadFactory, task);
+  }
+
+  @Override
+  public void stopThread() {
+    threads.stop(ownSlotIndex);
+  }
+
+  @Override
+  public boolean isThreadAlive(int slotIndex) {
+    return threads.isAlive(slotIndex);
+  }
+
+  @Override
+  public void wakeThread(int slotIndex) {
+    threads.wake(slotIndex);
+  }
+
+  @Override
+  public void wakeOtherThreads(int slotCount) {
+    threads.wakeAllExcept(ownSlotIndex, slotCount);
+  }
+
+  @Override
+  public void close() {
+    try {
+      file.close();
+    } catch (IOException e) {
+      LOG.warn("cannot delete the file of a node: {}", e.toString());
+    }
+  }
+
+  /**
+   * A mapping as overlapping buffers, which are fast without the optimizing compiler too. They have
+   * the global scope: in an arena's, each checksum of a payload would cost two atomic updates.
+   */
+  private static final class Mapping {
+    private static final long WINDOW_STRIDE_BYTES = 1 << 30;
+
+    @SuppressWarnings({"unused", "FieldCanBeLocal"}) // Keeps the file mapped.
+    private final MemorySegment segment;
+
+    private final ByteBuffer[] windows;
+
+    @SuppressWarnings("restricted")
+    Mapping(MemorySegment segment) {
+      this.segment = segment;
+      windows = new ByteBuffer[(int) Math.ceilDiv(segment.byteSize(), WINDOW_STRIDE_BYTES)];
+      for (int index = 0; index < windows.length; index++) {
+        long offset = index * WINDOW_STRIDE_BYTES;
+        windows[index] =
+            MemorySegment.ofAddress(segment.address() + offset)
+                .reinterpret(Math.min(segment.byteSize() - offset, WINDOW_STRIDE_BYTES * 3 / 2))
+                .asByteBuffer();
+      }
+    }
+
+    long getLong(long address) {
+      return getWindow(address).getLong(getOffset(address));
+    }
+
+    void putLong(long address, long value) {
+      getWindow(address).putLong(getOffset(address), value);
+    }
+
+    ByteBuffer slice(long address, int byteCount) {
+      return getWindow(address).slice(getOffset(address), byteCount);
+    }
+
+    private ByteBuffer getWindow(long address) {
+      return windows[(int) (address / WINDOW_STRIDE_BYTES)];
+    }
+
+    private static int getOffset(long address) {
+      return (int) (address % WINDOW_STRIDE_BYTES);
+    }
+  }
+}

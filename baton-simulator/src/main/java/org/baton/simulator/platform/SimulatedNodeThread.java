@@ -1,0 +1,55 @@
+package org.baton.simulator.platform;
+
+import java.util.function.LongSupplier;
+import org.baton.core.memory.InProcessNode;
+import org.jspecify.annotations.Nullable;
+
+/** A thread that waits on a futex with a timeout. */
+final class SimulatedNodeThread implements InProcessNode.NodeThread {
+  private static final long MAX_TIMEOUT_NANOS = Long.MAX_VALUE / 2;
+
+  private final EventQueue events;
+  private final SerialExecutor thread;
+  private @Nullable LongSupplier task;
+  private boolean isWoken;
+  private long runCount;
+
+  SimulatedNodeThread(EventQueue events, SerialExecutor thread) {
+    this.events = events;
+    this.thread = thread;
+  }
+
+  @Override
+  public void start(LongSupplier newTask) {
+    task = newTask;
+    wake();
+  }
+
+  @Override
+  public void wake() {
+    if (!isWoken && task != null) {
+      isWoken = true;
+      thread.execute(this::runTask);
+    }
+  }
+
+  @Override
+  public void stop() {
+    task = null;
+  }
+
+  private void runTask() {
+    isWoken = false;
+    long runNumber = ++runCount;
+    long timeoutNanos = task == null ? MAX_TIMEOUT_NANOS : task.getAsLong();
+    if (timeoutNanos < MAX_TIMEOUT_NANOS) {
+      events.schedule(
+          Math.max(1, timeoutNanos),
+          () -> {
+            if (runCount == runNumber) {
+              wake();
+            }
+          });
+    }
+  }
+}
