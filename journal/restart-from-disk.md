@@ -97,6 +97,8 @@ which the next restart could contradict. Both now follow `onRestart` in the firs
   product cannot have. Copies now have their own field.
 - A directory's files were verified once. A segment that was deleted while its member waited failed the
   replay, and the error blamed the application. Such a member now terminates as `RESTARTED`.
+- One seed in 1,400 left an undelivered tail on one of three small disks, and the other two had no room
+  for it. A directory now deletes what precedes its newest verified snapshot before it copies a tail.
 - Three unrestricted restarts exceed 3.5 GB in the model. `CONTINUING` stops chosen generations after
   their replay, which leaves 1.2 million states for the forced restart.
 

@@ -268,6 +268,30 @@ final class RestartTest {
   }
 
   @Test
+  void laggingArchivesDeleteTheirSpareSnapshotsToCopyTheTail() {
+    var archive = new ClusterSettings.Archive(3, 20_000);
+    runScript(
+        ClusterSettings.of(3).withArchive(archive).withSnapshotBytes(20_000),
+        cluster -> {
+          List<SimulatedMember> members = listArchiving(cluster);
+          List<SimulatedMember> lagging = members.subList(1, 3);
+          cluster.getWorkload().start(new Workload.Settings(50, 1, 1, 1000, 0, 0));
+          awaitCondition(cluster, () -> cluster.sumCounter("archive_snapshots") >= 9, TIMEOUT);
+          lagging.forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(55)));
+          cluster.runFor(Duration.ofMillis(50));
+          losePower(cluster, members);
+          cluster.getWorkload().stop();
+          for (SimulatedMember member : lagging) {
+            SimulatedDisk files = getDisk(cluster, member).getFiles();
+            files.setCapacityBytes(files.getUsedBytes() + 1500);
+          }
+
+          awaitCondition(cluster, restart(cluster, members).getFirst()::isActive, TIMEOUT);
+          lagging.forEach(it -> getDisk(cluster, it).getFiles().setCapacityBytes(Long.MAX_VALUE));
+        });
+  }
+
+  @Test
   void completedSwapSurvivesAnImmediatePowerLoss() {
     runScript(
         3,

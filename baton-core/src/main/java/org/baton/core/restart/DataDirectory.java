@@ -157,6 +157,14 @@ final class DataDirectory {
     }
   }
 
+  /** Deletes the older snapshot of {@code extent}, unless a newer one is corrupt. */
+  void deleteSpareSnapshot(Extent extent) throws IOException {
+    Archive archive = getArchive(extent);
+    if (archive.listSnapshots().reversed().indexOf(extent.start()) == 0) {
+      archive.deleteObsoleteFiles(1);
+    }
+  }
+
   private Extent inspectArchive(Archive archive) throws IOException {
     ArchiveState state = archive.inspect();
     Stream.concat(state.warnings().stream(), state.damage().stream())

@@ -26,6 +26,7 @@ final class HistoryCopier {
   private Inventory inventory = Inventory.EMPTY;
   private Inventory spooled = Inventory.EMPTY;
   private @Nullable SpoolOverlay overlay;
+  private Inventory.@Nullable Extent onlySnapshot;
   private boolean copying;
   private boolean failed;
   private int failedDownloadCount;
@@ -75,6 +76,12 @@ final class HistoryCopier {
    */
   boolean copyTail(PooledHistory history) {
     List<PooledHistory.Offer> offers = history.listTailOffers(inventory);
+    if (!offers.isEmpty() && !copying) {
+      StoredHistory.assemble(inventory.listExtents(history.generation()))
+          .map(it -> it.extents().getFirst())
+          .filter(it -> !it.equals(onlySnapshot))
+          .ifPresent(this::deleteFilesBefore);
+    }
     copyFile(
         offers,
         history,
@@ -123,6 +130,22 @@ final class HistoryCopier {
     deleteSpooledFiles();
   }
 
+  /** Frees space for a tail that another disk of the same size has room for. */
+  private void deleteFilesBefore(Inventory.Extent snapshot) {
+    List<Inventory.Extent> superseded = inventory.listSuperseded(snapshot);
+    inventory = inventory.remove(superseded);
+    onlySnapshot = snapshot;
+    copying = true;
+    DataDirectory directory = new DataDirectory(getDisk());
+    runDiskTask(
+        () -> {
+          directory.deleteArchives(superseded);
+          directory.deleteSpareSnapshot(snapshot);
+          return snapshot;
+        },
+        _ -> {});
+  }
+
   /** Does nothing during another copy. A failed download is repeated with the next offer. */
   private void copyFile(
       List<PooledHistory.Offer> offers,
@@ -139,20 +162,20 @@ final class HistoryCopier {
         offer.member(),
         offer.file(),
         input ->
-            storeFile(
+            runDiskTask(
                 () ->
                     new DataDirectory(target).importFile(offer.file(), history.generation(), input),
                 onCopied),
         this::onDownloadFailed);
   }
 
-  private void storeFile(Callable<Inventory> importFile, Consumer<Inventory> onStored) {
+  private <T> void runDiskTask(Callable<T> task, Consumer<T> onSuccess) {
     diskQueue.run(
-        importFile,
-        added -> {
+        task,
+        result -> {
           copying = false;
           failed = false;
-          onStored.accept(added);
+          onSuccess.accept(result);
         },
         cause -> {
           if (!failed) {

@@ -39,6 +39,17 @@ record Inventory(List<Extent> extents, List<String> jarHashes) {
         .anyMatch(damaged -> all.stream().noneMatch(it -> it.end().isAfter(damaged.end())));
   }
 
+  /** Returns the extents that end before the snapshot of {@code newest}. */
+  List<Extent> listSuperseded(Extent newest) {
+    return listExtents(newest.generation()).stream()
+        .filter(it -> newest.start().isAfter(it.end()))
+        .toList();
+  }
+
+  Inventory remove(List<Extent> deleted) {
+    return new Inventory(extents.stream().filter(it -> !deleted.contains(it)).toList(), jarHashes);
+  }
+
   Inventory merge(Inventory other) {
     return new Inventory(
         Stream.concat(extents.stream(), other.extents.stream()).toList(),
