@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import javax.tools.ToolProvider;
 import org.baton.simulator.cluster.Violation;
-import org.baton.simulator.schedule.RandomRun;
 
 /** A private copy of all of Baton's classes, in which one class has a planted bug. */
 final class MutatedStack implements AutoCloseable {
@@ -21,13 +20,13 @@ final class MutatedStack implements AutoCloseable {
   private final URLClassLoader loader;
 
   /** Runs inside the copy, so its signature has only JDK types. */
-  public static final class SeedRunner implements BiFunction<Long, Integer, List<String>> {
+  public static final class SeedRunner implements BiFunction<Long, String, List<String>> {
     public SeedRunner() {}
 
     /** Returns nothing if a member failed an internal check, which would be a free detection. */
     @Override
-    public List<String> apply(Long seed, Integer memberCount) {
-      List<Violation> violations = RandomRun.run(seed, memberCount, null).violations();
+    public List<String> apply(Long seed, String searchName) {
+      List<Violation> violations = Search.valueOf(searchName).runSeed(seed);
       return violations.stream().allMatch(Violation::isInvariant)
           ? violations.stream().map(Violation::toString).toList()
           : List.of();
@@ -69,10 +68,9 @@ final class MutatedStack implements AutoCloseable {
 
   /** Returns the invariants that a seed shows to be broken. */
   @SuppressWarnings("unchecked")
-  List<String> findBrokenInvariants(long seed, int memberCount)
-      throws ReflectiveOperationException {
+  List<String> findBrokenInvariants(long seed, Search search) throws ReflectiveOperationException {
     Object runner = loader.loadClass(SeedRunner.class.getName()).getConstructor().newInstance();
-    return ((BiFunction<Long, Integer, List<String>>) runner).apply(seed, memberCount);
+    return ((BiFunction<Long, String, List<String>>) runner).apply(seed, search.name());
   }
 
   @Override

@@ -3,7 +3,6 @@ package org.baton.simulator.mutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.baton.simulator.schedule.Profile;
 
 /** A protocol bug, as a replacement of one fragment of a source file of baton-core. */
 enum PlantedBug {
@@ -40,7 +39,19 @@ enum PlantedBug {
   BLOCKS_FREED_BEFORE_STABLE(
       "delivery/DeliveryModule",
       "Math.min(stableSlot, application.getConsumedSlot())",
-      "application.getConsumedSlot()");
+      "application.getConsumedSlot()"),
+
+  DELIVERY_BEFORE_DURABILITY(
+      "archive/DurabilityGate", "entry.slot().getSlotIndex() <= syncedSlot", "syncedSlot > 0"),
+  MINORITY_OF_ARCHIVES_SUFFICES(
+      "archive/SyncReports", "slots[(slots.length - 1) / 2]", "slots[slots.length - 1]"),
+  NEW_ARCHIVES_COUNT_BEFORE_RECORD(
+      "archive/SyncReports",
+      "view : durability.record().views()",
+      "view : List.of(durability.record().views().getLast())"),
+  RESTART_MARGIN_WITHOUT_STALE_DIRECTORY(
+      "restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
+  REPLAY_BEFORE_COPY("restart/Candidacy", "copier.copyTail(offered.history())", "true");
 
   private final String className;
   private final String original;
@@ -52,9 +63,14 @@ enum PlantedBug {
     this.replacement = replacement;
   }
 
-  /** Returns the profile of the seeds to search. The others would only make the test slower. */
-  Profile getProfile() {
-    return className.startsWith("log/") ? Profile.LEADER_CHURN : Profile.HARSH;
+  Search getSearch() {
+    return switch (this) {
+      case DELIVERY_BEFORE_DURABILITY, MINORITY_OF_ARCHIVES_SUFFICES -> Search.ARCHIVE_SEEDS;
+      case NEW_ARCHIVES_COUNT_BEFORE_RECORD -> Search.POWER_LOSS_IN_ARCHIVE_CHANGE;
+      case RESTART_MARGIN_WITHOUT_STALE_DIRECTORY -> Search.RESTORED_DIRECTORY;
+      case REPLAY_BEFORE_COPY -> Search.POWER_LOSS_IN_REPLAY;
+      default -> className.startsWith("log/") ? Search.LEADER_CHURN_SEEDS : Search.HARSH_SEEDS;
+    };
   }
 
   /** Writes the patched source file to {@code directory}, and returns its path. */

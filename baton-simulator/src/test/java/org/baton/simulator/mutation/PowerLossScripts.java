@@ -1,0 +1,100 @@
+package org.baton.simulator.mutation;
+
+import java.time.Duration;
+import java.util.List;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.simulator.platform.NodeDisk;
+
+/** Counterexamples to plausible rules of the archive, which random seeds reach too rarely. */
+final class PowerLossScripts {
+  /** Too short for the group to replace an archive. */
+  private static final Duration LAG = Duration.ofMillis(700);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final Cluster cluster;
+  private final List<SimulatedMember> archives;
+
+  PowerLossScripts(Cluster cluster) {
+    this.cluster = cluster;
+    cluster.runFor(Duration.ofSeconds(2));
+    archives = cluster.listActive().stream().filter(SimulatedMember::isArchiveMember).toList();
+  }
+
+  /** One archive lags, one is an old copy, and the only complete one starts late. */
+  void restartWithRestoredDirectory() {
+    SimulatedDisk backup = cluster.getDirectories().copyDirectory(archives.get(1));
+    getDisk(archives.get(0)).setHung(true);
+    cluster.runFor(LAG);
+    losePower();
+    cluster.getDirectories().restoreDirectory(archives.get(1), backup);
+    startNodes(List.of(archives.get(2)));
+    cluster.runFor(TIMEOUT);
+    startNodes(List.of());
+  }
+
+  /** A restart replays messages that only one archive had, and that archive then loses them. */
+  void losePowerInReplay() {
+    SimulatedDisk backup = cluster.getDirectories().copyDirectory(archives.get(2));
+    archives.subList(0, 2).forEach(member -> getDisk(member).setHung(true));
+    cluster.runFor(LAG);
+    long deliveredIndex = getDeliveredIndex();
+    losePower();
+    startNodes(List.of());
+    cluster.runUntil(() -> getDeliveredIndex() > deliveredIndex, TIMEOUT);
+    losePower();
+    cluster.getDirectories().restoreDirectory(archives.get(2), backup);
+    startNodes(List.of());
+  }
+
+  /** Only the new archives can record that they replace the old ones, and they start late. */
+  void losePowerInArchiveChange() {
+    cluster
+        .getMembers()
+        .forEach(it -> getDisk(it).setExtraLatencyNanos(Duration.ofMillis(50).toNanos()));
+    archives.forEach(member -> getDisk(member).setHung(true));
+    cluster.runUntil(() -> listNewArchives().size() >= archives.size(), TIMEOUT);
+    List<SimulatedMember> newArchives = listNewArchives();
+    cluster.getMembers().forEach(it -> getDisk(it).setHung(!newArchives.contains(it)));
+    cluster.runFor(Duration.ofSeconds(2));
+    losePower();
+    startNodes(newArchives);
+    cluster.runFor(TIMEOUT);
+    startNodes(List.of());
+  }
+
+  private List<SimulatedMember> listNewArchives() {
+    return cluster.getMembers().stream()
+        .filter(member -> !archives.contains(member))
+        .filter(
+            member ->
+                getDisk(member).getFiles().listFiles().stream()
+                    .anyMatch(name -> name.endsWith(".segment")))
+        .toList();
+  }
+
+  private long getDeliveredIndex() {
+    return cluster.getMembers().stream()
+        .mapToLong(it -> it.getApplication().getLastIndex())
+        .max()
+        .orElseThrow();
+  }
+
+  private void losePower() {
+    cluster.getMembers().forEach(member -> cluster.getFaults().crash(member, true));
+    cluster.getMembers().forEach(member -> getDisk(member).setHung(false));
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void startNodes(List<SimulatedMember> excluded) {
+    List.copyOf(cluster.getMembers()).stream()
+        .filter(member -> !member.isRunning() && !excluded.contains(member))
+        .forEach(cluster.getFaults()::restart);
+  }
+
+  private NodeDisk getDisk(SimulatedMember member) {
+    return cluster.findDisk(member.getIndex()).orElseThrow();
+  }
+}
