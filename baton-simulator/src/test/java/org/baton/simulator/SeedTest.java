@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.RandomRun;
+import org.baton.simulator.schedule.RunSettings;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("search")
 final class SeedTest {
+  private static final int MAX_TIMING_OFFSET = 2000;
+
   /** Prints the trace hash of each seed in {@code arguments}, for a comparison between JVMs. */
   public static void main(String[] arguments) {
     for (String seed : arguments) {
@@ -39,13 +43,43 @@ final class SeedTest {
     assertThat(RandomRun.run(seed, 0, null).violations()).isEmpty();
   }
 
-  /** A change to the stack changes a seed's timing, but not its settings or its kinds of fault. */
+  /**
+   * A change to the stack changes a seed's timing, so the seed may no longer reach its bug. If none
+   * of {@code seeds} does, the first one's settings run with other timings until one reaches all
+   * {@code markers}.
+   */
   @ParameterizedTest
   @CsvFileSource(resources = "regression-seeds.csv")
-  void regressionSeedPasses(long seed, boolean hasArchive, String bug) {
+  void regressionSeedsPassAndReachTheirMarkers(
+      String seeds, boolean hasArchive, String markers, String bug) {
+    List<Long> seedList = Stream.of(seeds.split(" ")).map(Long::valueOf).toList();
+    boolean isReached = false;
+    for (long seed : seedList) {
+      isReached |= hasMarkers(assertSeedPasses(seed, 0, hasArchive), markers);
+    }
+    for (int offset = 1; !isReached && offset <= MAX_TIMING_OFFSET; offset++) {
+      isReached = hasMarkers(assertSeedPasses(seedList.getFirst(), offset, hasArchive), markers);
+    }
+    assertThat(isReached).as("a run with %s, in which %s", markers, bug).isTrue();
+  }
+
+  private static Outcome assertSeedPasses(long seed, int timingOffset, boolean hasArchive) {
+    RunSettings settings = RunSettings.draw(seed, 0);
     Outcome outcome =
-        hasArchive ? RandomRun.runWithArchive(seed, 0, null) : RandomRun.run(seed, 0, null);
-    assertThat(outcome.violations()).as(bug).isEmpty();
+        RandomRun.run(
+            seed + timingOffset,
+            hasArchive ? settings.withArchive(seed) : settings,
+            Boolean.getBoolean("baton.trace") ? System.out::println : null);
+    assertThat(outcome.violations())
+        .as("seed %d with timing offset %d", seed, timingOffset)
+        .isEmpty();
+    return outcome;
+  }
+
+  private static boolean hasMarkers(Outcome outcome, String markers) {
+    return Stream.of(markers.split(" "))
+        .map(marker -> marker.split("\\.", 2))
+        .allMatch(key -> outcome.totals().get(key[0], key[1]) > 0);
   }
 
   @Test

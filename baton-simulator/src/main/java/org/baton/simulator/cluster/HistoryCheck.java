@@ -39,7 +39,7 @@ final class HistoryCheck {
   }
 
   void checkAll() {
-    Map<Invariant, InvariantResult> results = runChecker(cluster.getFaults().getLog());
+    Map<Invariant, InvariantResult> results = checkAndCountSituations(cluster.getFaults().getLog());
     results.computeIfPresent(Invariant.CRASH_REMOVAL_WITHIN_5_S, this::excuseSevereFaults);
     report(results);
   }
@@ -57,16 +57,22 @@ final class HistoryCheck {
   private void checkWithoutTiming(Fault finalFault) {
     List<Fault> faults = new ArrayList<>(cluster.getFaults().getLog());
     faults.add(finalFault);
-    Map<Invariant, InvariantResult> results = runChecker(faults);
+    Map<Invariant, InvariantResult> results = checkAndCountSituations(faults);
     results.keySet().removeAll(TIMED_INVARIANTS);
     report(results);
   }
 
-  private Map<Invariant, InvariantResult> runChecker(List<Fault> faults) {
+  private Map<Invariant, InvariantResult> checkAndCountSituations(List<Fault> faults) {
+    Timeline timeline = createTimeline(faults);
+    new Coverage(timeline, cluster.getTotals()).countSituations();
+    return runChecker(timeline);
+  }
+
+  private Map<Invariant, InvariantResult> runChecker(Timeline timeline) {
     Map<Long, FinalViews> finalViews =
         cluster.getIncarnations().stream()
             .collect(Collectors.toMap(it -> it.getSelf().id(), SimulatedMember::getFinalViews));
-    return new EnumMap<>(Checker.check(createTimeline(faults), finalViews));
+    return new EnumMap<>(Checker.check(timeline, finalViews));
   }
 
   private Timeline createTimeline(List<Fault> faults) {
@@ -110,7 +116,7 @@ final class HistoryCheck {
         }
       }
     }
-    InvariantResult result = requireNonNull(runChecker(faults).get(invariant));
+    InvariantResult result = requireNonNull(runChecker(createTimeline(faults)).get(invariant));
     if (result.passed()) {
       cluster.getTotals().add("runs", "with_removal_delayed_by_severe_faults", 1);
     }
