@@ -48,7 +48,7 @@ enum PlantedBug {
   NEW_ARCHIVES_COUNT_BEFORE_RECORD(
       "archive/SyncReports",
       "view : durability.record().views()",
-      "view : List.of(durability.record().views().getLast())"),
+      "view : durability.getPreparedView().map(List::of).orElse(durability.getBaseViews())"),
   RESTART_MARGIN_WITHOUT_STALE_DIRECTORY(
       "restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
   REPLAY_BEFORE_COPY("restart/Candidacy", "copier.copyTail(offered.history())", "true");
