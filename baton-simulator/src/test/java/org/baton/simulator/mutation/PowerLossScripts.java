@@ -1,6 +1,7 @@
 package org.baton.simulator.mutation;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -51,28 +52,21 @@ final class PowerLossScripts {
 
   /** Only the new archives can record that they replace the old ones, and they start late. */
   void losePowerInArchiveChange() {
-    cluster
-        .getMembers()
-        .forEach(it -> getDisk(it).setExtraLatencyNanos(Duration.ofMillis(50).toNanos()));
-    archives.forEach(member -> getDisk(member).setHung(true));
-    cluster.runUntil(() -> listNewArchives().size() >= archives.size(), TIMEOUT);
-    List<SimulatedMember> newArchives = listNewArchives();
+    // The leader nominates the last ranks.
+    List<SimulatedMember> newArchives =
+        cluster.getMembers().stream()
+            .sorted(
+                Comparator.comparingInt(
+                    it -> -it.getStatus().view().members().indexOf(it.getSelf())))
+            .filter(member -> !archives.contains(member))
+            .limit(archives.size())
+            .toList();
     cluster.getMembers().forEach(it -> getDisk(it).setHung(!newArchives.contains(it)));
     cluster.runFor(Duration.ofSeconds(2));
     losePower();
     startNodes(newArchives);
     cluster.runFor(TIMEOUT);
     startNodes(List.of());
-  }
-
-  private List<SimulatedMember> listNewArchives() {
-    return cluster.getMembers().stream()
-        .filter(member -> !archives.contains(member))
-        .filter(
-            member ->
-                getDisk(member).getFiles().listFiles().stream()
-                    .anyMatch(name -> name.endsWith(".segment")))
-        .toList();
   }
 
   private long getDeliveredIndex() {
