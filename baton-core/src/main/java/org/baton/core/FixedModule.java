@@ -22,7 +22,14 @@ public enum FixedModule {
   RESTART(13),
   DIAGNOSTICS(14),
   RELAY(15),
-  ENDORSER(16);
+  ENDORSER(16),
+  DURABILITY(17),
+  STREAM(18),
+  NODE_MEMBERS(19),
+  NODE_LIBRARY(20),
+  OWN_NODE(21),
+  ADMISSION(22),
+  PREPARATION(23);
 
   private final long id;
 

@@ -1,9 +1,11 @@
 package org.baton.spi;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -16,11 +18,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A multicast instance is replaced when the members or their roles change. The others are
  * replaced only when the members change: an order instance is told of new roles, and a failure
  * detector must not depend on them.
+ *
+ * <p>Each member of a roster is a <b>node</b>: the members of the group that share one host's
+ * memory, and run one instance of each module between them.
  */
 public final class Roster {
   private final Peer self;
   private final List<Peer> members;
   private final int voterCount;
+  private final List<Integer> voterWeights;
+  private final int totalWeight;
   private final Roles roles;
   private final List<Peer> archiveMembers;
   private final Map<Long, Integer> ranks = new HashMap<>();
@@ -32,6 +39,19 @@ public final class Roster {
 
   public Roster(
       Peer self, List<Peer> voters, List<Peer> learners, Roles roles, List<Peer> archiveMembers) {
+    this(self, voters, learners, roles, archiveMembers, Collections.nCopies(voters.size(), 1));
+  }
+
+  /** {@code voterWeights} has the {@link #getWeight} of each voter. */
+  public Roster(
+      Peer self,
+      List<Peer> voters,
+      List<Peer> learners,
+      Roles roles,
+      List<Peer> archiveMembers,
+      List<Integer> voterWeights) {
+    this.voterWeights = List.copyOf(voterWeights);
+    this.totalWeight = voterWeights.stream().mapToInt(Integer::intValue).sum();
     this.archiveMembers = archiveMembers;
     this.self = self;
     this.members = Stream.concat(voters.stream(), learners.stream()).toList();
@@ -83,9 +103,25 @@ public final class Roster {
     return rank >= 0 && eligibleRanks.get(rank);
   }
 
-  /** Returns the number of voters that form a strict majority. */
+  /** Returns the number of voters that form a strict majority, whatever their weights. */
   public int getMajority() {
     return voterCount / 2 + 1;
+  }
+
+  /** Returns how many members of the application's view {@code node} has, which may be none. */
+  public int getWeight(Peer node) {
+    int rank = getRank(node.id());
+    return rank >= 0 && rank < voterCount ? voterWeights.get(rank) : 0;
+  }
+
+  /** Returns the size of the application's view. */
+  public int getTotalWeight() {
+    return totalWeight;
+  }
+
+  /** Tells whether the voters that meet {@code condition} have more than half of the weight. */
+  public boolean isMajority(Predicate<Peer> condition) {
+    return 2 * getVoters().stream().filter(condition).mapToInt(this::getWeight).sum() > totalWeight;
   }
 
   /** Returns the first coordinator, which is always eligible. */

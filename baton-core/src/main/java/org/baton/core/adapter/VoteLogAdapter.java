@@ -88,7 +88,7 @@ final class VoteLogAdapter implements Agreement, VoteLog {
         new Channel<>(context, ChannelIds.VOTE_LOG_ADAPTER, Message.class, this::onMessage);
     this.calls = new CallQueue(context);
     this.resendTimer = new Timer(context, this::resendProgress);
-    this.tally = new VoteTally(ROUND, roster);
+    this.tally = VoteTally.createUnweighted(ROUND, roster);
     this.lastSlot = new Slot(0, 0, roster.getLeader().id(), Cut.EMPTY);
   }
 
@@ -260,7 +260,7 @@ final class VoteLogAdapter implements Agreement, VoteLog {
       lastSlot = slot;
       outputCut(slot.cut());
       if (roster.isVoter(self.id())) {
-        addVotes(List.of(new VoteTally.Vote(roster.getRank(self.id()), slot.index())));
+        addVotes(List.of(new VoteTally.Vote(roster.getRank(self.id()), 1, slot.index())));
       }
       if (resendTimer.isScheduled()) {
         resendTimer.schedule(RESEND_INTERVAL_NANOS);

@@ -1,11 +1,10 @@
 package org.baton.core.admission;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.Objects.requireNonNull;
 import static org.baton.core.system.Checksums.computeChecksum;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -13,39 +12,41 @@ import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.delivery.EpochStart;
-import org.baton.core.delivery.Group;
+import org.baton.core.node.NodeRequest;
+import org.baton.core.node.OwnNode;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Joiner;
 import org.baton.core.state.Membership;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
+import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** The members' side of joining: answers a {@link JoinClient}, and welcomes it once admitted. */
-public final class Admission {
+public final class Admission implements ProtocolModule, OwnNode.Events {
 
   private static final Codec<EpochStart> EPOCH_START_CODEC = Codec.of(EpochStart.class);
 
-  private static final long APPLICATION_EXPIRY_NANOS = SECONDS.toNanos(1);
   private static final int MAX_REDIRECT_VOTERS = 8;
-  private static final int MAX_ADMISSIONS_PER_VIEW = 256;
 
   /** The header of a frame whose body is an {@link EpochStart} that contains the receiver. */
   record Welcome(int checksum) {}
 
   private final Peer self;
   private final boolean hasState;
-  private final Clock clock;
-  private final Group group;
+  private final OwnNode node;
   private final Channel<AdmissionMessage> channel;
   private final BulkChannel<Welcome> welcomeChannel;
   private final JoinClient joinClient;
-  private final LinkedHashMap<Peer, Long> joiners = new LinkedHashMap<>();
+  private final PendingJoiners joiners;
+  private @Nullable EpochStart epochStart;
   private @Nullable Membership membership;
 
   private byte @Nullable [] encodedEpochStart;
@@ -53,36 +54,32 @@ public final class Admission {
   public Admission(ModuleContext context, LocalMember local, Consumer<Termination> terminator) {
     this.self = local.self();
     this.hasState = local.hasState();
-    this.clock = context.require(Clock.SERVICE);
-    this.group = context.require(Group.SERVICE);
+    this.node = context.require(OwnNode.SERVICE);
+    this.joiners = new PendingJoiners(context.require(Clock.SERVICE));
     this.channel =
         new Channel<>(context, ChannelIds.ADMISSION, AdmissionMessage.class, this::onMessage);
     this.welcomeChannel =
         new BulkChannel<>(
             context, ChannelIds.WELCOME, Welcome.class, (_, header, body) -> enter(header, body));
     this.joinClient = new JoinClient(context, local, channel, terminator);
+    context.subscribe(OwnNode.SERVICE, this);
+    context.subscribe(Transport.SERVICE, joinClient::onPeerDown);
   }
 
   public JoinClient getJoinClient() {
     return joinClient;
   }
 
-  public void updateMembership(Membership next) {
-    boolean epochChanged = membership == null || membership.epoch() != next.epoch();
-    membership = next;
-    if (epochChanged) {
-      encodedEpochStart = null;
-      next.learners().stream().filter(m -> joiners.remove(m) != null).forEach(this::welcome);
-    }
+  @Override
+  public void onEpoch(EpochStart start) {
+    epochStart = start;
+    encodedEpochStart = null;
+    start.state().membership().learners().stream().filter(joiners::remove).forEach(this::welcome);
   }
 
-  /** Returns the joiners that the next view should admit. */
-  public List<Peer> listJoiners(Roster roster) {
-    joiners.values().removeIf(nanos -> clock.getNanos() - nanos > APPLICATION_EXPIRY_NANOS);
-    return joiners.keySet().stream()
-        .filter(joiner -> roster.getRank(joiner.id()) < 0)
-        .limit(MAX_ADMISSIONS_PER_VIEW)
-        .toList();
+  @Override
+  public void onState(GroupState state, Roster roster) {
+    membership = state.membership();
   }
 
   private void onMessage(Peer source, AdmissionMessage message) {
@@ -100,7 +97,7 @@ public final class Admission {
   }
 
   private Optional<Long> findGroupId() {
-    GroupState state = group.getEpochStart().orElseThrow().state();
+    GroupState state = requireNonNull(epochStart).state();
     return state.durability().map(durability -> durability.record().groupId());
   }
 
@@ -123,8 +120,10 @@ public final class Admission {
               false, "the group has " + Membership.MAX_MEMBERS + " members"));
     } else {
       sendRedirect(joiner, current);
-      if (current.roles().leader().equals(self) && joiners.size() < Membership.MAX_MEMBERS) {
-        joiners.put(joiner, clock.getNanos());
+      if (current.roles().leader().equals(self)) {
+        Joiner applicant = new Joiner(joiner, joiner.id());
+        joiners.add(applicant);
+        node.submit(new NodeRequest.Admit(applicant));
       }
     }
   }
@@ -136,7 +135,7 @@ public final class Admission {
 
   private void welcome(Peer learner) {
     if (encodedEpochStart == null) {
-      encodedEpochStart = EPOCH_START_CODEC.encode(group.getEpochStart().orElseThrow());
+      encodedEpochStart = EPOCH_START_CODEC.encode(requireNonNull(epochStart));
     }
     welcomeChannel.send(
         learner, new Welcome(computeChecksum(encodedEpochStart)), encodedEpochStart);
@@ -148,7 +147,7 @@ public final class Admission {
       EpochStart start = EPOCH_START_CODEC.decode(bytes);
       if (start.state().membership().learners().contains(self)) {
         joinClient.stopApplying();
-        group.enter(start);
+        node.enter(start);
       }
     }
   }

@@ -3,18 +3,12 @@ package org.baton.core.archive;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.baton.api.ArchiveMember;
 import org.baton.api.Termination;
-import org.baton.core.archive.storage.ArchivePosition;
-import org.baton.core.delivery.ApplicationPort;
-import org.baton.core.delivery.EpochStart;
-import org.baton.core.delivery.ExecutedSlot;
-import org.baton.core.delivery.Group;
+import org.baton.core.node.OwnNode;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
@@ -26,28 +20,18 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Brings this member's disk in line with the replicated {@link Durability}, and passes slots to the
- * application once they are durable. In a memory-only group, that is as soon as they are executed.
- */
-public final class ArchiveModule implements ProtocolModule, LocalDisk, Archives, Group.Events {
+/** Brings this member's disk in line with the replicated {@link Durability}. */
+public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final LocalMember local;
-  private final ApplicationPort application;
+  private final OwnNode node;
   private final Consumer<Termination> terminator;
-
   private final RecordKeeper records;
   private final Archiver archiver;
-  private final SyncReports reports = new SyncReports();
+  private final SnapshotScheduler snapshots;
   private final SyncReporter reporter;
-  private final Archives.Events events;
   private @Nullable DurabilityGate gate;
   private @Nullable Roster roster;
-
-  /** The state after the last slot that was added to the gate. */
-  private @Nullable GroupState previousState;
-
-  private long epochBoundarySlot;
-  private @Nullable GroupState state;
+  private boolean isArchiving;
 
   /** Null in a memory-only group, and in a group that this member's directory does not suit. */
   private @Nullable Durability durability;
@@ -56,32 +40,25 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Archives,
       ModuleContext context,
       LocalMember local,
       Executor protocolExecutor,
-      ApplicationPort application,
-      SnapshotPort snapshots,
+      SnapshotPort application,
       JarLibrary library,
       Consumer<Termination> terminator) {
     this.local = local;
-    this.application = application;
+    this.node = context.require(OwnNode.SERVICE);
     this.terminator = terminator;
-
-    Runnable onChange = context.getNotifier(LocalDisk.SERVICE)::onDiskStatusChanged;
-    this.records = new RecordKeeper(context, local, protocolExecutor, onChange);
-    this.reporter = new SyncReporter(context, local.self().id(), reports);
-    SnapshotScheduler scheduler =
-        new SnapshotScheduler(context, local, protocolExecutor, snapshots, reports);
+    this.records = new RecordKeeper(context, local, protocolExecutor);
+    this.reporter = new SyncReporter(context, local.self().id());
+    this.snapshots = new SnapshotScheduler(local, protocolExecutor, application);
     this.archiver =
         new Archiver(
             context,
             local,
             protocolExecutor,
             library,
-            scheduler,
+            snapshots,
             reporter,
             this::reconcileArchiver);
-    this.events = context.getNotifier(Archives.SERVICE);
-    context.provide(Archives.SERVICE, this);
-    context.provide(LocalDisk.SERVICE, this);
-    context.subscribe(Group.SERVICE, this);
+    context.subscribe(OwnNode.SERVICE, this);
   }
 
   /** Releases the blocks that wait for the disk. Called when the member terminates. */
@@ -94,13 +71,7 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Archives,
   }
 
   public long getDurableIndex() {
-    return getDurablePoint().position().lastIndex();
-  }
-
-  public List<ArchiveMember> describeArchiveMembers() {
-    return durability == null || roster == null
-        ? List.of()
-        : reports.describe(durability.getArchiveMembers(), roster.getVoters().size());
+    return gate == null ? 0 : gate.getPosition().lastIndex();
   }
 
   /** Tells whether a restart would run the current modules, or there can be no restart. */
@@ -108,43 +79,7 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Archives,
     return gate == null || gate.isStateDurable();
   }
 
-  @Override
-  public DurablePoint getDurablePoint() {
-    return new DurablePoint(
-        durability == null ? 0 : durability.getGeneration(),
-        gate == null ? ArchivePosition.ORIGIN : gate.getPosition());
-  }
-
-  @Override
-  public void learnDurablePoint(DurablePoint point) {
-    if (gate != null && point.generation() == getDurablePoint().generation()) {
-      gate.release(point.position().slotIndex());
-    }
-  }
-
-  @Override
-  public boolean isBacklogged() {
-    return gate != null && gate.getHeldBytes() > archiver.getBacklogLimitBytes() / 4;
-  }
-
-  @Override
-  public boolean isRebuilding() {
-    return reports.isRebuilding();
-  }
-
-  @Override
-  public Set<Long> listMemberIds(Predicate<ArchiveMember.State> condition) {
-    return reports.listMemberIds(id -> condition.test(reports.getState(id)));
-  }
-
-  @Override
-  public Set<Long> listCaughtUpIds() {
-    ArchivePosition durable = requireNonNull(gate).getArchivedPosition();
-    return reports.listMemberIds(id -> !durable.isAfter(reports.getPosition(id)));
-  }
-
-  @Override
-  public DiskStatus getStatus() {
+  public DiskStatus getDiskStatus() {
     if (durability == null) {
       return DiskStatus.UNUSED;
     }
@@ -155,84 +90,57 @@ public final class ArchiveModule implements ProtocolModule, LocalDisk, Archives,
   }
 
   @Override
-  public void onEpoch(EpochStart start) {
-    epochBoundarySlot = start.slotIndex();
-    if (gate == null) {
-      gate = new DurabilityGate(local.self(), application, start);
-      previousState = start.state();
-    }
-  }
-
-  @Override
-  public void onState(GroupState newState, Roster newRoster) {
-    Optional<Termination> conflict = findConflict(newState.durability());
+  public void onState(GroupState state, Roster newRoster) {
+    Optional<Termination> conflict = findConflict(state.durability());
     if (conflict.isPresent()) {
       terminator.accept(conflict.get());
       return;
     }
-    state = newState;
+    gate = node.getDurabilityGate();
     if (roster != newRoster) {
       // A new leader may have lost the last report, and a joiner has not seen it.
       reporter.invalidate();
     }
     roster = newRoster;
     Durability previous = durability;
-    durability = newState.durability().orElse(null);
-    if (durability == null) {
-      return;
+    durability = state.durability().orElse(null);
+    isArchiving = state.isArchiving(local.self().id());
+    if (!isArchiving) {
+      archiver.closeSession();
     }
-    reports.update(durability, newRoster);
-    if (!durability.equals(previous) && !durability.record().views().isEmpty()) {
+    if (durability != null
+        && !durability.equals(previous)
+        && !durability.record().views().isEmpty()) {
       records.recordView(durability.record());
     }
   }
 
   @Override
-  public void onExecuted(ExecutedSlot slot) {
-    if (state != null) {
-      addSlot(slot, state);
-      reconcileArchiver();
+  public void onExecuted(LogEntry entry, Map<Long, Long> senderSequences) {
+    if (isArchiving) {
+      snapshots.recordSlot(entry.slot(), senderSequences);
+      reporter.recordSlot(entry.slot());
+      archiver.append(entry);
     }
   }
 
   @Override
-  public void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {
-    archiver.closeSession();
-    if (state != null) {
-      requireNonNull(gate).add(new LogEntry(finalSlot, finalState, true));
-      gate.release(0);
-    }
-    roster = null;
+  public void onDurable(boolean hasSnapshotTurn) {
+    snapshots.setTurn(hasSnapshotTurn);
+    reconcileArchiver();
   }
 
-  private void addSlot(ExecutedSlot slot, GroupState current) {
-    // Roles and swap approvals change often, and mean nothing after a restart. The first slot of an
-    // epoch shows a joiner when the state at its admission is durable.
-    boolean archivesState =
-        slot.getSlotIndex() - epochBoundarySlot <= 1
-            || !requireNonNull(previousState)
-                .deployment()
-                .history()
-                .equals(current.deployment().history());
-    previousState = current;
-    LogEntry entry = new LogEntry(slot, current, archivesState);
-    requireNonNull(gate).add(entry);
-    archiver.append(entry);
-    reports.recordEntry(entry);
-    long releasedSlot = gate.getPosition().slotIndex();
-    gate.release(durability == null ? 0 : reports.getSyncedSlot(durability));
-    if (releasedSlot <= epochBoundarySlot && gate.getPosition().slotIndex() > epochBoundarySlot) {
-      events.onEpochDurable(current.getEpoch());
-    }
+  @Override
+  public void onRemoved() {
+    isArchiving = false;
+    archiver.closeSession();
   }
 
   private void reconcileArchiver() {
-    if (durability != null && roster != null && reports.isArchiving(local.self().id())) {
+    if (durability != null && isArchiving) {
       boolean isGenerationRecorded =
           durability.established() && records.getSyncedRevision() == durability.getRevision();
       archiver.reconcile(durability, requireNonNull(gate), isGenerationRecorded);
-    } else {
-      archiver.closeSession();
     }
   }
 

@@ -11,19 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.baton.api.Application;
-import org.baton.api.Message;
 import org.baton.api.Peer;
-import org.baton.api.Restart;
-import org.baton.api.Roles;
-import org.baton.api.SwapRecord;
-import org.baton.api.View;
 import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockReader;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
+import org.baton.core.delivery.SlotEvent;
 import org.baton.core.state.GroupState;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
@@ -36,38 +31,23 @@ import org.baton.spi.codec.MalformedMessageException;
  * @param state the state after the slot, if a restart depends on the change
  */
 public record ArchivedSlot(
-    List<Event> eventsBefore,
+    List<SlotEvent> eventsBefore,
     List<DeliveredRun> runs,
-    List<Event> eventsAfter,
+    List<SlotEvent> eventsAfter,
     Optional<GroupState> state) {
   private static final Codec<Header> CODEC = Codec.of(Header.class);
-
-  /** A callback other than a message. */
-  public sealed interface Event {}
-
-  record ViewEvent(View view) implements Event {}
-
-  record SwapEvent(SwapRecord swap) implements Event {}
-
-  record RolesEvent(Roles roles) implements Event {}
-
-  record RestartEvent(Restart restart) implements Event {}
 
   private record RunReference(int senderIndex, int blockIndex, int runIndex) {}
 
   private record Header(
-      List<Event> eventsBefore,
+      List<SlotEvent> eventsBefore,
       List<Peer> senders,
       List<RunReference> runs,
-      List<Event> eventsAfter,
+      List<SlotEvent> eventsAfter,
       Optional<GroupState> state) {}
 
   static ArchivedSlot of(ExecutedSlot slot, Optional<GroupState> state) {
-    return new ArchivedSlot(
-        captureEvents(slot.getEventsBefore()),
-        slot.getRuns(),
-        captureEvents(slot.getEventsAfter()),
-        state);
+    return new ArchivedSlot(slot.getEventsBefore(), slot.getRuns(), slot.getEventsAfter(), state);
   }
 
   public static ArchivedSlot decode(ArchiveReader.Entry entry) throws IOException {
@@ -119,7 +99,7 @@ public record ArchivedSlot(
 
   /** Tells whether a command of the slot has started or finished a swap. */
   public boolean hasSwapCommand() {
-    return eventsAfter.stream().anyMatch(SwapEvent.class::isInstance);
+    return eventsAfter.stream().anyMatch(SlotEvent.SwapEvent.class::isInstance);
   }
 
   public long countMessages() {
@@ -140,53 +120,11 @@ public record ArchivedSlot(
 
   /** Repeats the callbacks. The first message has the index {@code previousIndex + 1}. */
   public void replayTo(Application application, long previousIndex) {
-    eventsBefore.forEach(event -> replayEvent(event, application));
+    eventsBefore.forEach(event -> event.deliverTo(application));
     try (BlockReader reader = new BlockReader()) {
       ExecutedSlot.deliverRuns(
           runs, previousIndex + 1, previousIndex + countMessages(), application, reader);
     }
-    eventsAfter.forEach(event -> replayEvent(event, application));
-  }
-
-  private static void replayEvent(Event event, Application application) {
-    switch (event) {
-      case ViewEvent(View view) -> application.onView(view);
-      case SwapEvent(SwapRecord swap) -> application.onSwap(swap);
-      case RolesEvent(Roles roles) -> application.onRoles(roles);
-      case RestartEvent(Restart restart) -> application.onRestart(restart);
-    }
-  }
-
-  private static List<Event> captureEvents(List<Consumer<Application>> callbacks) {
-    EventCapture capture = new EventCapture(new ArrayList<>());
-    callbacks.forEach(callback -> callback.accept(capture));
-    return capture.events();
-  }
-
-  private record EventCapture(List<Event> events) implements Application {
-    @Override
-    public void onMessage(Message message) {
-      throw new IllegalStateException("message " + message.index() + " is not an event");
-    }
-
-    @Override
-    public void onView(View view) {
-      events.add(new ViewEvent(view));
-    }
-
-    @Override
-    public void onSwap(SwapRecord swap) {
-      events.add(new SwapEvent(swap));
-    }
-
-    @Override
-    public void onRoles(Roles roles) {
-      events.add(new RolesEvent(roles));
-    }
-
-    @Override
-    public void onRestart(Restart restart) {
-      events.add(new RestartEvent(restart));
-    }
+    eventsAfter.forEach(event -> event.deliverTo(application));
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import org.baton.api.ArchiveMember.State;
 import org.baton.api.Artifact;
+import org.baton.api.MemberConfig;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
@@ -43,7 +44,7 @@ final class Archiver {
   private final SyncReporter reporter;
   private final Runnable onProgress;
   private final Clock clock;
-  private final LocalDisk.Events diskEvents;
+
   private final Counters.Counter failureCount;
   private final SpaceReserve reserve = new SpaceReserve();
   private final long backlogLimitBytes;
@@ -72,17 +73,15 @@ final class Archiver {
     this.reporter = reporter;
     this.onProgress = onProgress;
     this.clock = context.require(Clock.SERVICE);
-    this.diskEvents = context.getNotifier(LocalDisk.SERVICE);
+
     this.failureCount = local.counters().register("archive_failures");
-    this.backlogLimitBytes =
-        Math.clamp(
-            local.config().retentionBytes() / 8, MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES);
+    this.backlogLimitBytes = getBacklogLimitBytes(local.config());
   }
 
   /** Does nothing unless this member archives. */
   void append(LogEntry entry) {
-    if (session != null && entry.isArchived()) {
-      if (entry.archivesState()) {
+    if (session != null && entry.slot().isArchived()) {
+      if (entry.slot().archivesState()) {
         retainJars(session, entry.state());
       }
       session.append(entry.getPosition(), entry.toArchivedSlot());
@@ -127,8 +126,9 @@ final class Archiver {
         snapshots.needsTurn(session));
   }
 
-  long getBacklogLimitBytes() {
-    return backlogLimitBytes;
+  static long getBacklogLimitBytes(MemberConfig config) {
+    return Math.clamp(
+        config.retentionBytes() / 8, MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES);
   }
 
   boolean hasFailed() {
@@ -158,7 +158,10 @@ final class Archiver {
 
   /** An archive that delivery waits for does not lag, however long its backlog is. */
   private void closeIfFailed(ArchiveSession open, DurabilityGate gate) {
-    long lagBytes = open.getBacklogBytes() - gate.getHeldBytes();
+    long lagBytes = open.getBacklogBytes();
+    if (lagBytes > backlogLimitBytes) {
+      lagBytes -= gate.sumHeldBytes();
+    }
     String failure =
         lagBytes > backlogLimitBytes
             ? "the disk lags by " + lagBytes + " bytes"
@@ -168,7 +171,6 @@ final class Archiver {
       failureCount.increment();
       failureEndNanos = clock.getNanos() + RETRY_DELAY_NANOS;
       closeSession();
-      diskEvents.onDiskStatusChanged();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.archive;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.baton.api.ArchiveMember;
@@ -33,6 +34,8 @@ public interface Archives {
 
   /** Returns the ids of the archiving members that have synced the last durable slot. */
   Set<Long> listCaughtUpIds();
+
+  List<ArchiveMember> describeMembers();
 
   /** The notifications. */
   interface Events {

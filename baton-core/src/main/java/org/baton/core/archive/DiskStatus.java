@@ -12,5 +12,5 @@ import java.util.List;
  */
 public record DiskStatus(long recordedRevision, List<Long> formerIds, boolean failed) {
 
-  static final DiskStatus UNUSED = new DiskStatus(0, List.of(), false);
+  public static final DiskStatus UNUSED = new DiskStatus(0, List.of(), false);
 }

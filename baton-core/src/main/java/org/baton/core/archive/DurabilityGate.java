@@ -2,77 +2,86 @@ package org.baton.core.archive;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.core.archive.storage.ArchivePosition;
-import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 import org.baton.core.state.GroupState;
 
 /**
  * Holds executed slots until they are durable. Everything that a restart must not undo passes
  * through it: callbacks, the acceptance of sends, and the departures that resolve unknown sends.
+ *
+ * <p>On a member that archives, only the protocol thread changes it.
  */
-final class DurabilityGate {
+public final class DurabilityGate {
+  /** Receives what is durable. No method may block. */
+  public interface Output {
+    /** Slots arrive in order, without gaps. */
+    void deliver(ExecutedSlot slot);
+
+    /** This member's messages up to {@code sequence} are accepted. */
+    void onAccepted(long sequence);
+
+    /** No restart can change the last messages of these members any more. */
+    void onDeparturesFinal(List<Departure> departures);
+  }
+
   private final Peer self;
-  private final ApplicationPort application;
+  private final Output output;
   private final ArrayDeque<LogEntry> heldEntries = new ArrayDeque<>();
-  private ArchivePosition position;
+  private volatile ArchivePosition position;
+  private volatile long lastStateSlot;
   private GroupState state;
   private ArchivePosition archivedPosition;
-  private long heldBytes;
 
   /** {@code start} is this member's first epoch. */
-  DurabilityGate(Peer self, ApplicationPort application, EpochStart start) {
+  public DurabilityGate(Peer self, Output output, EpochStart start) {
     this.self = self;
-    this.application = application;
+    this.output = output;
     this.position = new ArchivePosition(start.slotIndex(), start.orderedIndex());
     this.state = start.state();
     this.archivedPosition = position;
   }
 
-  void add(LogEntry entry) {
+  public void add(LogEntry entry) {
     heldEntries.add(entry);
-    heldBytes += entry.slot().estimateByteCount();
+    if (entry.slot().archivesState()) {
+      lastStateSlot = entry.slot().getSlotIndex();
+    }
   }
 
-  /** Releases the slots up to {@code syncedSlot}, and the following ones that need no sync. */
-  void release(long syncedSlot) {
+  public void release(long durableSlot) {
     long acceptedSequence = 0;
-    while (!heldEntries.isEmpty() && isDurable(heldEntries.element(), syncedSlot)) {
+    while (!heldEntries.isEmpty() && heldEntries.element().slot().getSlotIndex() <= durableSlot) {
       LogEntry entry = heldEntries.remove();
-      heldBytes -= entry.slot().estimateByteCount();
       position = entry.getPosition();
       state = entry.state();
-      if (entry.isArchived()) {
+      if (entry.slot().isArchived()) {
         archivedPosition = position;
       }
-      if (entry.archivesState()) {
-        application.onDeparturesFinal(state.membership().departures());
+      if (entry.slot().archivesState()) {
+        output.onDeparturesFinal(state.membership().departures());
       }
       for (DeliveredRun run : entry.slot().getRuns()) {
         if (run.sender().id() == self.id()) {
           acceptedSequence = run.getLastSequence();
         }
       }
-      application.deliver(entry.slot());
+      output.deliver(entry.slot());
     }
     if (acceptedSequence > 0) {
-      application.onAccepted(acceptedSequence);
+      output.onAccepted(acceptedSequence);
     }
   }
 
-  private static boolean isDurable(LogEntry entry, long syncedSlot) {
-    return entry.slot().getSlotIndex() <= syncedSlot
-        || !entry.isArchived()
-        || entry.state().durability().isEmpty()
-        || entry.state().isProvisional();
-  }
-
-  /** Returns the position after the last released slot. */
-  ArchivePosition getPosition() {
+  /** Returns the position after the last released slot. Thread-safe. */
+  public ArchivePosition getPosition() {
     return position;
   }
 
@@ -86,22 +95,17 @@ final class DurabilityGate {
     return state;
   }
 
-  /** Returns the last slot that was added, which may have been released. */
-  long getLastSlot() {
-    return (heldEntries.isEmpty() ? position : heldEntries.getLast().getPosition()).slotIndex();
-  }
-
   Iterable<LogEntry> getHeldEntries() {
     return heldEntries;
   }
 
-  long getHeldBytes() {
-    return heldBytes;
+  long sumHeldBytes() {
+    return heldEntries.stream().mapToLong(entry -> entry.slot().estimateByteCount()).sum();
   }
 
-  /** Tells whether a restart would have the current modules and swap history. */
-  boolean isStateDurable() {
-    return heldEntries.stream().noneMatch(LogEntry::archivesState);
+  /** Tells whether a restart would have the current modules and swap history. Thread-safe. */
+  public boolean isStateDurable() {
+    return position.slotIndex() >= lastStateSlot;
   }
 
   /**

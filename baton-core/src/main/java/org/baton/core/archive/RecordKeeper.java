@@ -30,13 +30,12 @@ public final class RecordKeeper {
   private final Timer retryTimer;
   private final Timer auditTimer;
   private final Optional<AuditedDisk> disk;
-  private final Runnable onChange;
+
   private @Nullable MemberRecord latest;
   private @Nullable MemberRecord synced;
   private boolean failed;
 
-  RecordKeeper(
-      ModuleContext context, LocalMember local, Executor protocolExecutor, Runnable onChange) {
+  RecordKeeper(ModuleContext context, LocalMember local, Executor protocolExecutor) {
     this.local = local;
     this.queue = new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.auditQueue =
@@ -44,7 +43,6 @@ public final class RecordKeeper {
     this.retryTimer = new Timer(context, this::writeIfChanged);
     this.auditTimer = new Timer(context, this::auditFile);
     this.disk = local.platform().getDisk().map(AuditedDisk::new);
-    this.onChange = onChange;
   }
 
   /** Adopts the record that the directory held when this member started. */
@@ -132,7 +130,7 @@ public final class RecordKeeper {
     auditTimer.scheduleIfIdle(AuditedDisk.INTERVAL_NANOS);
     synced = record;
     failed = false;
-    onChange.run();
+
     writeIfChanged();
   }
 
@@ -144,7 +142,7 @@ public final class RecordKeeper {
           cause.toString());
     }
     failed = true;
-    onChange.run();
+
     retryTimer.schedule(RETRY_DELAY_NANOS);
   }
 }

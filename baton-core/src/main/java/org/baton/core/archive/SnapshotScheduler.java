@@ -1,15 +1,16 @@
 package org.baton.core.archive;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.baton.api.Application;
 import org.baton.api.Snapshot;
 import org.baton.core.archive.storage.ArchivePosition;
-import org.baton.core.delivery.Group;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.state.Durability;
 import org.baton.core.system.LocalMember;
 import org.baton.core.transfer.SnapshotPort;
 import org.baton.core.transfer.SnapshotPosition;
-import org.baton.spi.ModuleContext;
 
 /**
  * Takes the application's snapshots for the archive. It holds the group's snapshot turn until the
@@ -29,23 +30,31 @@ final class SnapshotScheduler {
   private final Executor protocolExecutor;
   private final SnapshotPort application;
 
-  private final SyncReports reports;
-  private final Group group;
+  private final Map<Long, Long> senderSequences = new HashMap<>();
+  private boolean hasTurn;
 
   private Phase phase = Phase.IDLE;
 
-  SnapshotScheduler(
-      ModuleContext context,
-      LocalMember local,
-      Executor protocolExecutor,
-      SnapshotPort application,
-      SyncReports reports) {
+  SnapshotScheduler(LocalMember local, Executor protocolExecutor, SnapshotPort application) {
     this.local = local;
     this.protocolExecutor = protocolExecutor;
     this.application = application;
+  }
 
-    this.reports = reports;
-    this.group = context.require(Group.SERVICE);
+  /**
+   * Follows the senders' last messages, starting from {@code knownSequences} unless that is empty.
+   */
+  void recordSlot(ExecutedSlot slot, Map<Long, Long> knownSequences) {
+    if (knownSequences.isEmpty()) {
+      slot.getRuns().forEach(run -> senderSequences.put(run.sender().id(), run.getLastSequence()));
+    } else {
+      senderSequences.clear();
+      senderSequences.putAll(knownSequences);
+    }
+  }
+
+  void setTurn(boolean value) {
+    hasTurn = value;
   }
 
   /** Returns false at least once after each turn, so that the next member in the queue gets it. */
@@ -58,19 +67,16 @@ final class SnapshotScheduler {
    * archive has room for another slot.
    */
   void reconcile(ArchiveSession session, DurabilityGate gate, Durability durability) {
-    boolean hasTurn = reports.hasSnapshotTurn(local.self().id());
+
     if (phase == Phase.RETURNING_TURN && !hasTurn) {
       phase = Phase.IDLE;
     }
-    if (phase == Phase.IDLE
-        && session.isSnapshotDue()
-        && (!durability.established() || hasTurn)
-        // The senders' sequences are known only for the last slot that was executed.
-        && gate.getLastSlot() == group.getExecutedSlot()) {
+    if (phase == Phase.IDLE && session.isSnapshotDue() && (!durability.established() || hasTurn)) {
       phase = Phase.USING_TURN;
       session.beginSnapshot();
       ArchivePosition position = gate.getPosition();
-      SnapshotHeader header = gate.createSnapshotHeader(group::getLastSequence);
+      SnapshotHeader header =
+          gate.createSnapshotHeader(senderId -> senderSequences.getOrDefault(senderId, 0L));
       application.runBetweenSlots(
           position.slotIndex(),
           (state, actual) -> {

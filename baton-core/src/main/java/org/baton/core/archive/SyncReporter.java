@@ -2,23 +2,39 @@ package org.baton.core.archive;
 
 import org.baton.api.ArchiveMember;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.log.RepeatedCommand;
+import org.baton.core.node.NodeRequest;
+import org.baton.core.node.OwnNode;
 import org.baton.core.state.Command;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** Submits each change of this member's archive, and repeats it until it is ordered. */
 final class SyncReporter {
   private final long memberId;
-  private final SyncReports orderedReports;
+
   private final RepeatedCommand submission;
   private Command.@Nullable ReportSync lastReport;
   private long version;
+  private long orderedVersion;
 
-  SyncReporter(ModuleContext context, long memberId, SyncReports orderedReports) {
+  SyncReporter(ModuleContext context, long memberId) {
     this.memberId = memberId;
-    this.orderedReports = orderedReports;
-    this.submission = new RepeatedCommand(context);
+    OwnNode node = context.require(OwnNode.SERVICE);
+    this.submission =
+        new RepeatedCommand(
+            context.require(Clock.SERVICE),
+            command -> node.submit(new NodeRequest.Submit(command)));
+  }
+
+  void recordSlot(ExecutedSlot slot) {
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Command.ReportSync report && report.memberId() == memberId) {
+        orderedVersion = Math.max(orderedVersion, report.version());
+      }
+    }
   }
 
   void report(ArchivePosition position, ArchiveMember.State state, boolean snapshotDue) {
@@ -28,7 +44,7 @@ final class SyncReporter {
       lastReport = report;
       submission.reset();
     }
-    if (orderedReports.getVersion(memberId) < version) {
+    if (orderedVersion < version) {
       submission.submit(report);
     }
   }

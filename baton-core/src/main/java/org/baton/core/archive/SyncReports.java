@@ -13,10 +13,11 @@ import org.baton.api.ArchiveMember;
 import org.baton.api.ArchiveMember.State;
 import org.baton.api.Peer;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
-import org.baton.spi.Roster;
+import org.baton.core.state.Membership;
 
 /**
  * The last ordered report of each archiving member. It counts time in checkpoints, so a stalled
@@ -54,9 +55,10 @@ final class SyncReports {
   private long lastSnapshotTicket;
   private long turnTicket = NEVER;
   private long turnSince;
+  private long turnMemberId;
 
-  void recordEntry(LogEntry entry) {
-    for (Command command : entry.slot().getCommands()) {
+  void recordSlot(ExecutedSlot slot) {
+    for (Command command : slot.getCommands()) {
       if (command instanceof Command.ReportSync report) {
         recordReport(report);
       } else if (command instanceof Command.Checkpoint) {
@@ -64,8 +66,8 @@ final class SyncReports {
         updateSnapshotTurn();
       }
     }
-    if (entry.isArchived()) {
-      lastArchivedSlot = entry.slot().getSlotIndex();
+    if (slot.isArchived()) {
+      lastArchivedSlot = slot.getSlotIndex();
       for (Progress progress : progressById.values()) {
         progress.waitingSince = Math.min(progress.waitingSince, checkpointCount);
       }
@@ -90,17 +92,13 @@ final class SyncReports {
   }
 
   /** Follows the members that archive according to {@code durability}, and no others. */
-  void update(Durability durability, Roster roster) {
+  void update(Durability durability, Membership membership) {
     Set<Long> archivingIds = durability.collectArchivingIds();
     archivingIds.forEach(
         id -> progressById.computeIfAbsent(id, _ -> new Progress(id, checkpointCount)));
     progressById.keySet().retainAll(archivingIds);
-    progressById.forEach((id, progress) -> progress.removed = roster.getRank(id) < 0);
+    progressById.forEach((id, progress) -> progress.removed = membership.findNodeOf(id).isEmpty());
     updateSnapshotTurn();
-  }
-
-  boolean isArchiving(long memberId) {
-    return progressById.containsKey(memberId);
   }
 
   /** Returns the last slot that a majority of each set of archive members has synced. */
@@ -120,11 +118,6 @@ final class SyncReports {
   ArchivePosition getPosition(long memberId) {
     Progress progress = progressById.get(memberId);
     return progress == null ? ArchivePosition.ORIGIN : progress.report.position();
-  }
-
-  long getVersion(long memberId) {
-    Progress progress = progressById.get(memberId);
-    return progress == null ? 0 : progress.report.version();
   }
 
   State getState(long memberId) {
@@ -160,10 +153,12 @@ final class SyncReports {
         .toList();
   }
 
-  /** A snapshot delays its application, so the archives take theirs one after another. */
-  boolean hasSnapshotTurn(long memberId) {
-    Progress progress = progressById.get(memberId);
-    return progress != null && turnTicket != NEVER && progress.snapshotTicket == turnTicket;
+  /**
+   * Returns 0 if no snapshot is due. A snapshot delays its application, so the archives take theirs
+   * one after another.
+   */
+  long getSnapshotTurnId() {
+    return turnMemberId;
   }
 
   /** A member that exceeds its turn moves to the end of the queue. */
@@ -176,8 +171,10 @@ final class SyncReports {
     if (first == null || first.snapshotTicket != turnTicket) {
       turnTicket = first == null ? NEVER : first.snapshotTicket;
       turnSince = checkpointCount;
+      turnMemberId = first == null ? 0 : first.report.memberId();
     } else if (checkpointCount - turnSince > SNAPSHOT_TURN_CHECKPOINTS) {
       first.snapshotTicket = ++lastSnapshotTicket;
+      turnMemberId = 0;
     }
   }
 }

@@ -22,6 +22,7 @@ import org.baton.core.archive.v2.V2;
 import org.baton.core.archive.v2.V2Block;
 import org.baton.core.block.Block;
 import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
+import org.baton.core.delivery.SlotEvent;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
@@ -96,12 +97,12 @@ final class V2Migration {
         old.senderId(), old.firstSequence(), old.messageCount(), old.byteCount(), 0);
   }
 
-  private static ArchivedSlot.Event toEvent(V2.Event old) {
+  private static SlotEvent toEvent(V2.Event old) {
     return switch (old) {
       case V2.ViewEvent view ->
-          new ArchivedSlot.ViewEvent(new View(view.id(), view.index(), toPeers(view.members())));
-      case V2.SwapEvent(V2.SwapRecord swap) -> new ArchivedSlot.SwapEvent(toSwapRecord(swap));
-      case V2.RolesEvent(V2.Roles roles) -> new ArchivedSlot.RolesEvent(toRoles(roles));
+          new SlotEvent.ViewEvent(new View(view.id(), view.index(), toPeers(view.members())));
+      case V2.SwapEvent(V2.SwapRecord swap) -> new SlotEvent.SwapEvent(toSwapRecord(swap));
+      case V2.RolesEvent(V2.Roles roles) -> new SlotEvent.RolesEvent(toRoles(roles));
     };
   }
 
@@ -118,7 +119,8 @@ final class V2Migration {
         toPeers(old.voters()),
         toPeers(old.learners()),
         toRoles(old.roles()),
-        mapList(old.departures(), V2Migration::toDeparture));
+        mapList(old.departures(), V2Migration::toDeparture),
+        List.of());
   }
 
   private static Roles toRoles(V2.Roles old) {

@@ -18,7 +18,7 @@ public final class AcceptanceMonitor {
   }
 
   /** {@code slot} is ordered and durable. */
-  public void recordDelivered(ExecutedSlot slot) {
+  public synchronized void recordDelivered(ExecutedSlot slot) {
     deliveredSlot = slot.getSlotIndex();
     slotNanos = clock.getAsLong();
     if (slot.getMessageCount() > 0) {
@@ -26,7 +26,7 @@ public final class AcceptanceMonitor {
     }
   }
 
-  public void recordSends(long lastSequence, long newAcceptedSequence) {
+  public synchronized void recordSends(long lastSequence, long newAcceptedSequence) {
     boolean arePending = lastSequence > newAcceptedSequence;
     if (arePending && (!hasPendingSends || newAcceptedSequence > acceptedSequence)) {
       sendsWaitSinceNanos = clock.getAsLong();
@@ -35,12 +35,12 @@ public final class AcceptanceMonitor {
     acceptedSequence = newAcceptedSequence;
   }
 
-  public long getDeliveredSlot() {
+  public synchronized long getDeliveredSlot() {
     return deliveredSlot;
   }
 
   /** Returns how long this member has had pending sends without an acceptance. */
-  public long getSendWaitNanos() {
+  public synchronized long getSendWaitNanos() {
     return hasPendingSends ? clock.getAsLong() - sendsWaitSinceNanos : 0;
   }
 
@@ -48,7 +48,7 @@ public final class AcceptanceMonitor {
    * Returns how long the group has delivered no slot, which even an idle one does, or no message
    * although some member has waited for {@code maxSendWaitNanos}.
    */
-  public long getStallNanos(long maxSendWaitNanos) {
+  public synchronized long getStallNanos(long maxSendWaitNanos) {
     long nowNanos = clock.getAsLong();
     long waitNanos = Math.max(maxSendWaitNanos, getSendWaitNanos());
     return deliveredSlot == 0

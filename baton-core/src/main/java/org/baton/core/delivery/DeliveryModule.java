@@ -9,8 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
-import org.baton.api.Application;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.api.SwapRecord;
@@ -20,9 +19,13 @@ import org.baton.core.log.GroupLog;
 import org.baton.core.log.Position;
 import org.baton.core.log.RunSequence;
 import org.baton.core.log.Slot;
+import org.baton.core.node.NodeMembers;
+import org.baton.core.node.NodeStream;
+import org.baton.core.node.StreamRecord;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.state.Transition;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -45,7 +48,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private record Current(EpochStart epochStart, GroupState state, Roster roster) {}
 
   private final Peer self;
-  private final ApplicationPort application;
+  private final NodeMembers members;
+  private final NodeStream stream;
   private final GroupLog log;
   private final Lanes lanes;
   private final Events events;
@@ -57,12 +61,13 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private long executedSlot;
   private long stableSlot;
 
-  /** The state that has removed this member. */
+  /** The state that has removed this node. */
   private @Nullable GroupState finalState;
 
-  public DeliveryModule(ModuleContext context, LocalMember local, ApplicationPort application) {
+  public DeliveryModule(ModuleContext context, LocalMember local) {
     this.self = local.self();
-    this.application = application;
+    this.members = context.require(NodeMembers.SERVICE);
+    this.stream = context.require(NodeStream.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.events = context.getNotifier(Group.SERVICE);
@@ -76,6 +81,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (current == null) {
       executedSlot = start.slotIndex();
       restartNotice = start.restartNotice();
+      stream.publish(new StreamRecord.Entered(start));
       enterEpoch(start);
     }
   }
@@ -110,13 +116,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return filter.listPartlyOrderedBlocks();
   }
 
-  /** Returns the current state, or null before this member has entered the group. */
-  public @Nullable GroupState getState() {
-    return current == null ? null : current.state();
-  }
-
   private void executeDecidedSlots() {
-    long previousSequence = filter.getLastSequence(self.id());
+    long previousSequence = filter.getLastSequence(members.getDelegateId());
     while (finalState == null && current != null) {
       Slot slot = log.findExecutableSlot(executedSlot + 1).orElse(null);
       // The slots that follow the end of an epoch are void, even if they were decided.
@@ -125,7 +126,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
       }
       execute(slot, current);
     }
-    long orderedSequence = filter.getLastSequence(self.id());
+    long orderedSequence = filter.getLastSequence(members.getDelegateId());
     if (orderedSequence > previousSequence) {
       events.onOrdered(orderedSequence);
     }
@@ -135,11 +136,18 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private void execute(Slot slot, Current before) {
     executedSlot = slot.index();
     long firstIndex = filter.getOrderedIndex() + 1;
-    List<Consumer<Application>> eventsBefore =
-        slot.index() == before.epochStart().slotIndex() + 1 ? establishEpoch(before) : List.of();
+    boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
+    List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
     List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
-    List<Consumer<Application>> eventsAfter =
+    List<SlotEvent> eventsAfter =
         slot.commands().isEmpty() ? List.of() : applyCommands(slot, before);
+    GroupState state = finalState != null ? finalState : requireNonNull(current).state();
+    // Roles and swap approvals change often, and mean nothing after a restart. The first slot of an
+    // epoch shows a joiner when the state at its admission is durable.
+    boolean archivesState =
+        startsEpoch
+            || state.getEpoch() != before.state().getEpoch()
+            || !state.deployment().history().equals(before.state().deployment().history());
     ExecutedSlot executed =
         new ExecutedSlot(
             slot.index(),
@@ -148,7 +156,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
             eventsBefore,
             runs,
             slot.commands(),
-            eventsAfter);
+            eventsAfter,
+            archivesState);
+    stream.publish(new StreamRecord.Executed(executed, describeChange(before, state)));
     if (finalState != null) {
       events.onRemoved(finalState, executed);
     } else {
@@ -157,12 +167,33 @@ public final class DeliveryModule implements ProtocolModule, Group {
     }
   }
 
+  private Optional<StreamRecord.StateChange> describeChange(Current before, GroupState state) {
+    if (state.equals(before.state())) {
+      return Optional.empty();
+    }
+    EpochStart start = requireNonNull(current).epochStart();
+    if (start.slotIndex() == executedSlot) {
+      return Optional.of(new StreamRecord.NextEpoch(start));
+    }
+    boolean mayStartArchives = !state.durability().equals(before.state().durability());
+    return Optional.of(
+        new StreamRecord.NextState(state, mayStartArchives ? collectSequences(state) : Map.of()));
+  }
+
+  private Map<Long, Long> collectSequences(GroupState state) {
+    Map<Long, Long> sequences = new LinkedHashMap<>();
+    for (Peer voter : state.membership().voters()) {
+      sequences.put(voter.id(), filter.getLastSequence(voter.id()));
+    }
+    return sequences;
+  }
+
   /**
    * A view is announced with the first slot of its epoch. A majority of the new voters have voted
    * for that slot, so the group no longer depends on the members that left.
    */
-  private List<Consumer<Application>> establishEpoch(Current epoch) {
-    events.onEpochEstablished(epoch.state().getEpoch());
+  private List<SlotEvent> establishEpoch(Current epoch) {
+
     if (epoch.epochStart().viewId() != epoch.state().getEpoch()) {
       return List.of();
     }
@@ -170,10 +201,10 @@ public final class DeliveryModule implements ProtocolModule, Group {
     Roles roles = epoch.state().membership().roles();
     Optional<EpochStart.RestartNotice> notice = restartNotice;
     restartNotice = Optional.empty();
-    return List.of(
-        app -> notice.ifPresent(it -> it.deliverTo(app)),
-        app -> app.onView(view),
-        app -> app.onRoles(roles));
+    return Stream.concat(
+            notice.stream().flatMap(EpochStart.RestartNotice::streamEvents),
+            Stream.of(new SlotEvent.ViewEvent(view), new SlotEvent.RolesEvent(roles)))
+        .toList();
   }
 
   private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
@@ -194,7 +225,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return runs;
   }
 
-  private List<Consumer<Application>> applyCommands(Slot slot, Current before) {
+  private List<SlotEvent> applyCommands(Slot slot, Current before) {
     for (Command command : slot.commands()) {
       if (command instanceof Command.Checkpoint checkpoint) {
         stableSlot = Math.max(stableSlot, checkpoint.stableSlot());
@@ -205,19 +236,21 @@ public final class DeliveryModule implements ProtocolModule, Group {
     Transition transition =
         Transition.apply(
             before.state(), slot.commands(), filter.getOrderedIndex(), filter::getLastSequence);
-    List<Consumer<Application>> applicationEvents = new ArrayList<>();
+    List<SlotEvent> applicationEvents = new ArrayList<>();
     for (SwapRecord swap : transition.swapEvents()) {
-      applicationEvents.add(app -> app.onSwap(swap));
+      applicationEvents.add(new SlotEvent.SwapEvent(swap));
     }
     restartNotice = restartNotice.map(notice -> notice.addSwaps(transition.swapEvents()));
     GroupState state = transition.state();
     Membership membership = state.membership();
-    if (membership.epoch() != before.state().getEpoch()) {
+    boolean endsEpoch = membership.epoch() != before.state().getEpoch();
+    if (!endsEpoch && !membership.roles().equals(before.state().membership().roles())) {
+      LOG.debug("{}: slot {} assigns {}", self, slot.index(), membership.roles());
+      applicationEvents.add(new SlotEvent.RolesEvent(membership.roles()));
+    }
+    if (endsEpoch) {
       endEpoch(slot, before, state);
-    } else if (!membership.equals(before.state().membership())) {
-      Roles roles = membership.roles();
-      LOG.debug("{}: slot {} assigns {}", self, slot.index(), roles);
-      applicationEvents.add(app -> app.onRoles(roles));
+    } else if (!membership.hasSameRoster(before.state().membership())) {
       Roster roster = state.createRoster(self);
       lanes.updateRoster(roster);
       publish(new Current(before.epochStart(), state, roster));
@@ -229,21 +262,19 @@ public final class DeliveryModule implements ProtocolModule, Group {
 
   private void endEpoch(Slot slot, Current before, GroupState state) {
     Membership membership = state.membership();
-    if (!membership.voters().contains(self) && !membership.learners().contains(self)) {
+    if (membership.findNode(self.id()).isEmpty()) {
       finalState = state;
       return;
     }
     Map<Long, Long> positions = new LinkedHashMap<>();
-    Map<Long, Long> sequences = new LinkedHashMap<>();
-    for (Peer voter : membership.voters()) {
-      positions.put(voter.id(), lanePositions.getOrDefault(voter.id(), 0L));
-      sequences.put(voter.id(), filter.getLastSequence(voter.id()));
-    }
+    membership.nodes().stream()
+        .filter(Node::voting)
+        .forEach(node -> positions.put(node.id(), lanePositions.getOrDefault(node.id(), 0L)));
     boolean viewChanged =
         before.state().isProvisional()
             ? !state.isProvisional()
             : !membership.voters().equals(before.state().membership().voters());
-    boolean dropsOwnRuns = filter.hasUnresolvedRuns(self.id());
+    boolean dropsOwnRuns = filter.hasUnresolvedRuns(members.getDelegateId());
     enterEpoch(
         new EpochStart(
             slot.index(),
@@ -251,7 +282,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
             filter.getOrderedIndex(),
             state,
             positions,
-            sequences,
+            collectSequences(state),
             viewChanged ? membership.epoch() : before.epochStart().viewId(),
             viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(),
             restartNotice));
@@ -279,7 +310,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   private void releaseBlocks() {
-    long releasableSlot = Math.min(stableSlot, application.getConsumedSlot());
+    long releasableSlot = Math.min(stableSlot, members.getConsumedSlot());
     List<BlockId> blocks = new ArrayList<>();
     while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= releasableSlot) {
       blocks.add(resolvedBlocks.remove().id());

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.baton.api.Application;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
@@ -19,7 +18,7 @@ import org.baton.spi.service.Round;
  * @param slotIndex the last slot of the preceding epoch
  * @param slotRound the round of that slot
  * @param orderedIndex the index of the last message of the preceding epoch
- * @param lanePositions the last ordered block of each voter's lane, by member id
+ * @param lanePositions the last ordered block of each voting node's lane, by node id
  * @param senderSequences the last delivered message of each voter, by member id
  * @param viewId the epoch in which the voters last changed, or 0 in a provisional generation
  * @param viewIndex the index of the last message before that epoch
@@ -46,9 +45,10 @@ public record EpochStart(
       return new RestartNotice(restart, Stream.concat(swaps.stream(), later.stream()).toList());
     }
 
-    void deliverTo(Application application) {
-      application.onRestart(restart);
-      swaps.forEach(application::onSwap);
+    Stream<SlotEvent> streamEvents() {
+      return Stream.concat(
+          Stream.of(new SlotEvent.RestartEvent(restart)),
+          swaps.stream().map(SlotEvent.SwapEvent::new));
     }
   }
 

@@ -2,7 +2,6 @@ package org.baton.core.delivery;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.api.Peer;
@@ -27,19 +26,21 @@ public final class ExecutedSlot {
   private final long slotIndex;
   private final long firstIndex;
   private final long lastIndex;
-  private final List<Consumer<Application>> eventsBefore;
+  private final List<SlotEvent> eventsBefore;
   private final List<DeliveredRun> runs;
   private final List<Command> commands;
-  private final List<Consumer<Application>> eventsAfter;
+  private final List<SlotEvent> eventsAfter;
+  private final boolean archivesState;
 
-  ExecutedSlot(
+  public ExecutedSlot(
       long slotIndex,
       long firstIndex,
       long lastIndex,
-      List<Consumer<Application>> eventsBefore,
+      List<SlotEvent> eventsBefore,
       List<DeliveredRun> runs,
       List<Command> commands,
-      List<Consumer<Application>> eventsAfter) {
+      List<SlotEvent> eventsAfter,
+      boolean archivesState) {
     this.slotIndex = slotIndex;
     this.firstIndex = firstIndex;
     this.lastIndex = lastIndex;
@@ -47,6 +48,7 @@ public final class ExecutedSlot {
     this.runs = runs;
     this.commands = commands;
     this.eventsAfter = eventsAfter;
+    this.archivesState = archivesState;
   }
 
   public long getSlotIndex() {
@@ -71,15 +73,25 @@ public final class ExecutedSlot {
     return byteCount;
   }
 
+  /** Tells whether the archives store the group's state with this slot. */
+  public boolean archivesState() {
+    return archivesState;
+  }
+
+  /** A slot that only carries reports or checkpoints is not written, and waits for no sync. */
+  public boolean isArchived() {
+    return archivesState || !runs.isEmpty() || !eventsBefore.isEmpty() || !eventsAfter.isEmpty();
+  }
+
   public List<Command> getCommands() {
     return commands;
   }
 
-  public List<Consumer<Application>> getEventsBefore() {
+  public List<SlotEvent> getEventsBefore() {
     return eventsBefore;
   }
 
-  public List<Consumer<Application>> getEventsAfter() {
+  public List<SlotEvent> getEventsAfter() {
     return eventsAfter;
   }
 
@@ -90,9 +102,9 @@ public final class ExecutedSlot {
 
   /** Runs the callbacks. Called at most once, on the delivery thread. */
   public void deliverTo(Application application, BlockReader reader) {
-    eventsBefore.forEach(event -> event.accept(application));
+    eventsBefore.forEach(event -> event.deliverTo(application));
     deliverRuns(runs, firstIndex, lastIndex, application, reader);
-    eventsAfter.forEach(event -> event.accept(application));
+    eventsAfter.forEach(event -> event.deliverTo(application));
   }
 
   public static void deliverRuns(

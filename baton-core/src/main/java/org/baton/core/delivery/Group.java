@@ -8,7 +8,7 @@ import org.baton.spi.Roster;
 import org.baton.spi.Service;
 import org.baton.spi.service.BlockId;
 
-/** The replicated state, as far as this member has executed the log. */
+/** The replicated state, as far as this node has executed the log. */
 public interface Group {
   Service<Group, Service.None, Events> SERVICE =
       Service.of(Group.class, Service.None.class, Events.class);
@@ -41,16 +41,13 @@ public interface Group {
      */
     default void onEpoch(EpochStart start) {}
 
-    /** The state changed. {@code roster} is the same object until the membership changes. */
+    /** The state changed. {@code roster} is the same object until the epoch or the roles change. */
     default void onState(GroupState state, Roster roster) {}
 
     /** A slot was executed. Follows the notifications of its effects. */
     default void onExecuted(ExecutedSlot slot) {}
 
     default void onCheckpoint(Command.Checkpoint checkpoint) {}
-
-    /** The first slot of the epoch was executed, so its voters hold the whole preceding epoch. */
-    default void onEpochEstablished(long epoch) {}
 
     /** This member's messages up to {@code sequence} were ordered. */
     default void onOrdered(long sequence) {}

@@ -10,6 +10,8 @@ import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.core.block.SealedRun;
+import org.baton.core.node.MemberReport;
+import org.baton.core.node.NodeMembers;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.BatchPacer;
@@ -37,7 +39,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private record SentRun(SealedRun run, long sentNanos) {}
 
   private final Peer self;
-  private final ApplicationPort application;
+  private final SendPort application;
+  private final NodeMembers members;
   private final Clock clock;
   private final WallClock wallClock;
   private final ReliableMulticast multicast;
@@ -62,9 +65,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private long consumedCountAtCheckpoint;
   private boolean isCallbackBlocked;
 
-  public OutboxModule(ModuleContext context, LocalMember local, ApplicationPort application) {
+  public OutboxModule(ModuleContext context, LocalMember local, SendPort application) {
     this.self = local.self();
     this.application = application;
+    this.members = context.require(NodeMembers.SERVICE);
     this.batchIntervalNanos = local.config().batchInterval().toNanos();
     this.clock = context.require(Clock.SERVICE);
     this.wallClock = context.require(WallClock.SERVICE);
@@ -128,7 +132,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     boolean wasBlocked = credit.isBlocked();
     credit.recordCheckpoint(checkpoint);
-    long consumedCount = application.getConsumedSlot() + application.getConsumedIndex();
+    MemberReport report = members.getDelegateReport();
+    long consumedCount = report.consumedSlot() + report.consumedIndex();
     isCallbackBlocked = consumedCount == consumedCountAtCheckpoint;
     consumedCountAtCheckpoint = consumedCount;
     if (wasBlocked && (!credit.isBlocked() || hasAwaitedSends())) {

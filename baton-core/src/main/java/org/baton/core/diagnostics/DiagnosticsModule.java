@@ -14,10 +14,10 @@ import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.View;
+import org.baton.core.archive.LogEntry;
 import org.baton.core.delivery.AcceptanceMonitor;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
-import org.baton.core.delivery.Group;
 import org.baton.core.diagnostics.Diagnostics.Coverage;
 import org.baton.core.diagnostics.Diagnostics.MemberSummary;
 import org.baton.core.diagnostics.Diagnostics.Role;
@@ -26,13 +26,12 @@ import org.baton.core.diagnostics.Diagnostics.SwapPhase;
 import org.baton.core.membership.GroupHealth;
 import org.baton.core.membership.HealthInspector;
 import org.baton.core.membership.MemberHealth;
+import org.baton.core.node.OwnNode;
 import org.baton.core.stack.ModuleBindings;
-import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.SwapHistory;
-import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -41,7 +40,7 @@ import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the group's state for the {@link EventLog}, and assembles {@link Diagnostics}. */
-public final class DiagnosticsModule implements ProtocolModule, Group.Events {
+public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   /** How long a completed swap stays in the diagnostics. */
   private static final long ACTIVATION_EXPIRY_NANOS = SECONDS.toNanos(5);
 
@@ -53,10 +52,8 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
   private final AcceptanceMonitor acceptanceMonitor;
   private final HealthQueries queries;
   private final EventLog eventLog;
-  private final Counters.Counter checkpointCount;
-  private final Counters.Counter throttledCheckpointCount;
-  private long executedSlot;
-  private boolean throttled;
+  private final OwnNode node;
+  private long epochBoundarySlot;
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
   private @Nullable View unannouncedView;
@@ -66,7 +63,7 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
   public DiagnosticsModule(
       ModuleContext context,
       LocalMember local,
-      HealthInspector inspector,
+      Supplier<Optional<HealthInspector>> inspector,
       AcceptanceMonitor acceptanceMonitor,
       Supplier<List<ModuleBindings>> describeModules) {
     this.clock = context.require(Clock.SERVICE);
@@ -74,9 +71,8 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
     this.describeModules = describeModules;
     this.queries = new HealthQueries(context, local.self(), inspector);
     this.eventLog = new EventLog(local);
-    this.checkpointCount = local.counters().register("checkpoints");
-    this.throttledCheckpointCount = local.counters().register("checkpoints_throttled");
-    context.subscribe(Group.SERVICE, this);
+    this.node = context.require(OwnNode.SERVICE);
+    context.subscribe(OwnNode.SERVICE, this);
   }
 
   /** Calls {@code callback} once a coordinator has answered, or the query has timed out. */
@@ -87,14 +83,7 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
   @Override
   public void onEpoch(EpochStart start) {
     unannouncedView = start.viewId() == start.state().getEpoch() ? start.getView() : null;
-  }
-
-  @Override
-  public void onEpochEstablished(long epoch) {
-    if (unannouncedView != null) {
-      eventLog.recordView(unannouncedView);
-      unannouncedView = null;
-    }
+    epochBoundarySlot = start.slotIndex();
   }
 
   @Override
@@ -111,21 +100,18 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
   }
 
   @Override
-  public void onExecuted(ExecutedSlot slot) {
-    executedSlot = slot.getSlotIndex();
+  public void onExecuted(LogEntry entry, Map<Long, Long> senderSequences) {
+    ExecutedSlot slot = entry.slot();
+    if (unannouncedView != null && slot.getSlotIndex() > epochBoundarySlot) {
+      eventLog.recordView(unannouncedView);
+      unannouncedView = null;
+    }
     if (swapCompletedInSlot != null) {
       Swap swap =
           new Swap(swapCompletedInSlot.id(), swapCompletedInSlot.modules(), SwapPhase.ACTIVATION);
       lastActivation = Optional.of(new Activation(swap, slot.getSlotIndex(), clock.getNanos()));
       swapCompletedInSlot = null;
     }
-  }
-
-  @Override
-  public void onCheckpoint(Command.Checkpoint checkpoint) {
-    checkpointCount.increment();
-    throttled = checkpoint.throttled();
-    throttledCheckpointCount.add(throttled ? 1 : 0);
   }
 
   /** New and changed records are at the end of the history, which is usually unchanged. */
@@ -197,11 +183,13 @@ public final class DiagnosticsModule implements ProtocolModule, Group.Events {
     if (durationMillis < Stall.MIN_DURATION_MILLIS) {
       return Optional.empty();
     }
-    if (acceptanceMonitor.getDeliveredSlot() < executedSlot) {
+    if (acceptanceMonitor.getDeliveredSlot() < node.getExecutedPosition().slotIndex()) {
       return Optional.of(new Stall(Stall.Cause.DURABILITY, durationMillis));
     }
     return Optional.of(
-        new Stall(throttled ? Stall.Cause.THROTTLING : Stall.Cause.ORDER, durationMillis));
+        new Stall(
+            node.getStatus().throttled() ? Stall.Cause.THROTTLING : Stall.Cause.ORDER,
+            durationMillis));
   }
 
   private static Role getRole(Peer member, Roster roster) {

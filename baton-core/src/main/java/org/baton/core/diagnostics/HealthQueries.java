@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.baton.api.Peer;
 import org.baton.core.diagnostics.Diagnostics.Coverage;
 import org.baton.core.membership.GroupHealth;
@@ -36,14 +37,14 @@ final class HealthQueries {
 
   private final Peer self;
   private final Clock clock;
-  private final HealthInspector inspector;
+  private final Supplier<Optional<HealthInspector>> inspector;
   private final Channel<HealthQueryMessage> channel;
   private final Timer retryTimer;
   private final Map<Long, PendingQuery> pendingQueries = new LinkedHashMap<>();
   private List<Peer> coordinators = List.of();
   private long lastQueryId;
 
-  HealthQueries(ModuleContext context, Peer self, HealthInspector inspector) {
+  HealthQueries(ModuleContext context, Peer self, Supplier<Optional<HealthInspector>> inspector) {
     this.self = self;
     this.clock = context.require(Clock.SERVICE);
     this.inspector = inspector;
@@ -85,11 +86,14 @@ final class HealthQueries {
     switch (message) {
       case Query(long queryId, Coverage coverage) -> {
         if (coordinators.contains(self)) {
-          GroupHealth health =
-              coverage == Coverage.GROUP
-                  ? inspector.inspectGroup()
-                  : inspector.inspectMember(source.id());
-          channel.send(source, new Answer(queryId, health));
+          inspector
+              .get()
+              .map(
+                  it ->
+                      coverage == Coverage.GROUP
+                          ? it.inspectGroup()
+                          : it.inspectMember(source.id()))
+              .ifPresent(health -> channel.send(source, new Answer(queryId, health)));
         }
       }
       case Answer(long queryId, GroupHealth health) -> finishQuery(queryId, Optional.of(health));

@@ -206,9 +206,11 @@ final class Election {
     Round round = state.getPromisedRound();
     Peer owner = state.getRoster().findMember(round.ownerId());
     int rank = state.getRoster().getRank(self.id());
-    long vote = state.getTally().getVote(rank);
-    if (state.isElectionPending() && owner != null && !owner.equals(self) && vote > 0) {
-      logChannel.send(owner, new LogMessage.Votes(round, List.of(new VoteTally.Vote(rank, vote))));
+    if (state.isElectionPending()
+        && owner != null
+        && !owner.equals(self)
+        && state.getTally().getVote(rank) > 0) {
+      logChannel.send(owner, new LogMessage.Votes(round, state.getTally().listVotesOf(rank)));
     }
   }
 

@@ -39,7 +39,8 @@ final class PromiseTally {
 
   /** Counts the candidate too, which promises last. */
   boolean hasMajority(Roster roster) {
-    return promises.size() + 1 >= roster.getMajority();
+    int promisedWeight = promises.keySet().stream().mapToInt(roster::getWeight).sum();
+    return 2 * (promisedWeight + roster.getWeight(roster.getSelf())) > roster.getTotalWeight();
   }
 
   boolean hasAllExpectedPromises() {

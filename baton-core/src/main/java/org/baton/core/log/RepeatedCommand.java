@@ -2,6 +2,7 @@ package org.baton.core.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.Consumer;
 import org.baton.core.state.Command;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
@@ -11,18 +12,22 @@ public final class RepeatedCommand {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final Clock clock;
-  private final GroupLog log;
+  private final Consumer<Command> submitter;
   private long nextSubmissionNanos;
 
   public RepeatedCommand(ModuleContext context) {
-    this.clock = context.require(Clock.SERVICE);
-    this.log = context.require(GroupLog.SERVICE);
+    this(context.require(Clock.SERVICE), context.require(GroupLog.SERVICE)::submit);
+  }
+
+  public RepeatedCommand(Clock clock, Consumer<Command> submitter) {
+    this.clock = clock;
+    this.submitter = submitter;
   }
 
   public void submit(Command command) {
     if (clock.getNanos() >= nextSubmissionNanos) {
       nextSubmissionNanos = clock.getNanos() + INTERVAL_NANOS;
-      log.submit(command);
+      submitter.accept(command);
     }
   }
 

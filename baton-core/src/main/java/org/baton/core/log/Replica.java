@@ -206,7 +206,8 @@ final class Replica {
     Position held = log.getHeld();
     if (roster.isVoter(self.id())
         && held.round().equals(getPromisedRound())
-        && tally.add(roster.getRank(self.id()), held.index())) {
+        && tally.add(
+            new VoteTally.Vote(roster.getRank(self.id()), roster.getWeight(self), held.index()))) {
       countVotes(true);
     }
   }

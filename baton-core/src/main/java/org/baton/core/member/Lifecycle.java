@@ -110,7 +110,15 @@ final class Lifecycle {
     requestTermination(cause);
   }
 
-  void requestTermination(Termination cause) {
+  /** Terminates by the protocol's decision, after the queued slots are delivered. */
+  void depart(Termination cause) {
+    if (termination.get() == null) {
+      LOG.info("{} terminates as {}: {}", self, cause.cause(), cause.detail());
+    }
+    requestTermination(cause);
+  }
+
+  private void requestTermination(Termination cause) {
     sendQueue.close();
     if (termination.compareAndSet(null, cause)) {
       platform.getProtocolExecutor().execute(() -> {});

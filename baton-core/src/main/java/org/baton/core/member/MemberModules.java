@@ -1,22 +1,37 @@
 package org.baton.core.member;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.baton.api.Termination;
 import org.baton.core.FixedModule;
 import org.baton.core.ProtocolStack;
+import org.baton.core.admission.Admission;
+import org.baton.core.admission.JoinClient;
 import org.baton.core.archive.ArchiveModule;
-import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.diagnostics.DiagnosticsModule;
-import org.baton.core.membership.MembershipModule;
+import org.baton.core.node.DelegatePort;
+import org.baton.core.node.NodeStack;
+import org.baton.core.node.OwnNode;
+import org.baton.core.replacement.SwapPreparer;
 import org.baton.core.restart.RestartModule;
 import org.baton.core.restart.Startup;
+import org.baton.core.stack.HandlerGuard;
+import org.baton.core.stack.ModuleBindings;
 import org.baton.core.system.LocalMember;
 import org.baton.core.transfer.JarLibrary;
 import org.baton.core.transfer.StateTransfer;
 
-/** A member's stack, with the fixed modules that also use its other threads. */
+/** The stack of the member side, which every member has. */
 record MemberModules(
     ProtocolStack stack,
-    StatusPublisher statusPublisher,
+    OwnNodeModule node,
+    JoinClient joinClient,
+    SwapPreparer preparer,
     StateTransfer stateTransfer,
     JarLibrary library,
     ArchiveModule archive,
@@ -24,11 +39,31 @@ record MemberModules(
     DiagnosticsModule diagnostics) {
 
   static MemberModules install(
-      LocalMember local, ApplicationPort port, DeliveryQueue deliveryQueue, Lifecycle lifecycle) {
+      LocalMember local,
+      DeliveryQueue deliveryQueue,
+      DurableOutput output,
+      StatusPublisher status,
+      Supplier<DelegatePort> port,
+      Lifecycle lifecycle) {
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
-    ProtocolStack stack = new ProtocolStack(local, port);
-    StatusPublisher statusPublisher =
-        stack.install(FixedModule.STATUS_PUBLISHER, StatusPublisher::new);
+    Consumer<Termination> terminator = lifecycle::depart;
+    ProtocolStack stack =
+        new ProtocolStack(local, local.platform().getNetwork(), new HandlerGuard());
+    OwnNodeModule node =
+        stack.install(
+            FixedModule.OWN_NODE,
+            context ->
+                new OwnNodeModule(context, local, stack.getServices(), output, port, lifecycle));
+    JoinClient joinClient =
+        stack
+            .install(FixedModule.ADMISSION, context -> new Admission(context, local, terminator))
+            .getJoinClient();
+    stack.install(
+        FixedModule.STATUS_PUBLISHER,
+        context -> {
+          context.subscribe(OwnNode.SERVICE, status);
+          return status;
+        });
     StateTransfer stateTransfer =
         stack.install(
             FixedModule.STATE_TRANSFER,
@@ -38,31 +73,32 @@ record MemberModules(
     JarLibrary library =
         stack.install(
             FixedModule.JAR_LIBRARY, context -> new JarLibrary(context, local, protocolExecutor));
-    MembershipModule membership = stack.getMembership();
+    SwapPreparer preparer =
+        stack.install(
+            FixedModule.PREPARATION, context -> new SwapPreparer(context, local, terminator));
     ArchiveModule archive =
         stack.install(
             FixedModule.ARCHIVE,
             context ->
                 new ArchiveModule(
-                    context,
-                    local,
-                    protocolExecutor,
-                    port,
-                    deliveryQueue,
-                    library,
-                    membership::terminate));
+                    context, local, protocolExecutor, deliveryQueue, library, terminator));
     RestartModule restart =
         stack.install(
             FixedModule.RESTART,
-            context ->
-                new RestartModule(
-                    context,
-                    local,
-                    protocolExecutor,
-                    new Startup(
-                        context, local, protocolExecutor, deliveryQueue, membership, library),
-                    membership,
-                    archive));
+            context -> {
+              var startup =
+                  new Startup(
+                      context,
+                      local,
+                      protocolExecutor,
+                      deliveryQueue,
+                      joinClient,
+                      terminator,
+                      library);
+              return new RestartModule(
+                  context, local, protocolExecutor, startup, joinClient, archive);
+            });
+    Delegation delegation = node.getDelegation();
     DiagnosticsModule diagnostics =
         stack.install(
             FixedModule.DIAGNOSTICS,
@@ -70,18 +106,26 @@ record MemberModules(
                 new DiagnosticsModule(
                     context,
                     local,
-                    membership.getInspector(),
-                    port.getAcceptanceMonitor(),
-                    stack::describeModules));
+                    () -> delegation.findNode().map(NodeStack::getInspector),
+                    output.getAcceptanceMonitor(),
+                    () -> describeModules(stack, delegation)));
     return new MemberModules(
-        stack, statusPublisher, stateTransfer, library, archive, restart, diagnostics);
+        stack, node, joinClient, preparer, stateTransfer, library, archive, restart, diagnostics);
   }
 
-  /** Ends the work on other threads. The stack stays open, because it owns the blocks. */
+  /** Ends the work on other threads. The node side stays open, because it owns the blocks. */
   void stopBackgroundWork() {
     stateTransfer.close();
     library.close();
     archive.close();
     restart.close();
+  }
+
+  /** Lists the clock and the transport once, although each side has its own. */
+  private static List<ModuleBindings> describeModules(ProtocolStack stack, Delegation delegation) {
+    Set<ModuleBindings> modules = new TreeSet<>(Comparator.comparingLong(ModuleBindings::id));
+    modules.addAll(stack.getServices().describeModules());
+    delegation.findNode().map(NodeStack::describeModules).ifPresent(modules::addAll);
+    return List.copyOf(modules);
   }
 }

@@ -19,11 +19,12 @@ import org.baton.api.MessageId;
 import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.core.block.SealedRun;
+import org.baton.core.delivery.SendPort;
 import org.baton.core.platform.Platform.ThreadRole;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers this member's messages, and holds them until the protocol thread takes them in runs. */
-final class SendQueue {
+final class SendQueue implements SendPort {
   /** What a future counts in the buffer while its result waits for the result thread. */
   static final int RESULT_BYTES = 128;
 
@@ -131,8 +132,8 @@ final class SendQueue {
     }
   }
 
-  /** See {@link ApplicationPort#hasAwaitedSends}. */
-  synchronized boolean hasAwaitedSends(boolean isCallbackBlocked) {
+  @Override
+  public synchronized boolean hasAwaitedSends(boolean isCallbackBlocked) {
     return takenSequence < awaitedSequence
         || (isCallbackBlocked && takenSequence < lastCallbackSequence);
   }
@@ -171,8 +172,8 @@ final class SendQueue {
     return true;
   }
 
-  /** See {@link ApplicationPort#pollRun}. */
-  synchronized @Nullable SealedRun pollRun(int maxBytes) {
+  @Override
+  public synchronized @Nullable SealedRun pollRun(int maxBytes) {
     SealedRun run = runs.pollRun(maxBytes);
     if (run == null) {
       consumerIdle = true;

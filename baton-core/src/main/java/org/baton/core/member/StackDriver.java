@@ -1,63 +1,71 @@
 package org.baton.core.member;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import io.netty.buffer.ByteBuf;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
-import org.baton.api.Departure;
-import org.baton.api.SwapRecord;
+import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.ProtocolStack;
-import org.baton.core.block.SealedRun;
-import org.baton.core.delivery.AcceptanceMonitor;
-import org.baton.core.delivery.ApplicationPort;
-import org.baton.core.delivery.ExecutedSlot;
-import org.baton.core.diagnostics.LatencyHistogram;
-import org.baton.core.diagnostics.MessageTap;
-import org.baton.core.diagnostics.SendLatencyRecorder;
-import org.baton.core.platform.Platform;
+import org.baton.core.block.Lanes;
+import org.baton.core.node.DelegatePort;
+import org.baton.core.node.MemberReport;
+import org.baton.core.node.NodeRequest;
+import org.baton.core.node.NodeStack;
+import org.baton.core.platform.Network;
+import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
-import org.jspecify.annotations.Nullable;
+import org.baton.core.system.TransportModule;
 
 /**
- * Runs a member's stack on the protocol thread, and passes its results to the other threads. The
- * getters, {@link #openTap} and {@link #requestLeave} are thread-safe.
+ * Runs the member side, and the node side if there is one, on the protocol thread. The getters and
+ * {@link #requestLeave} are thread-safe.
  */
-final class StackDriver {
-  private final Platform platform;
+final class StackDriver implements Network.Receiver {
+  private final LocalMember local;
   private final SendQueue sendQueue;
   private final DeliveryQueue deliveryQueue;
   private final Lifecycle lifecycle;
-  private final AcceptanceMonitor acceptanceMonitor;
+  private final StatusPublisher status = new StatusPublisher();
+  private final DurableOutput output;
   private final MemberModules modules;
   private final ProtocolStack stack;
+  private final StreamConsumer consumer;
+  private final Delegation delegation;
   private final SwapRequests swapRequests;
-  private final SendLatencyRecorder sendLatencies;
   private final PendingCalls pendingCalls;
-  private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
-  private final List<ExecutedSlot> executedSlots = new ArrayList<>();
-  private final List<SwapRecord> finishedSwaps = new ArrayList<>();
+  private volatile MemberReport.Details details = MemberReport.Details.INITIAL;
   private boolean leaveRequested;
-  private boolean leaveSubmitted;
   private boolean shutDown;
 
   StackDriver(
       LocalMember local, SendQueue sendQueue, DeliveryQueue deliveryQueue, Lifecycle lifecycle) {
-    this.platform = local.platform();
+    this.local = local;
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.lifecycle = lifecycle;
-    this.acceptanceMonitor = new AcceptanceMonitor(platform::nanoTime);
-    this.modules = MemberModules.install(local, new Port(), deliveryQueue, lifecycle);
+    this.output = new DurableOutput(local.platform()::nanoTime, sendQueue, deliveryQueue, status);
+    this.modules =
+        MemberModules.install(
+            local, deliveryQueue, output, status, this::createDelegatePort, lifecycle);
     this.stack = modules.stack();
+    this.consumer = modules.node().getConsumer();
+    this.delegation = modules.node().getDelegation();
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
-    this.swapRequests = new SwapRequests(local, protocolExecutor, stack, modules.library());
-    this.sendLatencies = new SendLatencyRecorder(platform::nanoTime);
+    this.swapRequests = new SwapRequests(local, protocolExecutor, modules);
     this.pendingCalls = new PendingCalls(protocolExecutor);
   }
 
   MemberModules getModules() {
     return modules;
+  }
+
+  StatusPublisher getStatusPublisher() {
+    return status;
+  }
+
+  DurableOutput getOutput() {
+    return output;
   }
 
   SwapRequests getSwapRequests() {
@@ -68,20 +76,44 @@ final class StackDriver {
     return pendingCalls;
   }
 
-  LatencyHistogram getSendLatencies() {
-    return sendLatencies.getHistogram();
-  }
-
-  MessageTap openTap() {
-    MessageTap tap = new MessageTap(taps::remove);
-    taps.add(tap);
-    return tap;
-  }
-
-  /** The stack leaves the group once all queued messages are accepted. */
+  /** The member leaves the group once all queued messages are accepted. */
   void requestLeave() {
     sendQueue.close();
     lifecycle.executeOnProtocolThread(() -> leaveRequested = true);
+  }
+
+  Optional<String> requestEviction(Removal removal) {
+    return delegation.findNode().flatMap(node -> node.requestEviction(removal));
+  }
+
+  void onSendQueued() {
+    delegation.findNode().ifPresent(NodeStack::onSendQueued);
+  }
+
+  @Override
+  public void onFrame(Peer source, ByteBuf frame) {
+    lifecycle.runGuarded(
+        () -> {
+          if (stack.getServices().hasModule(TransportModule.peekModuleId(frame))) {
+            stack.onFrame(source, frame);
+          } else {
+            delegation.findNode().ifPresent(node -> node.onFrame(source, frame));
+          }
+        });
+  }
+
+  @Override
+  public void onPeerDown(Peer peer) {
+    lifecycle.runGuarded(
+        () -> {
+          stack.onPeerDown(peer);
+          delegation.findNode().ifPresent(node -> node.onPeerDown(peer));
+        });
+  }
+
+  @Override
+  public void onHandshakeRefused(Peer peer, String reason) {
+    lifecycle.runGuarded(() -> modules.joinClient().onHandshakeRefused(peer, reason));
   }
 
   /** See {@link StackMember#runOnce}. */
@@ -89,129 +121,103 @@ final class StackDriver {
     if (shutDown) {
       return Long.MAX_VALUE;
     }
-    long delayNanos = 0;
     try {
-      if (lifecycle.getTermination() == null) {
-        delayNanos = runStack();
-      }
+      runStacks();
       publishResults();
     } catch (Throwable failure) {
       lifecycle.fail(failure);
     }
     Termination cause = lifecycle.getTermination();
     if (cause == null) {
-      return delayNanos;
+      return Math.min(stack.getSleepNanos(), delegation.getSleepNanos());
     }
     shutDown = true;
-    lifecycle.terminate(cause, this::stopWork, stack::close);
+    status.setMajority(false);
+    lifecycle.terminate(cause, this::stopWork, delegation::close);
     return Long.MAX_VALUE;
   }
 
-  private long runStack() {
-    long lastSequence = sendQueue.peekLastSequence();
-    sendLatencies.recordQueued(lastSequence);
-    acceptanceMonitor.recordSends(lastSequence, sendQueue.getAcceptedSequence());
-    long delayNanos = stack.runOnce();
-    if (leaveRequested && !leaveSubmitted && sendQueue.isFullyAccepted()) {
-      leaveSubmitted = true;
-      stack.leave();
-      delayNanos = stack.runOnce();
+  private void runStacks() {
+    if (lifecycle.getTermination() == null) {
+      consumer.beginBatch();
+      stack.runOnce();
+      updateDetails();
     }
-    return delayNanos;
+    if (lifecycle.getTermination() == null) {
+      delegation.runOnce();
+      updateDetails();
+    }
+  }
+
+  private void updateDetails() {
+    boolean leaving = leaveRequested && sendQueue.isFullyAccepted();
+    if (leaving && !consumer.hasEntered()) {
+      // A joiner has nothing to hand over until it is admitted.
+      lifecycle.depart(new Termination(Termination.Cause.LEFT, "it left"));
+    }
+    var latest =
+        new MemberReport.Details(
+            modules.preparer().hasLoadedModules(),
+            leaving,
+            modules.archive().getDiskStatus(),
+            modules.preparer().getPreparation());
+    if (!latest.equals(details)) {
+      details = latest;
+      modules.node().submit(new NodeRequest.ReportChanged());
+    }
+  }
+
+  private DelegatePort createDelegatePort() {
+    return new DelegatePort(local.self().id(), this::createReport, sendQueue, modules.library());
+  }
+
+  /** Thread-safe. */
+  private MemberReport createReport() {
+    return new MemberReport(
+        local.self().id(),
+        deliveryQueue.getConsumedSlot(),
+        deliveryQueue.getConsumedIndex(),
+        deliveryQueue.getSnapshotDelayNanos(),
+        output.getAcceptanceMonitor().getSendWaitNanos(),
+        deliveryQueue.isRestored(),
+        details);
   }
 
   /** The status goes first, so that it is never older than a callback or a result. */
   private void publishResults() {
-    modules.statusPublisher().publishIfStale(stack, modules.restart(), platform.nanoTime());
-    if (!executedSlots.isEmpty()) {
-      deliveryQueue.addSlots(executedSlots);
-      executedSlots.clear();
+    long nowNanos = local.platform().nanoTime();
+    if (status.isStale(nowNanos) || lifecycle.getTermination() != null) {
+      status.publishStatus(
+          consumer.getExecutedPosition().lastIndex(),
+          modules.restart().getStatus(),
+          collectCounters(),
+          nowNanos);
     }
-    if (!finishedSwaps.isEmpty() && modules.archive().areModulesDurable()) {
-      finishedSwaps.forEach(swapRequests::finish);
-      finishedSwaps.clear();
+    consumer.endBatch();
+    if (modules.archive().areModulesDurable()) {
+      modules.preparer().drainFinishedSwaps(swapRequests::finish);
     }
+  }
+
+  private Map<String, Long> collectCounters() {
+    Optional<NodeStack> node = delegation.findNode();
+    Optional<Lanes.Statistics> blocks = node.map(NodeStack::getBlockStatistics);
+    Map<String, Long> counters = local.counters().toMap();
+    counters.put(
+        "malformed_messages",
+        stack.getServices().getMalformedMessageCount()
+            + node.map(NodeStack::getMalformedMessageCount).orElse(0L));
+    counters.put("retained_bytes", blocks.map(Lanes.Statistics::retainedBytes).orElse(0L));
+    counters.put("blocks_written", blocks.map(Lanes.Statistics::writtenPosition).orElse(0L));
+    counters.put("blocks_received", blocks.map(Lanes.Statistics::receivedCount).orElse(0L));
+    counters.put("executed_slot", consumer.getExecutedPosition().slotIndex());
+    return counters;
   }
 
   private void stopWork(IllegalStateException error) {
     swapRequests.terminate(error);
     pendingCalls.failCalls(error);
     modules.stopBackgroundWork();
-    executedSlots.clear();
-  }
-
-  private final class Port implements ApplicationPort {
-    @Override
-    public @Nullable SealedRun pollRun(int maxBytes) {
-      return sendQueue.pollRun(maxBytes);
-    }
-
-    @Override
-    public boolean hasAwaitedSends(boolean isCallbackBlocked) {
-      return sendQueue.hasAwaitedSends(isCallbackBlocked);
-    }
-
-    @Override
-    public void onAccepted(long sequence) {
-      sendLatencies.recordAccepted(sequence);
-      sendQueue.acceptUpTo(sequence);
-    }
-
-    @Override
-    public void onDeparturesFinal(List<Departure> departures) {
-      modules.statusPublisher().setFinalDepartures(departures);
-    }
-
-    @Override
-    public void deliver(ExecutedSlot slot) {
-      executedSlots.add(slot);
-      acceptanceMonitor.recordDelivered(slot);
-      if (!taps.isEmpty()) {
-        taps.forEach(tap -> tap.offerSlot(slot));
-      }
-      modules.statusPublisher().setOrderedIndex(slot.getLastIndex());
-    }
-
-    @Override
-    public long getConsumedSlot() {
-      return deliveryQueue.getConsumedSlot();
-    }
-
-    @Override
-    public long getConsumedIndex() {
-      return deliveryQueue.getConsumedIndex();
-    }
-
-    @Override
-    public long getSnapshotDelayNanos() {
-      return deliveryQueue.getSnapshotDelayNanos();
-    }
-
-    @Override
-    public AcceptanceMonitor getAcceptanceMonitor() {
-      return acceptanceMonitor;
-    }
-
-    @Override
-    public boolean isRestored() {
-      return deliveryQueue.isRestored();
-    }
-
-    @Override
-    public void onMajorityChanged(boolean hasMajority) {
-      sendQueue.setMajority(hasMajority);
-      modules.statusPublisher().markStale();
-    }
-
-    @Override
-    public void onSwapFinished(SwapRecord swap) {
-      finishedSwaps.add(swap);
-    }
-
-    @Override
-    public void onTerminated(Termination cause) {
-      modules.statusPublisher().markStale();
-      lifecycle.requestTermination(cause);
-    }
+    stack.getServices().close();
   }
 }

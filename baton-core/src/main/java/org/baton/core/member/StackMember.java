@@ -1,6 +1,5 @@
 package org.baton.core.member;
 
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
@@ -19,7 +18,6 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.api.View;
-import org.baton.core.ProtocolStack;
 import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.diagnostics.LatencyHistogram;
 import org.baton.core.diagnostics.MessageTap;
@@ -46,8 +44,6 @@ public final class StackMember implements ManagedMember {
   private final Lifecycle lifecycle;
   private final StackDriver driver;
   private final MemberModules modules;
-  private final ProtocolStack stack;
-  private final Network.Receiver receiver = new GuardedReceiver();
 
   private StackMember(LocalMember local, Application application) {
     self = local.self();
@@ -73,7 +69,6 @@ public final class StackMember implements ManagedMember {
     lifecycle = new Lifecycle(local, sendQueue, deliveryQueue);
     driver = new StackDriver(local, sendQueue, deliveryQueue, lifecycle);
     modules = driver.getModules();
-    stack = modules.stack();
   }
 
   /** Creates the first member of a new group. Its start is a task of the protocol executor. */
@@ -94,7 +89,7 @@ public final class StackMember implements ManagedMember {
     StackMember member = new StackMember(local, application);
     member.lifecycle.executeOnProtocolThread(
         () -> {
-          member.stack.start();
+          member.modules.stack().getServices().start();
           member.modules.restart().startMember(founder);
         });
     return member;
@@ -102,12 +97,12 @@ public final class StackMember implements ManagedMember {
 
   /** Returns the receiver of the platform's network events. */
   public Network.Receiver getReceiver() {
-    return receiver;
+    return driver;
   }
 
   /** Returns the guard that a watchdog polls. Thread-safe. */
   public HandlerGuard getGuard() {
-    return stack.getGuard();
+    return modules.stack().getServices().getGuard();
   }
 
   /**
@@ -130,7 +125,7 @@ public final class StackMember implements ManagedMember {
   }
 
   private void notifySendQueued() {
-    lifecycle.runGuarded(stack::onSendQueued);
+    lifecycle.runGuarded(driver::onSendQueued);
   }
 
   @Override
@@ -171,7 +166,7 @@ public final class StackMember implements ManagedMember {
   @Override
   public Resolution resolve(MessageId id) {
     boolean accepted = id.senderId() == self.id() && id.sequence() <= getAcceptedSequence();
-    return accepted ? Resolution.DELIVERED : modules.statusPublisher().resolve(id);
+    return accepted ? Resolution.DELIVERED : driver.getStatusPublisher().resolve(id);
   }
 
   @Override
@@ -181,7 +176,7 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public MemberStatus getStatus() {
-    return modules.statusPublisher().getStatus();
+    return driver.getStatusPublisher().getStatus();
   }
 
   @Override
@@ -220,7 +215,7 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public LatencyHistogram getSendLatencies() {
-    return driver.getSendLatencies();
+    return driver.getOutput().getSendLatencies();
   }
 
   @Override
@@ -230,7 +225,7 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public MessageTap openTap() {
-    return driver.openTap();
+    return driver.getOutput().openTap();
   }
 
   @Override
@@ -238,7 +233,7 @@ public final class StackMember implements ManagedMember {
     Removal removal = new Removal(memberId, false, reason);
     return driver
         .getPendingCalls()
-        .submitCall(result -> result.accept(stack.getMembership().requestEviction(removal)));
+        .submitCall(result -> result.accept(driver.requestEviction(removal)));
   }
 
   @Override
@@ -267,23 +262,6 @@ public final class StackMember implements ManagedMember {
     @Override
     public void onCallbackFailed(Throwable cause) {
       lifecycle.onCallbackFailed(cause);
-    }
-  }
-
-  private final class GuardedReceiver implements Network.Receiver {
-    @Override
-    public void onFrame(Peer source, ByteBuf frame) {
-      lifecycle.runGuarded(() -> stack.onFrame(source, frame));
-    }
-
-    @Override
-    public void onPeerDown(Peer peer) {
-      lifecycle.runGuarded(() -> stack.onPeerDown(peer));
-    }
-
-    @Override
-    public void onHandshakeRefused(Peer peer, String reason) {
-      lifecycle.runGuarded(() -> stack.onHandshakeRefused(peer, reason));
     }
   }
 }

@@ -4,25 +4,29 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveStatus;
 import org.baton.api.Departure;
+import org.baton.api.Member;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
 import org.baton.api.Peer;
 import org.baton.api.Resolution;
 import org.baton.api.Roles;
 import org.baton.api.View;
-import org.baton.core.ProtocolStack;
-import org.baton.core.delivery.Group;
-import org.baton.core.restart.RestartModule;
+import org.baton.core.archive.LogEntry;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.node.OwnNode;
+import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
-import org.baton.spi.ModuleContext;
+import org.baton.core.state.PendingSwap;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the stack's status to where any thread can read it. */
-final class StatusPublisher implements ProtocolModule, Group.Events {
+final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   /** The counters change without a notification. */
   private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
 
@@ -39,28 +43,33 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
           Map.of());
 
   private volatile MemberStatus status = INITIAL_STATUS;
-  private volatile ArchiveStatus archiveStatus = ArchiveStatus.NONE;
+
   private volatile long orderedIndex;
   private volatile List<Departure> finalDepartures = List.of();
+  private volatile boolean hasMajority;
+  private @Nullable GroupState state;
+  private View view = INITIAL_STATUS.view();
   private boolean stale = true;
   private long publishedNanos;
 
-  StatusPublisher(ModuleContext context) {
-    context.subscribe(Group.SERVICE, this);
+  @Override
+  public void onEpoch(EpochStart start) {
+    view = start.getView();
   }
 
   @Override
-  public void onState(GroupState state, Roster roster) {
-    markStale();
-  }
-
-  @Override
-  public void onEpochEstablished(long epoch) {
-    markStale();
-  }
-
-  void markStale() {
+  public void onState(GroupState newState, Roster roster) {
+    state = newState;
     stale = true;
+  }
+
+  @Override
+  public void onExecuted(LogEntry entry, Map<Long, Long> senderSequences) {
+    stale |= entry.slot().archivesState();
+  }
+
+  void setMajority(boolean value) {
+    hasMajority = value;
   }
 
   void setOrderedIndex(long index) {
@@ -71,13 +80,31 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
     finalDepartures = departures;
   }
 
-  void publishIfStale(ProtocolStack stack, RestartModule restart, long nowNanos) {
-    if (stale || nowNanos - publishedNanos >= MAX_AGE_NANOS) {
-      status = stack.getStatus();
-      archiveStatus = restart.getStatus();
-      stale = false;
-      publishedNanos = nowNanos;
-    }
+  boolean isStale(long nowNanos) {
+    return stale || nowNanos - publishedNanos >= MAX_AGE_NANOS;
+  }
+
+  /** Takes ownership of {@code counters}. */
+  void publishStatus(
+      long executedIndex, ArchiveStatus archive, Map<String, Long> counters, long nowNanos) {
+    Optional<Deployment> deployment = Optional.ofNullable(state).map(GroupState::deployment);
+    Optional<PendingSwap> swap = deployment.flatMap(Deployment::pendingSwap);
+    counters.put("swap_phase", swap.map(pending -> pending.isInTrial() ? 2L : 1L).orElse(0L));
+    counters.put(
+        "swap_approvals", swap.map(pending -> (long) pending.approvals().size()).orElse(0L));
+    status =
+        new MemberStatus(
+            view,
+            state == null ? INITIAL_STATUS.roles() : state.membership().roles(),
+            deployment.map(Deployment::getModules).orElse(List.of()),
+            hasMajority,
+            executedIndex,
+            deployment.map(it -> it.history().listRecords()).orElse(List.of()),
+            state == null ? List.of() : state.membership().departures(),
+            archive,
+            counters);
+    stale = false;
+    publishedNanos = nowNanos;
   }
 
   /** Thread-safe. */
@@ -87,11 +114,11 @@ final class StatusPublisher implements ProtocolModule, Group.Events {
         published.view(),
         published.roles(),
         published.modules(),
-        published.hasMajority(),
+        hasMajority && !published.modules().isEmpty(),
         Math.max(published.orderedIndex(), orderedIndex),
         published.swaps(),
         published.departures(),
-        archiveStatus,
+        published.archive(),
         published.counters());
   }
 

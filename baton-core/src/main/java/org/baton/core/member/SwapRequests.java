@@ -10,9 +10,10 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
-import org.baton.core.ProtocolStack;
+import org.baton.core.node.OwnNode;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
+import org.baton.core.replacement.SwapPreparer;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.transfer.JarLibrary;
@@ -25,7 +26,8 @@ final class SwapRequests {
   private final Peer self;
   private final Platform platform;
   private final Executor protocolExecutor;
-  private final ProtocolStack stack;
+  private final SwapPreparer preparer;
+  private final OwnNode node;
   private final JarLibrary library;
 
   /** Confined to the protocol thread. */
@@ -34,13 +36,13 @@ final class SwapRequests {
   private final List<CompletableFuture<SwapRecord>> openFutures = new ArrayList<>();
   private @Nullable RuntimeException terminationError;
 
-  SwapRequests(
-      LocalMember local, Executor protocolExecutor, ProtocolStack stack, JarLibrary library) {
+  SwapRequests(LocalMember local, Executor protocolExecutor, MemberModules modules) {
     this.self = local.self();
     this.platform = local.platform();
     this.protocolExecutor = protocolExecutor;
-    this.stack = stack;
-    this.library = library;
+    this.preparer = modules.preparer();
+    this.node = modules.node();
+    this.library = modules.library();
   }
 
   /** Submits {@code request} once {@code joined} completes. Thread-safe. */
@@ -84,13 +86,12 @@ final class SwapRequests {
       if (sameId.proposal().matchesRequest(request.mode(), request.modules())) {
         sameId.futures().add(future);
       } else {
-        complete(future, proposal.rejectReusedId(stack.getStatus().orderedIndex()));
+        complete(future, proposal.rejectReusedId(node.getExecutedPosition().lastIndex()));
       }
       return;
     }
     // The stack answers a known id with its record, for which no jar is needed.
-    boolean isKnown =
-        stack.getStatus().swaps().stream().anyMatch(it -> it.id().equals(request.id()));
+    boolean isKnown = preparer.isRecorded(request.id());
     String reason = isKnown ? null : describeMissingJar(request);
     if (reason != null) {
       reject(request, grant.operator(), reason, future);
@@ -98,7 +99,7 @@ final class SwapRequests {
     }
     submissions.put(request.id(), new Submission(proposal, new ArrayList<>(List.of(future))));
     library.pinJars(request);
-    stack.requestSwap(proposal);
+    preparer.requestSwap(proposal);
   }
 
   private @Nullable String describeMissingJar(SwapRequest request) {
@@ -122,7 +123,7 @@ final class SwapRequests {
             requester,
             request.modules(),
             SwapRecord.State.REJECTED,
-            stack.getStatus().orderedIndex(),
+            node.getExecutedPosition().lastIndex(),
             self.name() + ": " + reason));
   }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
-import org.baton.core.admission.Admission;
+import org.baton.core.admission.PendingJoiners;
 import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.Group;
@@ -19,6 +19,7 @@ import org.baton.core.log.GroupLog;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Joiner;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.spi.ModuleContext;
@@ -44,7 +45,7 @@ final class Leadership {
   private final EvictionPolicy evictionPolicy;
   private final ModuleFaultPolicy moduleFaultPolicy;
   private final OperatorEviction operatorEviction;
-  private final Admission admission;
+  private final PendingJoiners joiners;
   private final Archives archives;
   private final ViewChanger viewChanger;
   private final RepeatedCommand roleChange;
@@ -60,7 +61,7 @@ final class Leadership {
       HealthTable health,
       LagPolicy lagPolicy,
       BacklogPolicy backlogPolicy,
-      Admission admission) {
+      PendingJoiners joiners) {
     this.self = self;
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
@@ -72,7 +73,7 @@ final class Leadership {
     this.evictionPolicy = new EvictionPolicy(health, self);
     this.moduleFaultPolicy = new ModuleFaultPolicy(context, health);
     this.operatorEviction = new OperatorEviction(health);
-    this.admission = admission;
+    this.joiners = joiners;
     this.archives = context.require(Archives.SERVICE);
     this.viewChanger = new ViewChanger(context, health);
     this.roleChange = new RepeatedCommand(context);
@@ -217,7 +218,7 @@ final class Leadership {
       }
     }
     List<Long> promoted = selectPromotions(readyLearnerIds, removedIds, roster);
-    List<Peer> admitted = admission.listJoiners(roster);
+    List<Joiner> admitted = joiners.listAdmissible(state.membership());
     viewChanger.run(
         new Command.ChangeView(state.getEpoch(), admitted, promoted, removals),
         state,

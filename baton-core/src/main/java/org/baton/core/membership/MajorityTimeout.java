@@ -37,7 +37,8 @@ final class MajorityTimeout {
     }
   }
 
-  boolean hasExpired(long nowNanos) {
-    return nowNanos - confirmedNanos >= TIMEOUT_NANOS;
+  /** Returns a value of at most 0 once the timeout has expired. */
+  long getRemainingNanos(long nowNanos) {
+    return confirmedNanos + TIMEOUT_NANOS - nowNanos;
   }
 }

@@ -7,23 +7,24 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
-import org.baton.api.Termination;
-import org.baton.core.admission.Admission;
-import org.baton.core.admission.JoinClient;
+import org.baton.core.admission.PendingJoiners;
 import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
-import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
 import org.baton.core.log.GroupLog;
+import org.baton.core.node.NodeMembers;
+import org.baton.core.node.NodeRequest;
+import org.baton.core.node.NodeStream;
+import org.baton.core.node.StreamRecord;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Joiner;
 import org.baton.core.state.Removal;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
-import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -35,16 +36,16 @@ import org.baton.spi.service.FailureDetector;
 import org.baton.spi.service.Timer;
 import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /** Runs this member's part in keeping the membership and the roles current. */
 public final class MembershipModule implements ProtocolModule, Group.Events {
-  private static final Logger LOG = PlainTextLogger.getLogger(MembershipModule.class);
+
   private static final long COORDINATOR_TICK_NANOS = MILLISECONDS.toNanos(20);
 
   private final Peer self;
   private final Platform platform;
-  private final ApplicationPort application;
+  private final NodeMembers members;
+  private final NodeStream stream;
   private final Clock clock;
   private final Lanes lanes;
   private final GroupLog log;
@@ -54,7 +55,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private final InheritedSilences inheritedSilences;
   private final HealthTable health;
   private final StatusReporter reporter;
-  private final Admission admission;
+  private final PendingJoiners joiners;
   private final LagPolicy lagPolicy;
   private final BacklogPolicy backlogPolicy;
   private final Leadership leadership;
@@ -73,14 +74,15 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private long seenProgressNanos = -1;
   private @Nullable MajorityTimeout majorityTimeout;
   private boolean hasMajority = true;
-  private boolean leaving;
+  private long majorityDeadlineNanos;
   private boolean terminated;
 
-  public MembershipModule(ModuleContext context, LocalMember local, ApplicationPort application) {
+  public MembershipModule(ModuleContext context, LocalMember local) {
 
     this.self = local.self();
     this.platform = local.platform();
-    this.application = application;
+    this.members = context.require(NodeMembers.SERVICE);
+    this.stream = context.require(NodeStream.SERVICE);
     this.clock = context.require(Clock.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
@@ -89,11 +91,11 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.channel = new Channel<>(context, ChannelIds.HEALTH, HealthMessage.class, this::onMessage);
     this.inheritedSilences = new InheritedSilences(context, platform, channel);
     this.health = new HealthTable(context, platform, channel, inheritedSilences);
-    this.reporter = new StatusReporter(context, application, channel, health);
-    this.admission = new Admission(context, local, this::terminate);
+    this.reporter = new StatusReporter(context, channel, health);
+    this.joiners = new PendingJoiners(clock);
     this.lagPolicy = new LagPolicy(health.getEntries(), local.config().retentionBytes());
     this.backlogPolicy = new BacklogPolicy(health.getEntries(), lagPolicy);
-    this.leadership = new Leadership(context, self, health, lagPolicy, backlogPolicy, admission);
+    this.leadership = new Leadership(context, self, health, lagPolicy, backlogPolicy, joiners);
     this.recovery = new RecoveryTrigger(context, self, channel, health);
     this.audit = new ModuleAudit(context, health);
     this.inspector = new HealthInspector(local, clock, archives, health, lagPolicy);
@@ -103,20 +105,16 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Archives.SERVICE, this::onEpochDurable);
     context.subscribe(Transport.SERVICE, this::onPeerDown);
+    context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
   }
 
-  public JoinClient getJoinClient() {
-    return admission.getJoinClient();
-  }
-
-  public void leave() {
-    leaving = true;
-    reporter.startLeaving();
-    leaveIfUnneeded();
-  }
-
-  public boolean hasMajority() {
-    return hasMajority && state != null && !terminated;
+  private void onRequest(NodeRequest request) {
+    if (request instanceof NodeRequest.Admit(Joiner joiner)) {
+      joiners.add(joiner);
+    } else if (request instanceof NodeRequest.ReportChanged) {
+      reporter.reportSoon();
+      leaveIfUnneeded();
+    }
   }
 
   public HealthInspector getInspector() {
@@ -128,19 +126,6 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     return roster == null || !roster.getLeader().equals(self)
         ? Optional.empty()
         : leadership.getOperatorEviction().submitRequest(removal, roster, clock.getNanos());
-  }
-
-  public void onHandshakeRefused(Peer peer, String reason) {
-    getJoinClient().onHandshakeRefused(peer, reason);
-  }
-
-  /** Ends this member's life. Only the first call has an effect. */
-  public void terminate(Termination termination) {
-    if (!terminated) {
-      terminated = true;
-      LOG.info("{} terminates as {}: {}", self, termination.cause(), termination.detail());
-      application.onTerminated(termination);
-    }
   }
 
   @Override
@@ -161,7 +146,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       health.startObserving();
     }
     inheritedSilences.onRosterChanged(newRoster);
-    admission.updateMembership(newState.membership());
+
     leadership.onRosterChanged(
         previousState == null || previousState.getEpoch() != newState.getEpoch(), nowNanos);
     recovery.onRosterChanged(nowNanos);
@@ -204,7 +189,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
    */
   @Override
   public void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {
-    ownDeparture = finalState.membership().findDeparture(self.id()).orElseThrow();
+    ownDeparture = finalState.membership().findDeparture(members.getDelegateId()).orElseThrow();
     reporter.redirect(finalState.membership());
     reporter.reportSoon();
     latestVoters = finalState.membership().voters();
@@ -296,7 +281,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   }
 
   private void onPeerDown(Peer peer) {
-    getJoinClient().onPeerDown(peer);
+
     if (health.recordDown(peer.id())) {
       reporter.reportSoon();
       tickTimer.schedule(0);
@@ -304,13 +289,10 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     }
   }
 
-  /**
-   * A joiner has nothing to hand over until it is admitted, and the only voter has no successor.
-   * The latter waits until the view that left it alone is durable, as it does before any dismissal.
-   */
+  /** The only voter has no successor. It waits until the view that left it alone is durable. */
   private void leaveIfUnneeded() {
     boolean isViewPending = state != null && durableEpoch > 0 && durableEpoch < state.getEpoch();
-    if (leaving && (roster == null || (latestVoters.equals(List.of(self)) && !isViewPending))) {
+    if (isLeaving() && latestVoters.equals(List.of(self)) && !isViewPending) {
       dismissLeavers();
       depart(true, "it left");
     }
@@ -337,13 +319,19 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     if (ownDeparture != null) {
       depart(ownDeparture.voluntary(), ownDeparture.reason());
     } else {
-      depart(leaving, "every voter stopped before it had joined");
+      depart(isLeaving(), "every voter stopped before it had joined");
     }
   }
 
+  private boolean isLeaving() {
+    return members.getDelegateReport().details().leaving();
+  }
+
   private void depart(boolean voluntary, String reason) {
-    terminate(
-        new Termination(voluntary ? Termination.Cause.LEFT : Termination.Cause.EVICTED, reason));
+    terminated = true;
+    stream.publish(
+        new StreamRecord.Closed(
+            List.of(new Removal(members.getDelegateId(), voluntary, reason)), reason));
   }
 
   private void updateMajority() {
@@ -356,11 +344,12 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
       long ageNanos = clock.getNanos() - progressNanos;
       majorityTimeout.recordMajority(platform.nanoTime() - ageNanos);
     }
-    boolean value = !majorityTimeout.hasExpired(platform.nanoTime());
-    if (hasMajority != value) {
-      hasMajority = value;
-      LOG.warn("{} has {} contact with a majority", self, value ? "regained" : "lost");
-      application.onMajorityChanged(value);
+    long nowNanos = platform.nanoTime();
+    long validNanos = majorityTimeout.getRemainingNanos(nowNanos);
+    hasMajority = validNanos > 0;
+    if (majorityDeadlineNanos != nowNanos + validNanos) {
+      majorityDeadlineNanos = nowNanos + validNanos;
+      stream.publish(new StreamRecord.Majority(validNanos));
     }
   }
 

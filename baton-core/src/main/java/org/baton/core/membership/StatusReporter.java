@@ -8,19 +8,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
-import org.baton.core.archive.LocalDisk;
 import org.baton.core.block.Lanes;
-import org.baton.core.delivery.ApplicationPort;
 import org.baton.core.delivery.Group;
 import org.baton.core.delivery.Outbox;
 import org.baton.core.log.GroupLog;
+import org.baton.core.node.MemberReport;
+import org.baton.core.node.NodeMembers;
 import org.baton.core.replacement.Replacement;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
@@ -45,7 +45,7 @@ final class StatusReporter implements FailureDetector.Events {
 
   private static final int MAX_SUSPECT_IDS = 64;
 
-  private final ApplicationPort application;
+  private final NodeMembers members;
   private final Clock clock;
   private final Transport transport;
   private final Randomness randomness;
@@ -53,7 +53,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final GroupLog log;
   private final Lanes lanes;
   private final Replacement replacement;
-  private final LocalDisk disk;
+
   private final Archives archives;
   private final Outbox outbox;
   private final Channel<HealthMessage> channel;
@@ -77,14 +77,10 @@ final class StatusReporter implements FailureDetector.Events {
   private long multicastInstallationId;
   private long lastReportNanos;
   private long lastSearchNanos;
-  private boolean leaving;
 
-  StatusReporter(
-      ModuleContext context,
-      ApplicationPort application,
-      Channel<HealthMessage> channel,
-      HealthTable health) {
-    this.application = application;
+  StatusReporter(ModuleContext context, Channel<HealthMessage> channel, HealthTable health) {
+
+    this.members = context.require(NodeMembers.SERVICE);
     this.clock = context.require(Clock.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.randomness = context.require(Randomness.SERVICE);
@@ -93,14 +89,13 @@ final class StatusReporter implements FailureDetector.Events {
     this.lanes = context.require(Lanes.SERVICE);
     this.replacement = context.require(Replacement.SERVICE);
     this.outbox = context.require(Outbox.SERVICE);
-    this.disk = context.require(LocalDisk.SERVICE);
+
     this.archives = context.require(Archives.SERVICE);
     this.channel = channel;
     this.health = health;
     this.timer = new Timer(context, this::report);
     context.subscribe(Replacement.SERVICE, this::reportSoon);
     context.subscribe(FailureDetector.SERVICE, this);
-    context.subscribe(LocalDisk.SERVICE, this::reportSoon);
   }
 
   /** The interval grows with the group, which bounds the rate of reports at a coordinator. */
@@ -134,24 +129,20 @@ final class StatusReporter implements FailureDetector.Events {
 
   /** Reports to the coordinators of {@code membership}, which need not contain this member. */
   void redirect(Membership membership) {
-    searchCandidates =
-        Stream.concat(membership.voters().stream(), membership.learners().stream()).toList();
-    if (!recipients.equals(membership.roles().coordinators())) {
-      recipients = membership.roles().coordinators();
+    searchCandidates = membership.nodes().stream().map(Node::toPeer).toList();
+    List<Peer> coordinators = membership.listNodesOf(membership.roles().coordinators());
+    if (!recipients.equals(coordinators)) {
+      recipients = coordinators;
       reportSoon();
     }
   }
 
   void recordExecuted(long slotIndex) {
     executionGauge.update(log.getDecidedIndex(), slotIndex, clock.getNanos());
-    if (application.getSnapshotDelayNanos() == 0) {
-      consumptionGauge.update(getDurableSlot(), application.getConsumedSlot(), clock.getNanos());
+    MemberReport report = members.getDelegateReport();
+    if (report.snapshotDelayNanos() == 0) {
+      consumptionGauge.update(getDurableSlot(), report.consumedSlot(), clock.getNanos());
     }
-  }
-
-  void startLeaving() {
-    leaving = true;
-    reportSoon();
   }
 
   @Override
@@ -218,19 +209,20 @@ final class StatusReporter implements FailureDetector.Events {
     GroupLog.Progress progress = log.getProgress();
     Lanes.Statistics statistics = lanes.getStatistics();
     multicastGauge.update(statistics, nowNanos);
+    MemberReport report = members.getDelegateReport();
     return new Status(
         entryEpoch,
         epoch,
         progress.promisedRound(),
         group.getExecutedSlot(),
-        getEffectiveConsumedSlot(),
-        application.getConsumedIndex(),
-        application.getSnapshotDelayNanos(),
-        application.getAcceptanceMonitor().getSendWaitNanos(),
+        getEffectiveConsumedSlot(report.consumedSlot()),
+        report.consumedIndex(),
+        report.snapshotDelayNanos(),
+        report.sendWaitNanos(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
-        application.isRestored() && replacement.isRunningCurrentModules(),
-        leaving,
+        report.isReady() && replacement.isRunningCurrentModules(),
+        report.details().leaving(),
         nowNanos - progress.lastProgressNanos() > STALL_NANOS,
         consumptionGauge.isOverloaded(nowNanos) || executionGauge.isOverloaded(nowNanos),
         outbox.areSendsQueued(),
@@ -241,12 +233,11 @@ final class StatusReporter implements FailureDetector.Events {
         current.getCoordinators().contains(current.getSelf())
             ? health.listSilentIds()
             : Optional.empty(),
-        disk.getStatus());
+        report.details().disk());
   }
 
   /** Slots that wait for the archives are not the application's backlog. */
-  private long getEffectiveConsumedSlot() {
-    long consumedSlot = application.getConsumedSlot();
+  private long getEffectiveConsumedSlot(long consumedSlot) {
     return consumedSlot >= getDurableSlot() ? group.getExecutedSlot() : consumedSlot;
   }
 

@@ -24,7 +24,6 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
 import org.baton.spi.service.Clock;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -53,7 +52,6 @@ final class RunningModules {
   private final Map<ModuleKind, InstallationSupervisor> supervisors =
       new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<Retiring> retiring = new ArrayDeque<>();
-  private @Nullable String loadFailure;
 
   RunningModules(
       FixedModuleContext context,
@@ -81,11 +79,6 @@ final class RunningModules {
   boolean hasStarted(Deployment deployment) {
     return deployment.installations().stream()
         .allMatch(it -> isRunning(it) || getSupervisor(it).isStopped());
-  }
-
-  /** Returns why an installed module could not be loaded here, or null. */
-  @Nullable String getLoadFailure() {
-    return loadFailure;
   }
 
   boolean hasStoppedModules() {
@@ -134,7 +127,7 @@ final class RunningModules {
     Service<?, ?, ?> service = SwappableServices.getService(kind);
     String failure = loaded.takeFailure(spec);
     if (failure != null) {
-      loadFailure = "cannot load " + spec + ": " + failure;
+
       recordFault(supervisor, SwappableServices.describeFault(self, failure));
     }
     ModuleFactory factory =

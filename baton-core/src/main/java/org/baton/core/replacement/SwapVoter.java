@@ -1,15 +1,23 @@
 package org.baton.core.replacement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.node.MemberReport;
+import org.baton.core.node.NodeMembers;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Command;
+import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.RankSet;
 import org.baton.core.system.LocalMember;
@@ -20,8 +28,8 @@ import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This member's part in the pending swap: it loads the modules, runs their trial, and approves each
- * phase or aborts. The group commits when the last approval is ordered, so no coordinator exists
+ * This node's part in the pending swap: it runs the trial, and approves each phase for its prepared
+ * voters, or aborts. The group commits when the last approval is ordered, so no coordinator exists
  * whose crash could leave a swap half done.
  */
 final class SwapVoter {
@@ -29,14 +37,19 @@ final class SwapVoter {
   private static final long SWAP_TIMEOUT_NANOS = SECONDS.toNanos(20);
   private static final int MAX_NAMED_MEMBERS = 5;
 
+  /** Each approval changes the state of every member, so the voters of a node share one. */
+  private static final long PARTIAL_APPROVAL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   private final LocalMember local;
   private final Peer self;
   private final ServiceStack stack;
   private final Clock clock;
   private final LoadedModules loaded;
+  private final NodeMembers members;
   private final Runnable onFailure;
   private String swapId = "";
   private long swapStartNanos;
+  private long partialApprovalNanos;
   private long trialId;
   private @Nullable Roster trialRoster;
   private long trialStartNanos;
@@ -55,17 +68,26 @@ final class SwapVoter {
     this.stack = stack;
     this.clock = context.require(Clock.SERVICE);
     this.loaded = loaded;
+    this.members = context.require(NodeMembers.SERVICE);
     this.onFailure = onFailure;
   }
 
-  /** Advances this member's work on {@code swap}, and returns the command to submit, or null. */
-  @Nullable Command reconcile(PendingSwap swap, long epoch, Roster roster) {
+  /** Advances this node's work on {@code swap}, and returns the command to submit, or null. */
+  @Nullable Command reconcile(PendingSwap swap, Membership membership, Roster roster) {
     if (!swap.getId().equals(swapId)) {
       reset();
       swapId = swap.getId();
       swapStartNanos = clock.getNanos();
+      partialApprovalNanos = swapStartNanos;
     }
-    Map<ModuleSpec, ModuleFactory> factories = isAuthorized(swap, roster) ? load(swap) : Map.of();
+    List<Long> voterIds = membership.findNode(self.id()).orElseThrow().voterIds();
+    Set<Long> preparedIds = collectPreparedIds(voterIds);
+    Map<ModuleSpec, ModuleFactory> factories =
+        findPreparation(members.getDelegateReport())
+                .filter(it -> it.result() == SwapPreparation.Result.PREPARED)
+                .isPresent()
+            ? load(swap)
+            : Map.of();
     boolean prepared = factories.size() == swap.modules().size();
     if (swap.trialId() != trialId) {
       closeTrial();
@@ -76,7 +98,7 @@ final class SwapVoter {
       runTrial(factories, requireNonNull(trialRoster), roster);
     }
     if (hasTimedOut() && roster.getLeader().equals(self)) {
-      List<Peer> missing = swap.listMissingVoters(roster.getVoters());
+      List<Peer> missing = swap.listMissingVoters(membership.voters());
       refuse(
           "timed out waiting for %d members, including %s"
               .formatted(missing.size(), missing.stream().limit(MAX_NAMED_MEMBERS).toList()));
@@ -87,11 +109,23 @@ final class SwapVoter {
     if (refusal != null) {
       return new Command.AbortSwap(swapId, refusal);
     }
-    boolean approves = swap.isInTrial() ? trialPassed : prepared;
-    return approves && !swap.approvals().contains(self.id())
-        ? new Command.ApproveSwap(
-            swapId, swap.isInTrial(), epoch, RankSet.of(roster.getRank(self.id())))
-        : null;
+    Set<Long> missingIds = new HashSet<>(voterIds);
+    swap.approvals().forEach(missingIds::remove);
+    preparedIds.retainAll(missingIds);
+    if (preparedIds.isEmpty() || !(swap.isInTrial() ? trialPassed : prepared)) {
+      return null;
+    }
+    if (preparedIds.size() < missingIds.size()
+        && clock.getNanos() - partialApprovalNanos < PARTIAL_APPROVAL_INTERVAL_NANOS) {
+      return null;
+    }
+    partialApprovalNanos = clock.getNanos();
+    List<Peer> voters = membership.voters();
+    int[] ranks =
+        IntStream.range(0, voters.size())
+            .filter(rank -> preparedIds.contains(voters.get(rank).id()))
+            .toArray();
+    return new Command.ApproveSwap(swapId, swap.isInTrial(), membership.epoch(), RankSet.of(ranks));
   }
 
   /** Ends all work on the current swap. */
@@ -106,21 +140,28 @@ final class SwapVoter {
     return clock.getNanos() - swapStartNanos > SWAP_TIMEOUT_NANOS;
   }
 
-  /** Each member verifies the signature, but the clocks of half of the voters overrule its own. */
-  private boolean isAuthorized(PendingSwap swap, Roster roster) {
-    boolean authorized = loaded.isAuthorized(swap.proposal());
-    LoadedModules.AuthorizationFailure failure = loaded.getAuthorizationFailure();
-    if (failure == null) {
-      return authorized;
+  /** Also adopts the refusal of any of {@code voterIds}. */
+  private Set<Long> collectPreparedIds(List<Long> voterIds) {
+    Set<Long> preparedIds = new HashSet<>();
+    for (long voterId : voterIds) {
+      members
+          .findReport(voterId)
+          .flatMap(this::findPreparation)
+          .ifPresent(
+              preparation -> {
+                if (preparation.result() == SwapPreparation.Result.PREPARED) {
+                  preparedIds.add(voterId);
+                } else if (preparation.result() == SwapPreparation.Result.REFUSED
+                    || hasTimedOut()) {
+                  refuse(preparation.reason());
+                }
+              });
     }
-    if (failure.expired()
-        && (swap.isInTrial() || 2 * swap.approvals().size() >= roster.getVoters().size())) {
-      return true;
-    }
-    if (!failure.expired() || hasTimedOut()) {
-      refuse("authorization failed " + SwappableServices.describeFault(self, failure.reason()));
-    }
-    return false;
+    return preparedIds;
+  }
+
+  private Optional<SwapPreparation> findPreparation(MemberReport report) {
+    return report.details().swap().filter(it -> it.swapId().equals(swapId));
   }
 
   private Map<ModuleSpec, ModuleFactory> load(PendingSwap swap) {

@@ -11,14 +11,15 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.api.ArchiveStatus;
+import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
+import org.baton.core.admission.JoinClient;
 import org.baton.core.admission.SeedAddresses;
 import org.baton.core.archive.ArchiveModule;
 import org.baton.core.archive.MemberRecord;
 import org.baton.core.archive.RecordKeeper;
-import org.baton.core.delivery.Group;
-import org.baton.core.membership.MembershipModule;
+import org.baton.core.node.OwnNode;
 import org.baton.core.restart.RestartStatus.Phase;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
@@ -43,7 +44,7 @@ import org.slf4j.Logger;
  * speaks for have stopped, so they can never vote or sync again. A survivor therefore terminates
  * first, and takes part through its successor.
  */
-public final class RestartModule implements ProtocolModule, Group.Events {
+public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private static final Logger LOG = PlainTextLogger.getLogger(RestartModule.class);
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
   private static final long ENTERED_ROUND_NANOS = SECONDS.toNanos(1);
@@ -54,7 +55,8 @@ public final class RestartModule implements ProtocolModule, Group.Events {
 
   private final Peer self;
   private final Startup startup;
-  private final MembershipModule membership;
+  private final JoinClient joinClient;
+  private final OwnNode node;
   private final ArchiveModule archive;
   private final RecordKeeper records;
   private final Clock clock;
@@ -78,11 +80,12 @@ public final class RestartModule implements ProtocolModule, Group.Events {
       LocalMember local,
       Executor protocolExecutor,
       Startup startup,
-      MembershipModule membership,
+      JoinClient joinClient,
       ArchiveModule archive) {
     this.self = local.self();
     this.startup = startup;
-    this.membership = membership;
+    this.joinClient = joinClient;
+    this.node = context.require(OwnNode.SERVICE);
     this.archive = archive;
     this.records = archive.getRecords();
     this.clock = context.require(Clock.SERVICE);
@@ -92,7 +95,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     this.contacts = new Contacts(local);
     this.copier = new HistoryCopier(context, local, protocolExecutor, startup::terminateToRejoin);
     this.candidacy = new Candidacy(self, records, copier, channel);
-    context.subscribe(Group.SERVICE, this);
+    context.subscribe(OwnNode.SERVICE, this);
   }
 
   /** Founds or joins a group, or waits for a restart, as the data directory permits. */
@@ -117,7 +120,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
   public void forceRestart(Runnable onFounding, Consumer<String> onRefused) {
     if (entered || replaying) {
       onRefused.accept(
-          membership.hasMajority() || replaying
+          node.hasMajority() || replaying
               ? self + " is in a running group"
               : self + " has not started from disk; stop it, and start it with its data directory");
     } else if (statuses == null) {
@@ -140,7 +143,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
           archive.getDurableIndex(),
           durability.restart(),
           Optional.empty(),
-          archive.describeArchiveMembers());
+          node.getStatus().archiveMembers());
     }
     Optional<PendingRestart> pending =
         Optional.ofNullable(statuses)
@@ -162,7 +165,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
 
   private Phase getPhase() {
     if (entered) {
-      return membership.hasMajority() ? Phase.RUNNING : Phase.STALLED;
+      return node.hasMajority() ? Phase.RUNNING : Phase.STALLED;
     }
     return replaying ? Phase.REPLAYING : Phase.WAITING;
   }
@@ -228,7 +231,7 @@ public final class RestartModule implements ProtocolModule, Group.Events {
     Peer active = table.findActive().orElse(null);
     if (active != null) {
       withdraw(active + " is in a running group");
-      membership.getJoinClient().applyTo(active);
+      joinClient.applyTo(active);
     } else if (forceRequest != null && table.getLastIndex() < forceRequest.reportedIndex()) {
       withdraw("the archive with index " + forceRequest.reportedIndex() + " no longer answers");
     } else if (isCandidate) {

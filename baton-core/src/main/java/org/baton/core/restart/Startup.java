@@ -10,10 +10,10 @@ import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.Termination;
+import org.baton.core.admission.JoinClient;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.delivery.EpochStart;
-import org.baton.core.delivery.Group;
-import org.baton.core.membership.MembershipModule;
+import org.baton.core.node.OwnNode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Durability;
 import org.baton.core.state.ViewRecord;
@@ -33,9 +33,10 @@ public final class Startup {
   private final LocalMember local;
   private final Executor protocolExecutor;
   private final RecoveryPort application;
-  private final MembershipModule membership;
+  private final JoinClient joinClient;
+  private final Consumer<Termination> terminator;
   private final JarLibrary library;
-  private final Group group;
+  private final OwnNode node;
   private final DiskQueue diskQueue;
   private boolean awaitingGroup;
 
@@ -44,16 +45,18 @@ public final class Startup {
       LocalMember local,
       Executor protocolExecutor,
       RecoveryPort application,
-      MembershipModule membership,
+      JoinClient joinClient,
+      Consumer<Termination> terminator,
       JarLibrary library) {
     this.local = local;
     this.protocolExecutor = protocolExecutor;
     this.application = application;
-    this.membership = membership;
+    this.joinClient = joinClient;
+    this.terminator = terminator;
     this.library = library;
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
-    this.group = context.require(Group.SERVICE);
+    this.node = context.require(OwnNode.SERVICE);
   }
 
   /** With a used data directory, even a founder joins. */
@@ -80,18 +83,18 @@ public final class Startup {
   void awaitGroup(OptionalLong groupId) {
     if (!awaitingGroup) {
       awaitingGroup = true;
-      membership.getJoinClient().joinFromUsedDirectory(groupId);
+      joinClient.joinFromUsedDirectory(groupId);
     }
   }
 
   /** Runs {@code replay}, and then enters the provisional generation. */
   void restartGroup(ArchiveReplay replay, Restart restart, ViewRecord fenced) {
     LOG.info("{} restarts the group from its archive: {}", local.self(), restart);
-    membership.getJoinClient().stopApplying();
+    joinClient.stopApplying();
     Runnable enterGeneration =
         () -> {
           replay.getJars().forEach(library::addJar);
-          group.enter(replay.createEpochStart(local.self(), restart, fenced));
+          node.enter(replay.createEpochStart(local.self(), restart, fenced));
         };
     AtomicReference<Runnable> nextStep = new AtomicReference<>(enterGeneration);
     application.replay(
@@ -109,7 +112,7 @@ public final class Startup {
   /** Deletes the archives of an unused forced restart, so that the next start reverts it. */
   void abandonForcedRestart(List<Inventory.Extent> extents, String reason) {
     DataDirectory directory = new DataDirectory(local.platform().getDisk().orElseThrow());
-    membership.getJoinClient().stopApplying();
+    joinClient.stopApplying();
     diskQueue.run(
         () -> {
           directory.deleteArchives(extents);
@@ -120,21 +123,21 @@ public final class Startup {
   }
 
   void terminateToRejoin(String detail) {
-    membership.terminate(new Termination(Termination.Cause.RESTARTED, detail));
+    terminator.accept(new Termination(Termination.Cause.RESTARTED, detail));
   }
 
   private void onDirectoryFailed(Throwable cause) {
     String reason = cause instanceof IOException ? cause.getMessage() : cause.toString();
     String detail =
         "cannot use the data directory " + local.platform().getDisk().orElseThrow() + ": " + reason;
-    membership.terminate(new Termination(Termination.Cause.FAILED, detail));
+    terminator.accept(new Termination(Termination.Cause.FAILED, detail));
   }
 
   private void startAfresh(boolean founder) {
     if (founder) {
-      membership.getJoinClient().joinOrFound(this::foundGroup);
+      joinClient.joinOrFound(this::foundGroup);
     } else {
-      membership.getJoinClient().join();
+      joinClient.join();
     }
   }
 
@@ -152,6 +155,6 @@ public final class Startup {
           EpochStart.startGeneration(
               start.state().startGeneration(self, List.of(), durability), Optional.empty());
     }
-    group.enter(start);
+    node.enter(start);
   }
 }

@@ -49,8 +49,6 @@ public final class HandlerGuard {
 
   private volatile @Nullable Execution current;
 
-  HandlerGuard() {}
-
   /** Returns the supervised handler that is running, or null. Thread-safe. */
   public @Nullable Execution getCurrentExecution() {
     return current;

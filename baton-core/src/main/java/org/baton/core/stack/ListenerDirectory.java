@@ -27,6 +27,10 @@ final class ListenerDirectory {
     return modules.remove(moduleId);
   }
 
+  boolean contains(long moduleId) {
+    return modules.containsKey(moduleId);
+  }
+
   Collection<InstalledModule> getModules() {
     return modules.values();
   }

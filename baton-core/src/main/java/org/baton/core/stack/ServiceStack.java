@@ -42,13 +42,19 @@ public final class ServiceStack {
   private final Map<String, Route> routes = new LinkedHashMap<>();
   private final ListenerDirectory listeners = new ListenerDirectory();
   private final List<InstalledModule> unstartedModules = new ArrayList<>();
-  private final HandlerGuard guard = new HandlerGuard();
+  private final HandlerGuard guard;
   private final HandlerTimeBudget handlerTimeBudget;
   private final LongSupplier clock;
   private long malformedMessageCount;
 
   /** {@code clock} returns nanoseconds, and measures what supervised modules consume. */
   public ServiceStack(LongSupplier clock) {
+    this(clock, new HandlerGuard());
+  }
+
+  /** All stacks of one thread share a {@code guard}. */
+  public ServiceStack(LongSupplier clock, HandlerGuard guard) {
+    this.guard = guard;
     this.clock = clock;
     this.handlerTimeBudget = new HandlerTimeBudget(clock.getAsLong());
   }
@@ -166,6 +172,14 @@ public final class ServiceStack {
         dispatch(call, handler);
       }
     }
+  }
+
+  public boolean hasPendingCalls() {
+    return !queue.isEmpty() || !continuations.isEmpty();
+  }
+
+  public boolean hasModule(long moduleId) {
+    return listeners.contains(moduleId);
   }
 
   /** Returns the longest time until {@link #runPending} must run again. */

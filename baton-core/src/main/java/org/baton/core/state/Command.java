@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveMember;
 import org.baton.api.ModuleKind;
-import org.baton.api.Peer;
 import org.baton.core.archive.storage.ArchivePosition;
 
 /**
@@ -63,7 +62,7 @@ public sealed interface Command {
   }
 
   /** Ends {@code epoch}: admits learners, promotes learners to voters, and removes members. */
-  record ChangeView(long epoch, List<Peer> admitted, List<Long> promoted, List<Removal> removals)
+  record ChangeView(long epoch, List<Joiner> admitted, List<Long> promoted, List<Removal> removals)
       implements Command {
     public List<Long> listRemovedIds() {
       return removals.stream().map(Removal::memberId).toList();
@@ -79,7 +78,7 @@ public sealed interface Command {
     }
   }
 
-  /** Moves roles away from suspected members, and makes recovered ones eligible again. */
+  /** Moves roles away from suspected nodes, and makes recovered ones eligible again. */
   record ChangeRoles(long epoch, long coordinatorId, List<Long> demoted, List<Long> restored)
       implements Command {}
 
@@ -168,4 +167,7 @@ public sealed interface Command {
           : Optional.empty();
     }
   }
+
+  /** A member has taken over its node. This only informs applications and later joiners. */
+  record RecordDelegate(long nodeId, long term, long memberId) implements Command {}
 }

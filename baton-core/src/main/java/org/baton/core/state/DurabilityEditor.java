@@ -85,7 +85,8 @@ final class DurabilityEditor {
                 changed.voters(),
                 changed.learners(),
                 changed.roles(),
-                changed.departures());
+                changed.departures(),
+                changed.nodes());
     DurableView committed =
         new DurableView(
             view.voters(), view.archiveMembers(), view.generation(), command.durableIndex());

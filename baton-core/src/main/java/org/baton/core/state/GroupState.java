@@ -1,10 +1,13 @@
 package org.baton.core.state;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.baton.api.Departure;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.api.Roles;
 import org.baton.spi.Roster;
 
 /**
@@ -27,17 +30,44 @@ public record GroupState(
     return new GroupState(first, deployment, Optional.of(provisional));
   }
 
-  public Roster createRoster(Peer self) {
+  /** Returns the roster of nodes, as {@code ownNode} sees it. */
+  public Roster createRoster(Peer ownNode) {
+    List<Node> voting = membership.nodes().stream().filter(Node::voting).toList();
+    return new Roster(
+        ownNode,
+        voting.stream().map(Node::toPeer).toList(),
+        membership.nodes().stream().skip(voting.size()).map(Node::toPeer).toList(),
+        membership.getNodeRoles(),
+        membership.listNodesOf(getArchiveMembers()),
+        voting.stream().map(node -> node.voterIds().size()).toList());
+  }
+
+  /** Returns the roster of single members. Those of a demoted node are all demoted. */
+  public Roster createMemberRoster(Peer self) {
+    Set<Long> demotedIds = new HashSet<>();
+    for (Peer delegate : membership.roles().demoted()) {
+      demotedIds.addAll(membership.findNodeOf(delegate.id()).orElseThrow().voterIds());
+    }
+    List<Peer> demoted =
+        membership.voters().stream().filter(it -> demotedIds.contains(it.id())).toList();
     return new Roster(
         self,
         membership.voters(),
         membership.learners(),
-        membership.roles(),
-        durability.map(Durability::getArchiveMembers).orElse(List.of()));
+        new Roles(membership.roles().coordinators(), demoted),
+        getArchiveMembers());
+  }
+
+  private List<Peer> getArchiveMembers() {
+    return durability.map(Durability::getArchiveMembers).orElse(List.of());
   }
 
   public long getEpoch() {
     return membership.epoch();
+  }
+
+  public boolean isArchiving(long memberId) {
+    return durability.filter(it -> it.collectArchivingIds().contains(memberId)).isPresent();
   }
 
   /** See {@link Durability}. */

@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -12,10 +13,17 @@ import org.baton.api.Roles;
  * @param epoch increases whenever {@code voters} or {@code learners} change
  * @param voters the view that applications see
  * @param learners joiners that receive the log but do not vote until they have a snapshot
+ * @param roles the roles of nodes, each of which its delegate stands for
  * @param departures the most recent removals, oldest first
+ * @param nodes the voting nodes, then the others
  */
 public record Membership(
-    long epoch, List<Peer> voters, List<Peer> learners, Roles roles, List<Departure> departures) {
+    long epoch,
+    List<Peer> voters,
+    List<Peer> learners,
+    Roles roles,
+    List<Departure> departures,
+    List<Node> nodes) {
   public static final int MAX_MEMBERS = 4096;
   public static final int COORDINATOR_COUNT = 3;
   static final int MAX_DEPARTURES = 2048;
@@ -25,7 +33,51 @@ public record Membership(
     List<Departure> recent =
         departures.subList(Math.max(departures.size() - MAX_DEPARTURES, 0), departures.size());
     return new Membership(
-        epoch, members, List.of(), new Roles(members, List.of()), List.copyOf(recent));
+        epoch,
+        members,
+        List.of(),
+        new Roles(members, List.of()),
+        List.copyOf(recent),
+        List.of(Node.create(founder).promoteLearner(founder.id())));
+  }
+
+  /** Returns the voters, then the learners. */
+  public List<Peer> listMembers() {
+    return Stream.concat(voters.stream(), learners.stream()).toList();
+  }
+
+  public boolean contains(Peer member) {
+    return voters.contains(member) || learners.contains(member);
+  }
+
+  public Optional<Peer> findMember(long memberId) {
+    return listMembers().stream().filter(member -> member.id() == memberId).findAny();
+  }
+
+  public Optional<Node> findNode(long nodeId) {
+    return nodes.stream().filter(node -> node.id() == nodeId).findAny();
+  }
+
+  public Optional<Node> findNodeOf(long memberId) {
+    return nodes.stream().filter(node -> node.contains(memberId)).findAny();
+  }
+
+  /** Returns the distinct nodes of {@code members} in their order, skipping departed members. */
+  public List<Peer> listNodesOf(List<Peer> members) {
+    return members.stream()
+        .flatMap(member -> findNodeOf(member.id()).stream())
+        .map(Node::toPeer)
+        .distinct()
+        .toList();
+  }
+
+  public Roles getNodeRoles() {
+    return new Roles(listNodesOf(roles.coordinators()), listNodesOf(roles.demoted()));
+  }
+
+  /** Tells whether {@code other} differs in delegates at most, which no module may notice. */
+  public boolean hasSameRoster(Membership other) {
+    return equals(other) || (epoch == other.epoch && getNodeRoles().equals(other.getNodeRoles()));
   }
 
   public Optional<Departure> findDeparture(long memberId) {

@@ -3,8 +3,10 @@ package org.baton.core.state;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
@@ -28,12 +30,14 @@ final class MembershipRules {
     List<Peer> voters = new ArrayList<>(current.voters());
     List<Peer> learners = new ArrayList<>(current.learners());
     List<Departure> departures = new ArrayList<>(current.departures());
+    NodeEditor nodes = new NodeEditor(current);
     for (Removal removal : change.removals()) {
       Peer removed = remove(learners, removal.memberId());
       if (removed == null && voters.size() > 1) {
         removed = remove(voters, removal.memberId());
       }
       if (removed != null) {
+        nodes.removeMember(removed.id());
         long lastSequence = lastSequences.applyAsLong(removed.id());
         departures.add(new Departure(removed, removal.voluntary(), removal.reason(), lastSequence));
       }
@@ -42,68 +46,109 @@ final class MembershipRules {
       Peer promoted = remove(learners, memberId);
       if (promoted != null) {
         voters.add(promoted);
+        nodes.promoteLearner(memberId);
       }
     }
     Set<Peer> known = new HashSet<>(voters);
     known.addAll(learners);
     departures.forEach(departure -> known.add(departure.member()));
-    for (Peer joiner : change.admitted()) {
-      if (voters.size() + learners.size() < Membership.MAX_MEMBERS && known.add(joiner)) {
-        learners.add(joiner);
+    for (Joiner joiner : change.admitted()) {
+      if (voters.size() + learners.size() < Membership.MAX_MEMBERS
+          && known.add(joiner.member())
+          && nodes.tryAdmit(joiner)) {
+        learners.add(joiner.member());
       }
     }
     if (voters.equals(current.voters()) && learners.equals(current.learners())) {
       return current;
     }
     int forgottenCount = Math.max(departures.size() - Membership.MAX_DEPARTURES, 0);
-    return new Membership(
-        current.epoch() + 1,
-        List.copyOf(voters),
-        List.copyOf(learners),
-        assignRoles(voters, current.roles().coordinators(), listIds(current.roles().demoted())),
-        List.copyOf(departures.subList(forgottenCount, departures.size())));
+    Membership next =
+        new Membership(
+            current.epoch() + 1,
+            List.copyOf(voters),
+            List.copyOf(learners),
+            current.roles(),
+            List.copyOf(departures.subList(forgottenCount, departures.size())),
+            nodes.build());
+    Roles roles = current.getNodeRoles();
+    return assignRoles(next, roles.coordinators(), listIds(roles.demoted()));
   }
 
   static Membership changeRoles(Membership current, Command.ChangeRoles change) {
-    List<Peer> coordinators = current.roles().coordinators();
+    Roles roles = current.getNodeRoles();
     if (change.epoch() != current.epoch()
-        || !listIds(coordinators).contains(change.coordinatorId())) {
+        || !listIds(roles.coordinators()).contains(change.coordinatorId())) {
       return current;
     }
-    Set<Long> demotedIds = listIds(current.roles().demoted());
+    Set<Long> demotedIds = listIds(roles.demoted());
     change.restored().forEach(demotedIds::remove);
     demotedIds.addAll(change.demoted());
-    return replaceRoles(current, assignRoles(current.voters(), coordinators, demotedIds));
+    return assignRoles(current, roles.coordinators(), demotedIds);
   }
 
   static Membership demoteLeader(Membership current) {
-    long leaderId = current.roles().leader().id();
+    long leaderId = current.getNodeRoles().leader().id();
     return changeRoles(
         current, new Command.ChangeRoles(current.epoch(), leaderId, List.of(leaderId), List.of()));
   }
 
   static Membership recover(Membership current, Command.Recover recovery) {
-    Set<Long> demotedIds = listIds(current.roles().demoted());
+    Roles roles = current.getNodeRoles();
+    Set<Long> demotedIds = listIds(roles.demoted());
     demotedIds.addAll(recovery.demoted());
     demotedIds.remove(recovery.leaderId());
     List<Peer> preferred =
         Stream.concat(
-                current.voters().stream().filter(voter -> voter.id() == recovery.leaderId()),
-                current.roles().coordinators().stream())
+                current.findNode(recovery.leaderId()).map(Node::toPeer).stream(),
+                roles.coordinators().stream())
             .toList();
-    return replaceRoles(current, assignRoles(current.voters(), preferred, demotedIds));
+    return assignRoles(current, preferred, demotedIds);
   }
 
-  /** Keeps {@code preferred} as the coordinators where possible, and spreads them over hosts. */
-  private static Roles assignRoles(List<Peer> voters, List<Peer> preferred, Set<Long> demotedIds) {
+  static Membership recordDelegate(Membership current, Command.RecordDelegate takeover) {
+    Node node = current.findNode(takeover.nodeId()).orElse(null);
+    if (node == null || takeover.term() <= node.term() || !node.contains(takeover.memberId())) {
+      return current;
+    }
+    List<Node> nodes = new ArrayList<>(current.nodes());
+    Peer delegate = current.findMember(takeover.memberId()).orElseThrow();
+    nodes.set(nodes.indexOf(node), node.withDelegate(delegate, takeover.term()));
+    Roles roles = current.getNodeRoles();
+    return assignRoles(
+        copyWith(current, current.roles(), List.copyOf(nodes)),
+        roles.coordinators(),
+        listIds(roles.demoted()));
+  }
+
+  /**
+   * Keeps the {@code preferred} nodes as coordinators where possible, and spreads them over hosts.
+   */
+  private static Membership assignRoles(
+      Membership current, List<Peer> preferred, Set<Long> demotedIds) {
+    Map<Peer, Peer> delegates = new LinkedHashMap<>();
+    current.nodes().stream()
+        .filter(Node::voting)
+        .forEach(node -> delegates.put(node.toPeer(), node.delegate()));
     Set<Peer> candidates = new LinkedHashSet<>(preferred);
-    candidates.retainAll(new HashSet<>(voters));
-    candidates.addAll(voters);
+    candidates.retainAll(delegates.keySet());
+    candidates.addAll(delegates.keySet());
     Peer lastResort = candidates.iterator().next();
     candidates.removeIf(candidate -> demotedIds.contains(candidate.id()));
     if (candidates.isEmpty()) {
       candidates.add(lastResort);
     }
+    Roles roles =
+        new Roles(
+            selectCoordinators(candidates).stream().map(delegates::get).toList(),
+            delegates.keySet().stream()
+                .filter(node -> !candidates.contains(node))
+                .map(delegates::get)
+                .toList());
+    return roles.equals(current.roles()) ? current : copyWith(current, roles, current.nodes());
+  }
+
+  private static Set<Peer> selectCoordinators(Set<Peer> candidates) {
     Set<Peer> coordinators = new LinkedHashSet<>();
     Set<String> hosts = new HashSet<>();
     for (Peer candidate : candidates) {
@@ -116,20 +161,16 @@ final class MembershipRules {
         coordinators.add(candidate);
       }
     }
-    List<Peer> demoted = voters.stream().filter(voter -> !candidates.contains(voter)).toList();
-    return new Roles(List.copyOf(coordinators), demoted);
+    return coordinators;
   }
 
-  private static Membership replaceRoles(Membership current, Roles roles) {
-    if (roles.equals(current.roles())) {
-      return current;
-    }
+  private static Membership copyWith(Membership current, Roles roles, List<Node> nodes) {
     return new Membership(
-        current.epoch(), current.voters(), current.learners(), roles, current.departures());
+        current.epoch(), current.voters(), current.learners(), roles, current.departures(), nodes);
   }
 
   /** The last member takes the removed member's rank, so that overlays barely change. */
-  private static @Nullable Peer remove(List<Peer> members, long memberId) {
+  static @Nullable Peer remove(List<Peer> members, long memberId) {
     for (int rank = 0; rank < members.size(); rank++) {
       if (members.get(rank).id() == memberId) {
         Collections.swap(members, rank, members.size() - 1);

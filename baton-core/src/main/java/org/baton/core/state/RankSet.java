@@ -7,9 +7,9 @@ import org.baton.api.Peer;
 
 /** An immutable set of ranks, which takes one bit per member on the wire. */
 public record RankSet(List<Long> words) {
-  public static RankSet of(int rank) {
+  public static RankSet of(int... ranks) {
     BitSet bits = new BitSet();
-    bits.set(rank);
+    Arrays.stream(ranks).forEach(bits::set);
     return copyOf(bits);
   }
 

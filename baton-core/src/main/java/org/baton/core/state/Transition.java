@@ -46,6 +46,8 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.CancelView cancel -> views.cancelView(cancel.revision(), membership);
         case Command.Nominate nomination -> views.nominate(nomination);
         case Command.ReportSync _ -> {}
+        case Command.RecordDelegate takeover ->
+            membership = MembershipRules.recordDelegate(membership, takeover);
         case Command.ChangeRoles change ->
             membership = MembershipRules.changeRoles(membership, change);
         case Command.Recover recovery -> {
@@ -68,7 +70,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
       editor.restart(ModuleKind.FAILURE_DETECTOR);
       editor.restart(ModuleKind.TOTAL_ORDER);
     }
-    if (recovered || !membership.equals(current.membership())) {
+    if (recovered || !membership.hasSameRoster(current.membership())) {
       editor.restart(ModuleKind.RELIABLE_MULTICAST);
     }
     if (membership.epoch() != current.getEpoch()) {

@@ -9,10 +9,15 @@ import org.baton.core.platform.Platform;
 /**
  * What the fixed modules of one member are constructed with.
  *
+ * @param self on the node side, the node and not the member
  * @param hasState see {@link Application#hasState}
  */
 public record LocalMember(
     Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
+  public LocalMember withSelf(Peer newSelf) {
+    return new LocalMember(newSelf, config, hasState, platform, counters);
+  }
+
   /** Runs on the delivery thread. */
   public Snapshot takeSnapshot(Application application) {
     return hasState ? application.takeSnapshot() : _ -> {};

@@ -47,10 +47,10 @@ public final class TransportModule implements ProtocolModule, Transport {
   private final LongObjectHashMap<Contact> contacts = new LongObjectHashMap<>();
   private final Counters.Counter malformedFrames;
 
-  public TransportModule(ModuleContext context, LocalMember local) {
+  public TransportModule(ModuleContext context, LocalMember local, Network network) {
     this.context = context;
     this.self = local.self();
-    this.network = local.platform().getNetwork();
+    this.network = network;
     this.clock = context.require(Clock.SERVICE);
     this.events = context.getNotifier(Transport.SERVICE);
     this.expiryTimer = new Timer(context, this::expireContacts);
@@ -105,6 +105,11 @@ public final class TransportModule implements ProtocolModule, Transport {
     }
     Contact contact = contacts.get(peer.id());
     return contact == null ? NEVER_HEARD : contact.lastHeardNanos;
+  }
+
+  /** Returns the id of the module to which {@code frame} is addressed, or 0 if it is too short. */
+  public static long peekModuleId(ByteBuf frame) {
+    return frame.readableBytes() < ENVELOPE_BYTES ? 0 : frame.getLong(frame.readerIndex());
   }
 
   /** Queues a received frame for its listener. Called between handlers. */

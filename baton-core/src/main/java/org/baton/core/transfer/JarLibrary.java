@@ -19,10 +19,11 @@ import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
-import org.baton.core.delivery.Group;
+import org.baton.core.node.OwnNode;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.core.replacement.ModuleLibrary;
+import org.baton.core.replacement.ModuleLibrary.Results;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapProposal;
@@ -35,7 +36,7 @@ import org.baton.spi.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** Loads module factories in the background, and caches them while the group retains them. */
-public final class JarLibrary implements ProtocolModule, ModuleLibrary {
+public final class JarLibrary implements ProtocolModule {
   /** A module's code, which does not depend on its parameters. */
   private record CodeKey(ModuleKind kind, String name, String hash) {
     static CodeKey of(ModuleSpec spec) {
@@ -56,7 +57,6 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
     }
   }
 
-  private final ModuleContext context;
   private final Platform platform;
   private final Executor protocolExecutor;
   private final JarStore jars;
@@ -72,12 +72,19 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
   private @Nullable Deployment deployment;
 
   public JarLibrary(ModuleContext context, LocalMember local, Executor protocolExecutor) {
-    this.context = context;
+
     this.platform = local.platform();
     this.protocolExecutor = protocolExecutor;
     jars = new JarStore(context, local, protocolExecutor, this::onJarSettled);
-    context.provide(ModuleLibrary.SERVICE, this);
-    context.subscribe(Group.SERVICE, new GroupEvents());
+    context.provide(ModuleLibrary.SERVICE, new Provider(context, Runnable::run));
+    context.subscribe(OwnNode.SERVICE, new GroupEvents());
+  }
+
+  /** Provides the library to the node side. Its requests wait until this side knows their state. */
+  public ProtocolModule createProxy(ModuleContext context) {
+    Provider proxy = new Provider(context, protocolExecutor);
+    context.provide(ModuleLibrary.SERVICE, proxy);
+    return proxy;
   }
 
   /** Returns the reason that an operator sees for a failure of the {@link ModuleLoader}. */
@@ -87,9 +94,7 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
         : failure.toString();
   }
 
-  @Override
-  public void load(ModuleSpec spec, Listener<Results> listener) {
-    Results results = context.getReplier(ModuleLibrary.SERVICE, listener);
+  private void loadModule(ModuleSpec spec, Results results) {
     Code code = codes.computeIfAbsent(CodeKey.of(spec), _ -> new Code(spec));
     if (code.factory != null) {
       results.onLoaded(spec, code.factory);
@@ -106,9 +111,7 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
     }
   }
 
-  @Override
-  public void authorize(SwapProposal proposal, Listener<Results> listener) {
-    Results results = context.getReplier(ModuleLibrary.SERVICE, listener);
+  private void authorizeSwap(SwapProposal proposal, Results results) {
     runInBackground(
         () -> platform.getModuleLoader().authorize(proposal.toRequest()),
         _ -> results.onAuthorized(proposal.id()),
@@ -241,7 +244,27 @@ public final class JarLibrary implements ProtocolModule, ModuleLibrary {
             });
   }
 
-  private final class GroupEvents implements Group.Events {
+  private final class Provider implements ProtocolModule, ModuleLibrary {
+    private final ModuleContext context;
+    private final Executor executor;
+
+    Provider(ModuleContext context, Executor executor) {
+      this.context = context;
+      this.executor = executor;
+    }
+
+    @Override
+    public void load(ModuleSpec spec, Listener<Results> listener) {
+      executor.execute(() -> loadModule(spec, context.getReplier(SERVICE, listener)));
+    }
+
+    @Override
+    public void authorize(SwapProposal proposal, Listener<Results> listener) {
+      executor.execute(() -> authorizeSwap(proposal, context.getReplier(SERVICE, listener)));
+    }
+  }
+
+  private final class GroupEvents implements OwnNode.Events {
     /** Every member holds every retained jar, so that a rollback survives any minority's crash. */
     @Override
     public void onState(GroupState state, Roster roster) {

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.delivery.EpochStart;
-import org.baton.core.delivery.Group;
+import org.baton.core.node.OwnNode;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -74,7 +74,7 @@ public final class StateTransfer implements ProtocolModule {
     randomness = context.require(Randomness.SERVICE);
     attemptTimer = new Timer(context, this::startAttempt);
     replacedDonors = local.counters().register("snapshot_donors_replaced");
-    context.subscribe(Group.SERVICE, new GroupEvents());
+    context.subscribe(OwnNode.SERVICE, new GroupEvents());
   }
 
   /** Deletes all snapshots. Called when the member terminates. */
@@ -163,7 +163,7 @@ public final class StateTransfer implements ProtocolModule {
     }
   }
 
-  private final class GroupEvents implements Group.Events {
+  private final class GroupEvents implements OwnNode.Events {
     @Override
     public void onEpoch(EpochStart start) {
       if (entrySlot < 0) {

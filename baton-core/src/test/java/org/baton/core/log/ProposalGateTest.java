@@ -52,7 +52,7 @@ class ProposalGateTest {
 
     nowNanos = MILLISECONDS.toNanos(300);
     assertThat(gate.canPropose(replica)).isFalse();
-    replica.addVotes(Round.firstOf(1), List.of(new VoteTally.Vote(1, 1)));
+    replica.addVotes(Round.firstOf(1), List.of(new VoteTally.Vote(1, 1, 1)));
     assertThat(gate.propose(replica).getCut()).isEqualTo(HELD_CUT);
   }
 }

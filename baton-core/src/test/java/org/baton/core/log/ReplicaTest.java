@@ -34,7 +34,7 @@ class ReplicaTest {
   @Test
   void voteOfAnEarlierRoundCompletesNoQuorum() {
     Round laterRound = new Round(1, 1, 0, 1);
-    List<VoteTally.Vote> votes = List.of(new VoteTally.Vote(1, 1));
+    List<VoteTally.Vote> votes = List.of(new VoteTally.Vote(1, 1, 1));
     replica.promise(laterRound);
     replica.propose(RunSequence.EMPTY, List.of());
     replica.vote();
@@ -63,7 +63,7 @@ class ReplicaTest {
   @Test
   void lateVoteDoesNotShowThatTheEarlierVotersStillRun() {
     replica.propose(RunSequence.EMPTY, List.of());
-    replica.addVotes(ROUND, List.of(new VoteTally.Vote(1, 1)));
+    replica.addVotes(ROUND, List.of(new VoteTally.Vote(1, 1, 1)));
 
     nowNanos = SECONDS.toNanos(4);
     replica.vote();

@@ -6,7 +6,6 @@ import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -14,6 +13,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.delivery.EventSlots;
+import org.baton.core.delivery.SlotEvent;
 import org.baton.core.transfer.SnapshotDelay;
 import org.baton.core.transfer.SnapshotPosition;
 import org.junit.jupiter.api.Test;
@@ -79,7 +79,8 @@ class DeliveryQueueTest {
   private static void addSlots(DeliveryQueue queue, Peer member, long... slotIndices) {
     for (long slotIndex : slotIndices) {
       View view = new View(slotIndex, 0, List.of(member));
-      queue.addSlots(List.of(EventSlots.createSlot(slotIndex, List.of(it -> it.onView(view)))));
+      queue.addSlots(
+          List.of(EventSlots.createSlot(slotIndex, List.of(new SlotEvent.ViewEvent(view)))));
     }
   }
 
@@ -154,7 +155,7 @@ class DeliveryQueueTest {
           events.add("returned");
         };
     View view = new View(1, 0, List.of(OTHER));
-    Consumer<Application> event = application -> application.onView(view);
+    SlotEvent event = new SlotEvent.ViewEvent(view);
     queue.addSlots(List.of(EventSlots.createSlot(1, List.of(event, event))));
     runTasks();
 

@@ -20,6 +20,7 @@ class MajorityTimeoutTest {
     MajorityTimeout timeout = new MajorityTimeout(0);
     timeout.recordMajority(MILLISECONDS.toNanos(firstMillis));
     timeout.recordMajority(MILLISECONDS.toNanos(secondMillis));
-    assertThat(timeout.hasExpired(MILLISECONDS.toNanos(nowMillis))).isEqualTo(expectedExpiry);
+    assertThat(timeout.getRemainingNanos(MILLISECONDS.toNanos(nowMillis)) <= 0)
+        .isEqualTo(expectedExpiry);
   }
 }

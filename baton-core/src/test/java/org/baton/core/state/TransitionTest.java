@@ -32,7 +32,7 @@ class TransitionTest {
 
   @BeforeEach
   void formGroup() {
-    apply(new Command.ChangeView(1, PEERS.subList(1, 5), List.of(), List.of()));
+    apply(new Command.ChangeView(1, toJoiners(PEERS.subList(1, 5)), List.of(), List.of()));
     apply(new Command.ChangeView(2, List.of(), List.of(2L, 3L, 4L, 5L), List.of()));
   }
 
@@ -46,7 +46,9 @@ class TransitionTest {
   @Test
   void lastVoterTakesTheRankOfARemovedOneWhoseIdentityIsNeverAdmittedAgain() {
     evict(2);
-    apply(new Command.ChangeView(state.getEpoch(), List.of(PEERS.get(1)), List.of(), List.of()));
+    apply(
+        new Command.ChangeView(
+            state.getEpoch(), toJoiners(List.of(PEERS.get(1))), List.of(), List.of()));
 
     assertThat(state.membership().voters()).extracting(Peer::id).containsExactly(1L, 5L, 3L, 4L);
     assertThat(state.membership().learners()).isEmpty();
@@ -190,8 +192,13 @@ class TransitionTest {
   }
 
   private Command createApproval(String id, boolean trial, long voterId) {
+
     int rank = DurableView.listIds(state.membership().voters()).indexOf(voterId);
     return new Command.ApproveSwap(id, trial, state.getEpoch(), RankSet.of(rank));
+  }
+
+  private static List<Joiner> toJoiners(List<Peer> members) {
+    return members.stream().map(member -> new Joiner(member, member.id())).toList();
   }
 
   private void evict(long memberId) {

@@ -119,7 +119,8 @@ class ChannelAddressTest {
         });
     TransportModule transport =
         stack.install(
-            FixedModule.TRANSPORT.getIdentity(), context -> new TransportModule(context, local));
+            FixedModule.TRANSPORT.getIdentity(),
+            context -> new TransportModule(context, local, local.platform().getNetwork()));
     installModule(FixedModule.LOG, constructor);
     stack.start();
     stack.runPending();

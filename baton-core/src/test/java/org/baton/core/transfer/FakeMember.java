@@ -22,8 +22,8 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
-import org.baton.core.delivery.Group;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.node.OwnNode;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Receiver;
@@ -87,12 +87,12 @@ final class FakeMember implements Platform {
         });
   }
 
-  void notifyGroup(Consumer<Group.Events> notification) {
+  void notifyGroup(Consumer<OwnNode.Events> notification) {
     schedule(0, () -> notification.accept(services.groupEvents));
   }
 
   void notifyState(GroupState state) {
-    notifyGroup(events -> events.onState(state, state.createRoster(self)));
+    notifyGroup(events -> events.onState(state, state.createMemberRoster(self)));
   }
 
   long getCounter(String name) {
@@ -171,7 +171,7 @@ final class FakeMember implements Platform {
 
   private final class Services implements ProtocolModule, Clock, Transport {
     final ModuleContext context;
-    final Group.Events groupEvents;
+    final OwnNode.Events groupEvents;
 
     Services(ModuleContext context) {
       this.context = context;
@@ -179,11 +179,11 @@ final class FakeMember implements Platform {
       context.provide(Transport.SERVICE, this);
       context.provide(BulkTransport.SERVICE, this::sendBulk);
       context.provide(Randomness.SERVICE, network.random::nextLong);
-      Object unusedGroup =
+      Object unusedNode =
           Proxy.newProxyInstance(
-              Group.class.getClassLoader(), new Class<?>[] {Group.class}, (_, _, _) -> null);
-      context.provide(Group.SERVICE, (Group) unusedGroup);
-      groupEvents = context.getNotifier(Group.SERVICE);
+              OwnNode.class.getClassLoader(), new Class<?>[] {OwnNode.class}, (_, _, _) -> null);
+      context.provide(OwnNode.SERVICE, (OwnNode) unusedNode);
+      groupEvents = context.getNotifier(OwnNode.SERVICE);
     }
 
     @Override

@@ -85,6 +85,8 @@ final class FakeNetwork {
   static GroupState createState(List<Peer> voters, List<Peer> learners, Deployment deployment) {
     Roles roles = new Roles(voters.subList(0, 1), List.of());
     return new GroupState(
-        new Membership(1, voters, learners, roles, List.of()), deployment, Optional.empty());
+        new Membership(1, voters, learners, roles, List.of(), List.of()),
+        deployment,
+        Optional.empty());
   }
 }

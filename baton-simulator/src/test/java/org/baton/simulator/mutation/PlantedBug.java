@@ -8,12 +8,9 @@ import java.nio.file.Path;
 enum PlantedBug {
   MINORITY_DECIDES(
       "log/VoteTally",
-      "this.majority = roster.getMajority();",
-      "this.majority = Math.max(roster.getMajority() - 1, 1);"),
-  MINORITY_ELECTS(
-      "log/PromiseTally",
-      "promises.size() + 1 >= roster.getMajority()",
-      "promises.size() + 2 >= roster.getMajority()"),
+      "this.majority = votes.length / 2 + 1;",
+      "this.majority = Math.max(votes.length / 2, 1);"),
+  MINORITY_ELECTS("log/PromiseTally", "2 * (promisedWeight +", "2 * (promisedWeight + 1 +"),
   VOTE_AFTER_PROMISE("log/Election", "state.promise(prepare.round());", ""),
   VOTE_WITHOUT_BLOCKS("log/Replica", "held = log.getHeld();", "held = log.getLast();"),
   RECOVERY_IGNORES_HIGHEST_LOG(
@@ -33,16 +30,16 @@ enum PlantedBug {
       "slot == null || slot.round().epoch() != current.state().getEpoch()",
       "slot == null"),
   BLOCKS_FREED_BEFORE_DELIVERY(
-      "delivery/DeliveryModule",
-      "Math.min(stableSlot, application.getConsumedSlot())",
-      "stableSlot"),
+      "delivery/DeliveryModule", "Math.min(stableSlot, members.getConsumedSlot())", "stableSlot"),
   BLOCKS_FREED_BEFORE_STABLE(
       "delivery/DeliveryModule",
-      "Math.min(stableSlot, application.getConsumedSlot())",
-      "application.getConsumedSlot()"),
+      "Math.min(stableSlot, members.getConsumedSlot())",
+      "members.getConsumedSlot()"),
 
   DELIVERY_BEFORE_DURABILITY(
-      "archive/DurabilityGate", "entry.slot().getSlotIndex() <= syncedSlot", "syncedSlot > 0"),
+      "archive/DurabilityModule",
+      "heldSlots.element().position().slotIndex() <= syncedSlot",
+      "syncedSlot > 0"),
   MINORITY_OF_ARCHIVES_SUFFICES(
       "archive/SyncReports", "slots[(slots.length - 1) / 2]", "slots[slots.length - 1]"),
   NEW_ARCHIVES_COUNT_BEFORE_RECORD(

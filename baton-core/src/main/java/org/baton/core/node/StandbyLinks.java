@@ -1,4 +1,4 @@
-package org.baton.core;
+package org.baton.core.node;
 
 import java.util.List;
 import java.util.stream.Stream;

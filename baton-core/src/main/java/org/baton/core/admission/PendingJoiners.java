@@ -1,0 +1,62 @@
+package org.baton.core.admission;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.core.state.Joiner;
+import org.baton.core.state.Membership;
+import org.baton.spi.service.Clock;
+
+/** The joiners that have lately applied to the leader. */
+public final class PendingJoiners {
+  private static final long APPLICATION_EXPIRY_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_ADMISSIONS_PER_VIEW = 256;
+
+  private record Entry(Joiner joiner, long appliedNanos) {}
+
+  private final Clock clock;
+  private final Map<Peer, Entry> entries = new LinkedHashMap<>();
+
+  public PendingJoiners(Clock clock) {
+    this.clock = clock;
+  }
+
+  public void add(Joiner joiner) {
+    if (entries.size() >= Membership.MAX_MEMBERS) {
+      removeExpired();
+    }
+    if (entries.size() < Membership.MAX_MEMBERS) {
+      entries.put(joiner.member(), new Entry(joiner, clock.getNanos()));
+    }
+  }
+
+  /** Returns the joiners that the next view should admit. */
+  public List<Joiner> listAdmissible(Membership membership) {
+    return streamJoiners()
+        .filter(joiner -> !membership.contains(joiner.member()))
+        .filter(joiner -> joiner.createsNode() || membership.findNode(joiner.nodeId()).isPresent())
+        .limit(MAX_ADMISSIONS_PER_VIEW)
+        .toList();
+  }
+
+  /** Returns the joiners in the order of their first applications. */
+  Stream<Joiner> streamJoiners() {
+    removeExpired();
+    return entries.values().stream().map(Entry::joiner);
+  }
+
+  /** Tells whether {@code member} had applied. */
+  boolean remove(Peer member) {
+    return entries.remove(member) != null;
+  }
+
+  private void removeExpired() {
+    entries
+        .values()
+        .removeIf(entry -> clock.getNanos() - entry.appliedNanos() > APPLICATION_EXPIRY_NANOS);
+  }
+}

@@ -1,0 +1,152 @@
+package org.baton.core.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.baton.api.ArchiveMember;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.delivery.Group;
+import org.baton.core.node.NodeStream;
+import org.baton.core.node.StreamRecord;
+import org.baton.core.state.Durability;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.jspecify.annotations.Nullable;
+
+/** Derives from the ordered sync reports which slots are durable, and tells the node's members. */
+public final class DurabilityModule implements ProtocolModule, Archives, Group.Events {
+  private record HeldSlot(
+      ArchivePosition position, boolean isArchived, boolean needsSync, long byteCount) {}
+
+  private final long maxHeldBytes;
+  private final NodeStream stream;
+  private final Archives.Events events;
+  private final SyncReports reports = new SyncReports();
+  private final ArrayDeque<HeldSlot> heldSlots = new ArrayDeque<>();
+  private ArchivePosition position = ArchivePosition.ORIGIN;
+
+  /** The position after the last durable slot that the archives store. */
+  private ArchivePosition archivedPosition = ArchivePosition.ORIGIN;
+
+  private long heldBytes;
+  private long epochBoundarySlot;
+  private @Nullable GroupState state;
+
+  /** Null in a memory-only group. */
+  private @Nullable Durability durability;
+
+  public DurabilityModule(ModuleContext context, LocalMember local) {
+    this.maxHeldBytes = Archiver.getBacklogLimitBytes(local.config()) / 4;
+    this.stream = context.require(NodeStream.SERVICE);
+    this.events = context.getNotifier(Archives.SERVICE);
+    context.provide(Archives.SERVICE, this);
+    context.subscribe(Group.SERVICE, this);
+  }
+
+  @Override
+  public DurablePoint getDurablePoint() {
+    return new DurablePoint(durability == null ? 0 : durability.getGeneration(), position);
+  }
+
+  @Override
+  public void learnDurablePoint(DurablePoint point) {
+    if (state != null && point.generation() == getDurablePoint().generation()) {
+      releaseSlots(point.position().slotIndex());
+    }
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return heldBytes > maxHeldBytes;
+  }
+
+  @Override
+  public boolean isRebuilding() {
+    return reports.isRebuilding();
+  }
+
+  @Override
+  public Set<Long> listMemberIds(Predicate<ArchiveMember.State> condition) {
+    return reports.listMemberIds(id -> condition.test(reports.getState(id)));
+  }
+
+  @Override
+  public Set<Long> listCaughtUpIds() {
+    return reports.listMemberIds(id -> !archivedPosition.isAfter(reports.getPosition(id)));
+  }
+
+  @Override
+  public List<ArchiveMember> describeMembers() {
+    return durability == null || state == null
+        ? List.of()
+        : reports.describe(durability.getArchiveMembers(), state.membership().voters().size());
+  }
+
+  @Override
+  public void onEpoch(EpochStart start) {
+    epochBoundarySlot = start.slotIndex();
+    if (state == null) {
+      position = new ArchivePosition(start.slotIndex(), start.orderedIndex());
+      archivedPosition = position;
+    }
+  }
+
+  @Override
+  public void onState(GroupState newState, Roster roster) {
+    state = newState;
+    durability = newState.durability().orElse(null);
+    if (durability != null) {
+      reports.update(durability, newState.membership());
+    }
+  }
+
+  @Override
+  public void onExecuted(ExecutedSlot slot) {
+    GroupState current = requireNonNull(state);
+    holdSlot(slot, current);
+    reports.recordSlot(slot);
+    long releasedSlot = position.slotIndex();
+    releaseSlots(durability == null ? 0 : reports.getSyncedSlot(durability));
+    if (releasedSlot <= epochBoundarySlot && position.slotIndex() > epochBoundarySlot) {
+      events.onEpochDurable(current.getEpoch());
+    }
+  }
+
+  @Override
+  public void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {
+    holdSlot(finalSlot, finalState);
+    releaseSlots(0);
+  }
+
+  private void holdSlot(ExecutedSlot slot, GroupState after) {
+    boolean needsSync =
+        slot.isArchived() && after.durability().isPresent() && !after.isProvisional();
+    long byteCount = needsSync ? slot.estimateByteCount() : 0;
+    var end = new ArchivePosition(slot.getSlotIndex(), slot.getLastIndex());
+    heldSlots.add(new HeldSlot(end, slot.isArchived(), needsSync, byteCount));
+    heldBytes += byteCount;
+  }
+
+  /** Releases the slots up to {@code syncedSlot}, and the following ones that need no sync. */
+  private void releaseSlots(long syncedSlot) {
+    while (!heldSlots.isEmpty()
+        && (!heldSlots.element().needsSync()
+            || heldSlots.element().position().slotIndex() <= syncedSlot)) {
+      HeldSlot slot = heldSlots.remove();
+      heldBytes -= slot.byteCount();
+      position = slot.position();
+      if (slot.isArchived()) {
+        archivedPosition = position;
+      }
+    }
+    stream.publish(new StreamRecord.Durable(position.slotIndex(), reports.getSnapshotTurnId()));
+  }
+}

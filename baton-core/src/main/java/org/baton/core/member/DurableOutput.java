@@ -1,0 +1,96 @@
+package org.baton.core.member;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
+import org.baton.api.Departure;
+import org.baton.core.archive.DurabilityGate;
+import org.baton.core.delivery.AcceptanceMonitor;
+import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.diagnostics.LatencyHistogram;
+import org.baton.core.diagnostics.MessageTap;
+import org.baton.core.diagnostics.SendLatencyRecorder;
+
+/**
+ * Passes durable slots to the application's threads. The {@link StreamConsumer}'s lock guards it.
+ */
+final class DurableOutput implements DurabilityGate.Output {
+  private final SendQueue sendQueue;
+  private final DeliveryQueue deliveryQueue;
+  private final StatusPublisher status;
+  private final AcceptanceMonitor acceptanceMonitor;
+  private final SendLatencyRecorder sendLatencies;
+  private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
+  private final List<ExecutedSlot> slots = new ArrayList<>();
+
+  DurableOutput(
+      LongSupplier clock,
+      SendQueue sendQueue,
+      DeliveryQueue deliveryQueue,
+      StatusPublisher status) {
+    this.sendQueue = sendQueue;
+    this.deliveryQueue = deliveryQueue;
+    this.status = status;
+    this.acceptanceMonitor = new AcceptanceMonitor(clock);
+    this.sendLatencies = new SendLatencyRecorder(clock);
+  }
+
+  /** Thread-safe. */
+  AcceptanceMonitor getAcceptanceMonitor() {
+    return acceptanceMonitor;
+  }
+
+  /** Thread-safe. */
+  LatencyHistogram getSendLatencies() {
+    return sendLatencies.getHistogram();
+  }
+
+  /** Thread-safe. */
+  MessageTap openTap() {
+    MessageTap tap = new MessageTap(taps::remove);
+    taps.add(tap);
+    return tap;
+  }
+
+  /** Notes the time of the sends since the last call. */
+  void recordSends() {
+    long lastSequence = sendQueue.peekLastSequence();
+    sendLatencies.recordQueued(lastSequence);
+    acceptanceMonitor.recordSends(lastSequence, sendQueue.getAcceptedSequence());
+  }
+
+  void setMajority(boolean hasMajority) {
+    sendQueue.setMajority(hasMajority);
+    status.setMajority(hasMajority);
+  }
+
+  /** Hands the slots since the last call to the delivery thread. */
+  void flushSlots() {
+    if (!slots.isEmpty()) {
+      deliveryQueue.addSlots(slots);
+      slots.clear();
+    }
+  }
+
+  @Override
+  public void deliver(ExecutedSlot slot) {
+    slots.add(slot);
+    acceptanceMonitor.recordDelivered(slot);
+    if (!taps.isEmpty()) {
+      taps.forEach(tap -> tap.offerSlot(slot));
+    }
+    status.setOrderedIndex(slot.getLastIndex());
+  }
+
+  @Override
+  public void onAccepted(long sequence) {
+    sendLatencies.recordAccepted(sequence);
+    sendQueue.acceptUpTo(sequence);
+  }
+
+  @Override
+  public void onDeparturesFinal(List<Departure> departures) {
+    status.setFinalDepartures(departures);
+  }
+}

@@ -1,0 +1,203 @@
+package org.baton.core.member;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.baton.api.Departure;
+import org.baton.api.Peer;
+import org.baton.api.Termination;
+import org.baton.core.archive.DurabilityGate;
+import org.baton.core.archive.LogEntry;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.node.OwnNode;
+import org.baton.core.node.StreamRecord;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.spi.Roster;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Applies the node's records to one member, from its admission to its termination. Thread-safe. */
+final class StreamConsumer {
+  private static final Logger LOG = PlainTextLogger.getLogger(StreamConsumer.class);
+
+  /** An admission shows a running majority. The node's next lease follows within this time. */
+  private static final long INITIAL_LEASE_NANOS = SECONDS.toNanos(1);
+
+  private final Peer self;
+  private final LongSupplier clock;
+  private final DurableOutput output;
+  private final Consumer<Consumer<OwnNode.Events>> notifier;
+  private final Consumer<Termination> terminator;
+  private @Nullable DurabilityGate gate;
+  private @Nullable GroupState state;
+  private @Nullable Roster roster;
+  private @Nullable Departure departure;
+  private ArchivePosition executedPosition = ArchivePosition.ORIGIN;
+  private StreamRecord.Status status = StreamRecord.Status.INITIAL;
+  private long slotNanos;
+  private long maxSlotGapNanos;
+  private long majorityDeadlineNanos;
+  private boolean hasMajority;
+  private boolean isArchiving;
+
+  /** {@code notifier} runs notifications to completion, on the protocol thread. */
+  StreamConsumer(
+      LocalMember local,
+      DurableOutput output,
+      Consumer<Consumer<OwnNode.Events>> notifier,
+      Consumer<Termination> terminator) {
+    this.self = local.self();
+    this.clock = local.platform()::nanoTime;
+    this.output = output;
+    this.notifier = notifier;
+    this.terminator = terminator;
+  }
+
+  /** The node published {@code record} no earlier than at {@code publishedNanos}. */
+  synchronized void accept(StreamRecord record, long publishedNanos) {
+    switch (record) {
+      case StreamRecord.Entered(EpochStart start) -> enter(start);
+      case StreamRecord.Executed executed -> onExecuted(executed, publishedNanos);
+      case StreamRecord.Durable durable -> onDurable(durable);
+      case StreamRecord.Majority(long validNanos) ->
+          majorityDeadlineNanos = publishedNanos + validNanos;
+      case StreamRecord.Status latest -> status = latest;
+      case StreamRecord.Closed closed -> onClosed(closed);
+    }
+  }
+
+  /** Precedes each batch of records, which may be empty. */
+  synchronized void beginBatch() {
+    output.recordSends();
+  }
+
+  synchronized void endBatch() {
+    boolean isLeaseValid = majorityDeadlineNanos - clock.getAsLong() > 0;
+    if (gate != null && isLeaseValid != hasMajority) {
+      hasMajority = isLeaseValid;
+      LOG.warn("{} has {} contact with a majority", self, hasMajority ? "regained" : "lost");
+      output.setMajority(hasMajority);
+    }
+    output.flushSlots();
+  }
+
+  synchronized boolean hasEntered() {
+    return gate != null;
+  }
+
+  synchronized boolean hasMajority() {
+    return hasMajority;
+  }
+
+  synchronized ArchivePosition getExecutedPosition() {
+    return executedPosition;
+  }
+
+  synchronized long getMaxSlotGapNanos() {
+    return Math.max(maxSlotGapNanos, clock.getAsLong() - slotNanos);
+  }
+
+  synchronized StreamRecord.Status getStatus() {
+    return status;
+  }
+
+  synchronized DurabilityGate getGate() {
+    return requireNonNull(gate, "this member has not entered an epoch");
+  }
+
+  private void enter(EpochStart start) {
+    gate = new DurabilityGate(self, output, start);
+    executedPosition = gate.getPosition();
+    slotNanos = clock.getAsLong();
+    majorityDeadlineNanos = slotNanos + INITIAL_LEASE_NANOS;
+    hasMajority = true;
+    output.setMajority(true);
+    applyChange(new StreamRecord.NextEpoch(start));
+  }
+
+  private void onExecuted(StreamRecord.Executed executed, long publishedNanos) {
+    StreamRecord.StateChange change = executed.change().orElse(null);
+    if (gate == null) {
+      if (change instanceof StreamRecord.NextEpoch(EpochStart start)
+          && start.state().membership().contains(self)) {
+        enter(start);
+      }
+      return;
+    }
+    if (departure != null) {
+      return;
+    }
+    maxSlotGapNanos = Math.max(maxSlotGapNanos, publishedNanos - slotNanos);
+    slotNanos = publishedNanos;
+    LogEntry entry =
+        new LogEntry(executed.slot(), change == null ? requireNonNull(state) : change.state());
+    executedPosition = entry.getPosition();
+    gate.add(entry);
+    if (change != null && !change.state().membership().contains(self)) {
+      departure = change.state().membership().findDeparture(self.id()).orElseThrow();
+      isArchiving = false;
+      notifier.accept(OwnNode.Events::onRemoved);
+    } else if (change != null || isArchiving || executed.slot().archivesState()) {
+      Map<Long, Long> senderSequences = change == null ? Map.of() : applyChange(change);
+      notifier.accept(events -> events.onExecuted(entry, senderSequences));
+    }
+  }
+
+  /** Returns the senders' sequences that {@code change} has. */
+  private Map<Long, Long> applyChange(StreamRecord.StateChange change) {
+    GroupState next = change.state();
+    if (state == null || !state.membership().equals(next.membership())) {
+      roster = next.createMemberRoster(self);
+    }
+    state = next;
+    isArchiving = next.isArchiving(self.id());
+    Map<Long, Long> senderSequences =
+        switch (change) {
+          case StreamRecord.NextState nextState -> nextState.senderSequences();
+          case StreamRecord.NextEpoch(EpochStart start) -> {
+            notifier.accept(events -> events.onEpoch(start));
+            yield start.senderSequences();
+          }
+        };
+    notifier.accept(events -> events.onState(next, requireNonNull(roster)));
+    return senderSequences;
+  }
+
+  /** Once a slot after its removal is durable, the group no longer needs this member. */
+  private void onDurable(StreamRecord.Durable durable) {
+    if (gate == null) {
+      return;
+    }
+    gate.release(durable.slotIndex());
+    if (isArchiving) {
+      notifier.accept(events -> events.onDurable(durable.snapshotTurnId() == self.id()));
+    }
+    if (departure != null && durable.slotIndex() > executedPosition.slotIndex()) {
+      depart(departure.voluntary(), departure.reason());
+    }
+  }
+
+  private void onClosed(StreamRecord.Closed closed) {
+    if (departure != null) {
+      depart(departure.voluntary(), departure.reason());
+    } else if (gate != null) {
+      closed.removals().stream()
+          .filter(removal -> removal.memberId() == self.id())
+          .findAny()
+          .ifPresentOrElse(
+              removal -> depart(removal.voluntary(), removal.reason()),
+              () -> depart(false, closed.reason()));
+    }
+  }
+
+  private void depart(boolean voluntary, String reason) {
+    terminator.accept(
+        new Termination(voluntary ? Termination.Cause.LEFT : Termination.Cause.EVICTED, reason));
+  }
+}

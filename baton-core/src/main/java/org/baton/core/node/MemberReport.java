@@ -1,0 +1,36 @@
+package org.baton.core.node;
+
+import java.util.Optional;
+import org.baton.core.archive.DiskStatus;
+import org.baton.core.replacement.SwapPreparation;
+
+/**
+ * The latest state of a member, as its node sees it.
+ *
+ * @param consumedSlot the last slot that the application has consumed or skipped, or 0. The blocks
+ *     that a slot refers to must stay valid until then
+ * @param consumedIndex the last consumed message, even in the middle of a slot
+ * @param snapshotDelayNanos the part of the application's lag that its snapshots explain
+ * @param sendWaitNanos how long the member has had pending sends without an acceptance
+ * @param restored the application has its state: it founded the group or restored a snapshot
+ */
+public record MemberReport(
+    long memberId,
+    long consumedSlot,
+    long consumedIndex,
+    long snapshotDelayNanos,
+    long sendWaitNanos,
+    boolean restored,
+    Details details) {
+  /** The part that changes rarely. The node is told of each change at once. */
+  public record Details(
+      boolean modulesLoaded, boolean leaving, DiskStatus disk, Optional<SwapPreparation> swap) {
+    public static final Details INITIAL =
+        new Details(false, false, DiskStatus.UNUSED, Optional.empty());
+  }
+
+  /** Tells whether the member has its application's state and the group's modules. */
+  public boolean isReady() {
+    return restored && details.modulesLoaded;
+  }
+}

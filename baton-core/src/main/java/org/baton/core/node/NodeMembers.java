@@ -1,0 +1,39 @@
+package org.baton.core.node;
+
+import java.util.List;
+import java.util.Optional;
+import org.baton.spi.Service;
+
+/** What the node side observes of this node's own members. */
+public interface NodeMembers {
+  Service<NodeMembers, Service.None, Events> SERVICE =
+      Service.of(NodeMembers.class, Service.None.class, Events.class);
+
+  /** Returns the id of the member in this process, which the group may have removed. */
+  long getDelegateId();
+
+  MemberReport getDelegateReport();
+
+  /** Returns the ids of the voters and then the learners, as of the last state with this node. */
+  List<Long> listMemberIds();
+
+  /** Returns the last report of a member, however old it is. */
+  Optional<MemberReport> findReport(long memberId);
+
+  /** Returns the existing reports of {@link #listMemberIds}. */
+  List<MemberReport> listReports();
+
+  /** Returns the time since a member's last heartbeat, which is 0 for the delegate. */
+  long getSilenceNanos(long memberId);
+
+  /** Tells whether a member is known to have terminated or crashed. */
+  boolean hasExited(long memberId);
+
+  /** Returns the last slot that no member of this node needs any more. */
+  long getConsumedSlot();
+
+  /** The notifications. */
+  interface Events {
+    void onRequest(long memberId, NodeRequest request);
+  }
+}

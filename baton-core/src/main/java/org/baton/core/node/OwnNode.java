@@ -1,0 +1,60 @@
+package org.baton.core.node;
+
+import java.util.Map;
+import org.baton.core.archive.DurabilityGate;
+import org.baton.core.archive.LogEntry;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.state.GroupState;
+import org.baton.spi.Roster;
+import org.baton.spi.Service;
+
+/** A member's node, as the modules of the member side see it. */
+public interface OwnNode {
+  Service<OwnNode, Service.None, Events> SERVICE =
+      Service.of(OwnNode.class, Service.None.class, Events.class);
+
+  /** Enters the group as the creator of a node. */
+  void enter(EpochStart start);
+
+  void submit(NodeRequest request);
+
+  boolean hasMajority();
+
+  /** Returns the position after the last executed slot. */
+  ArchivePosition getExecutedPosition();
+
+  /** Returns the longest time for which this member has seen no slot. */
+  long getMaxSlotGapNanos();
+
+  StreamRecord.Status getStatus();
+
+  /** Called after the first epoch. */
+  DurabilityGate getDurabilityGate();
+
+  /** The notifications. */
+  interface Events {
+    /**
+     * This member entered an epoch: its first, or the successor of one that just ended. {@link
+     * #onState} follows.
+     */
+    default void onEpoch(EpochStart start) {}
+
+    /** {@code roster} lists members, and is the same object until the membership changes. */
+    default void onState(GroupState state, Roster roster) {}
+
+    /**
+     * Follows the notifications of a slot's effects. Unless this member archives, it learns only of
+     * the slots that change the state or start an epoch.
+     *
+     * @param senderSequences see {@link StreamRecord.NextState}
+     */
+    default void onExecuted(LogEntry entry, Map<Long, Long> senderSequences) {}
+
+    /** The gate of a member that archives has released the durable slots. */
+    default void onDurable(boolean hasSnapshotTurn) {}
+
+    /** Replaces all other notifications for the slot that removes this member. */
+    default void onRemoved() {}
+  }
+}

@@ -1,0 +1,70 @@
+package org.baton.core.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.core.archive.Archives;
+import org.baton.core.delivery.Group;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+
+/** Collects the records for the node's members, and adds the node's status. */
+final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events {
+  private final Archives archives;
+  private final Counters.Counter checkpointCount;
+  private final Counters.Counter throttledCheckpointCount;
+  private final List<StreamRecord> records = new ArrayList<>();
+
+  /** These go last, because the same turn may find further slots durable. */
+  private final List<StreamRecord> closingRecords = new ArrayList<>();
+
+  private boolean throttled;
+  private boolean isStatusDue;
+
+  StreamPublisher(ModuleContext context, LocalMember local) {
+    this.archives = context.require(Archives.SERVICE);
+    this.checkpointCount = local.counters().register("checkpoints");
+    this.throttledCheckpointCount = local.counters().register("checkpoints_throttled");
+    context.subscribe(Group.SERVICE, this);
+    context.provide(NodeStream.SERVICE, this);
+  }
+
+  @Override
+  public void publish(StreamRecord record) {
+    if (record instanceof StreamRecord.Closed) {
+      closingRecords.add(record);
+    } else {
+      records.add(record);
+    }
+  }
+
+  @Override
+  public void onState(GroupState state, Roster roster) {
+    isStatusDue = true;
+  }
+
+  @Override
+  public void onCheckpoint(Command.Checkpoint checkpoint) {
+    throttled = checkpoint.throttled();
+    checkpointCount.increment();
+    throttledCheckpointCount.add(throttled ? 1 : 0);
+    isStatusDue = true;
+  }
+
+  /** Called when the stack is idle. */
+  List<StreamRecord> takeRecords() {
+    if (isStatusDue) {
+      isStatusDue = false;
+      records.add(new StreamRecord.Status(throttled, archives.describeMembers()));
+    }
+    records.addAll(closingRecords);
+    closingRecords.clear();
+    List<StreamRecord> taken = List.copyOf(records);
+    records.clear();
+    return taken;
+  }
+}

@@ -1,0 +1,59 @@
+package org.baton.core.node;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.baton.api.ArchiveMember;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Removal;
+
+/** What a node tells its members, who all receive the same records in the same order. */
+public sealed interface StreamRecord {
+  /** The node has entered the group. Only its creator receives this. */
+  record Entered(EpochStart start) implements StreamRecord {}
+
+  record Executed(ExecutedSlot slot, Optional<StateChange> change) implements StreamRecord {}
+
+  /**
+   * The slots up to {@code slotIndex} are durable. One follows each executed slot.
+   *
+   * @param snapshotTurnId the archiving member that may take a snapshot, or 0
+   */
+  record Durable(long slotIndex, long snapshotTurnId) implements StreamRecord {}
+
+  /** A majority has run so recently that members may take new sends for {@code validNanos}. */
+  record Majority(long validNanos) implements StreamRecord {}
+
+  /** For operators. */
+  record Status(boolean throttled, List<ArchiveMember> archiveMembers) implements StreamRecord {
+    public static final Status INITIAL = new Status(false, List.of());
+  }
+
+  /**
+   * The node is out of the group, and its members terminate.
+   *
+   * @param reason why the members without a removal are evicted
+   */
+  record Closed(List<Removal> removals, String reason) implements StreamRecord {}
+
+  /** The effect of a slot's commands. */
+  sealed interface StateChange {
+    GroupState state();
+  }
+
+  record NextEpoch(EpochStart start) implements StateChange {
+    @Override
+    public GroupState state() {
+      return start.state();
+    }
+  }
+
+  /**
+   * A change within an epoch, or the change that removes this node.
+   *
+   * @param senderSequences each voter's last message, if a member may now start to archive
+   */
+  record NextState(GroupState state, Map<Long, Long> senderSequences) implements StateChange {}
+}

@@ -1,0 +1,16 @@
+package org.baton.core.replacement;
+
+/**
+ * A member's result of verifying a swap's signature and loading its modules.
+ *
+ * @param reason empty if the member is prepared
+ */
+public record SwapPreparation(String swapId, Result result, String reason) {
+  public enum Result {
+    PREPARED,
+    REFUSED,
+
+    /** Only the member's wall clock refuses the signature, and the other clocks may overrule it. */
+    EXPIRED
+  }
+}

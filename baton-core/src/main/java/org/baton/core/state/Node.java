@@ -1,0 +1,67 @@
+package org.baton.core.state;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.spi.Roster;
+
+/**
+ * The members that share one host's memory, and take part in the protocol as one.
+ *
+ * @param id the id of the member that created the node, which may have departed
+ * @param delegate the member that ran the node in {@code term}, or any member once that one departs
+ * @param voting the node has had a voter. It then keeps its lane, even if only learners are left
+ */
+public record Node(
+    long id, Peer delegate, long term, boolean voting, List<Long> voterIds, List<Long> learnerIds) {
+  public static final long FIRST_TERM = 1;
+
+  static Node create(Peer learner) {
+    return new Node(learner.id(), learner, FIRST_TERM, false, List.of(), List.of(learner.id()));
+  }
+
+  /** Returns the node as a member of a {@link Roster}. */
+  public Peer toPeer() {
+    return createPeer(id, delegate);
+  }
+
+  public static Peer createPeer(long nodeId, Peer delegate) {
+    return new Peer(
+        nodeId, delegate.name(), delegate.host(), delegate.address(), delegate.sharedMemoryId());
+  }
+
+  /** Returns the ids of the voters, then those of the learners. */
+  public List<Long> listMemberIds() {
+    return Stream.concat(voterIds.stream(), learnerIds.stream()).toList();
+  }
+
+  public boolean contains(long memberId) {
+    return voterIds.contains(memberId) || learnerIds.contains(memberId);
+  }
+
+  Node addLearner(long memberId) {
+    return new Node(id, delegate, term, voting, voterIds, append(learnerIds, memberId));
+  }
+
+  Node promoteLearner(long memberId) {
+    return new Node(
+        id, delegate, term, true, append(voterIds, memberId), exclude(learnerIds, memberId));
+  }
+
+  Node removeMember(long memberId) {
+    return new Node(
+        id, delegate, term, voting, exclude(voterIds, memberId), exclude(learnerIds, memberId));
+  }
+
+  Node withDelegate(Peer newDelegate, long newTerm) {
+    return new Node(id, newDelegate, newTerm, voting, voterIds, learnerIds);
+  }
+
+  private static List<Long> append(List<Long> ids, long addedId) {
+    return Stream.concat(ids.stream(), Stream.of(addedId)).toList();
+  }
+
+  private static List<Long> exclude(List<Long> ids, long excludedId) {
+    return ids.stream().filter(it -> it != excludedId).toList();
+  }
+}
