@@ -1,0 +1,140 @@
+package org.baton.runtime.memory;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import org.baton.core.memory.LogReader;
+import org.baton.core.memory.LogWriter;
+import org.baton.core.memory.NodeMemory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class NodeDirectoryTest {
+  private final List<NodeDirectory> members = new ArrayList<>();
+  @TempDir Path directory;
+
+  @AfterEach
+  void closeMembers() {
+    members.forEach(NodeDirectory::close);
+  }
+
+  @Test
+  void writerWakesEveryFollower() throws InterruptedException {
+    LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
+    List<CountDownLatch> readRecords = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      NodeMemory follower = addMember().attachToNode(1).orElseThrow();
+      CountDownLatch hasRun = new CountDownLatch(1);
+      CountDownLatch hasRead = new CountDownLatch(1);
+      follower.setNodeThreadTask(
+          () -> {
+            (follower.getState().end() == 0 ? hasRun : hasRead).countDown();
+            return Long.MAX_VALUE;
+          });
+      assertThat(hasRun.await(30, SECONDS)).isTrue();
+      readRecords.add(hasRead);
+    }
+
+    writer.append(1, new byte[1]);
+    writer.commit();
+    writer.wakeFollowers();
+
+    for (CountDownLatch hasRead : readRecords) {
+      assertThat(hasRead.await(30, SECONDS)).isTrue();
+    }
+  }
+
+  @Test
+  void recordsAreReadThroughAReadOnlyMapping() throws IOException {
+    LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
+
+    long address = MemorySegment.ofBuffer(writer.read(writer.append(1, new byte[8]))).address();
+
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .map(line -> line.split("[- ]", 3))
+        .filteredOn(fields -> Long.parseUnsignedLong(fields[0], 16) <= address)
+        .filteredOn(fields -> address < Long.parseUnsignedLong(fields[1], 16))
+        .map(fields -> fields[2].substring(0, 4))
+        .containsExactly("r--s");
+  }
+
+  @Test
+  void logGrowsAfterItsFileIsDeleted() throws IOException {
+    LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
+    LogReader reader = requireNonNull(addMember().attachToNode(1).orElseThrow().openReader(0));
+    Files.delete(getFile());
+
+    long position = writer.append(1, 20 << 20, body -> body.putLong(19 << 20, 42));
+    writer.commit();
+
+    assertThat(reader.refresh()).isTrue();
+    assertThat(reader.read(position).getLong(19 << 20)).isEqualTo(42);
+    assertThat(addMember().attachToNode(1)).isEmpty();
+  }
+
+  @Test
+  void fileIsDeletedWithTheLastView() {
+    LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
+    ByteBuffer body = writer.read(writer.append(1, new byte[] {42}));
+    assertThat(addMember().attachToNode(1)).isPresent();
+
+    closeMembers();
+
+    assertThat(addMember().attachToNode(1)).isEmpty();
+    assertThat(body.get(0)).isEqualTo((byte) 42);
+    Thread.currentThread().interrupt();
+    writer.close();
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void fileThatOthersCanReadIsRefused() throws IOException {
+    addMember().createNode();
+    Files.setPosixFilePermissions(getFile(), PosixFilePermissions.fromString("rw-r--r--"));
+
+    assertThat(addMember().attachToNode(1)).isEmpty();
+  }
+
+  @Test
+  void nodeIsPrivateIfItsFileCannotBeCreated() throws IOException {
+    Files.delete(directory);
+
+    assertThat(addMember().createNode().isShared()).isFalse();
+  }
+
+  @Test
+  void interruptedCreationLeavesNoFile() {
+    Thread.currentThread().interrupt();
+    addMember().createNode();
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private NodeDirectory addMember() {
+    members.add(
+        new NodeDirectory(
+            Optional.of(directory), members.size() + 1L, Thread.ofPlatform().daemon().factory()));
+    return members.getLast();
+  }
+
+  private Path getFile() {
+    return directory.resolve("baton-node-1");
+  }
+}
