@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.baton.api.ArchiveMember;
+import org.baton.core.archive.SavedDurability.HeldSlot;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives from the ordered sync reports which slots are durable, and tells the node's members. */
 public final class DurabilityModule implements ProtocolModule, Archives, Group.Events {
-  private record HeldSlot(
-      ArchivePosition position, boolean isArchived, boolean needsSync, long byteCount) {}
 
   private final long maxHeldBytes;
   private final NodeStream stream;
@@ -49,6 +48,20 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
     this.events = context.getNotifier(Archives.SERVICE);
     context.provide(Archives.SERVICE, this);
     context.subscribe(Group.SERVICE, this);
+  }
+
+  public SavedDurability save() {
+    return new SavedDurability(position, archivedPosition, List.copyOf(heldSlots), reports.save());
+  }
+
+  /** Called before the first notification of the {@link Group}. */
+  public void restore(SavedDurability saved, GroupState savedState) {
+    state = savedState;
+    position = saved.position();
+    archivedPosition = saved.archivedPosition();
+    heldSlots.addAll(saved.heldSlots());
+    heldBytes = heldSlots.stream().mapToLong(HeldSlot::byteCount).sum();
+    reports.restore(saved.reports());
   }
 
   @Override
@@ -131,6 +144,10 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
         slot.isArchived() && after.durability().isPresent() && !after.isProvisional();
     long byteCount = needsSync ? slot.estimateByteCount() : 0;
     var end = new ArchivePosition(slot.getSlotIndex(), slot.getLastIndex());
+    if (!slot.isArchived() && !heldSlots.isEmpty() && !heldSlots.getLast().isArchived()) {
+      // Both become durable together. Merging them bounds the queue while the archives stall.
+      heldSlots.removeLast();
+    }
     heldSlots.add(new HeldSlot(end, slot.isArchived(), needsSync, byteCount));
     heldBytes += byteCount;
   }

@@ -2,6 +2,7 @@ package org.baton.core.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,37 @@ final class SyncReports {
   private long turnTicket = NEVER;
   private long turnSince;
   private long turnMemberId;
+
+  SavedDurability.Reports save() {
+    List<SavedDurability.Report> reports = new ArrayList<>();
+    for (Progress it : progressById.values()) {
+      reports.add(new SavedDurability.Report(it.report, it.waitingSince, it.snapshotTicket));
+    }
+    return new SavedDurability.Reports(
+        reports,
+        checkpointCount,
+        lastArchivedSlot,
+        lastSnapshotTicket,
+        turnTicket,
+        turnSince,
+        turnMemberId);
+  }
+
+  /** {@link #update} must follow. */
+  void restore(SavedDurability.Reports saved) {
+    for (SavedDurability.Report it : saved.reports()) {
+      Progress progress = new Progress(it.report().memberId(), it.waitingSince());
+      progress.report = it.report();
+      progress.snapshotTicket = it.snapshotTicket();
+      progressById.put(it.report().memberId(), progress);
+    }
+    checkpointCount = saved.checkpointCount();
+    lastArchivedSlot = saved.lastArchivedSlot();
+    lastSnapshotTicket = saved.lastSnapshotTicket();
+    turnTicket = saved.turnTicket();
+    turnSince = saved.turnSince();
+    turnMemberId = saved.turnMemberId();
+  }
 
   void recordSlot(ExecutedSlot slot) {
     for (Command command : slot.getCommands()) {

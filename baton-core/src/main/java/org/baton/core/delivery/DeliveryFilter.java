@@ -1,12 +1,16 @@
 package org.baton.core.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
@@ -78,6 +82,50 @@ final class DeliveryFilter {
           voter.id(), new Sender(voter, start.senderSequences().getOrDefault(voter.id(), 0L)));
     }
     orderedIndex = start.orderedIndex();
+  }
+
+  SavedExecution.Filter save(List<Peer> voters) {
+    Map<OpenBlock, List<Integer>> heldRuns = new LinkedHashMap<>();
+    partlyOrderedBlocks.values().forEach(source -> heldRuns.put(source, new ArrayList<>()));
+    List<Long> lastSequences = new ArrayList<>(voters.size());
+    for (Peer voter : voters) {
+      Sender sender = requireNonNull(senders.get(voter.id()));
+      lastSequences.add(sender.lastSequence);
+      for (HeldRun run : sender.heldRuns.values()) {
+        heldRuns.computeIfAbsent(run.source(), _ -> new ArrayList<>()).add(run.runIndex());
+      }
+    }
+    List<SavedExecution.OpenBlock> openBlocks = new ArrayList<>();
+    heldRuns.forEach(
+        (source, runIndexes) ->
+            openBlocks.add(
+                new SavedExecution.OpenBlock(
+                    source.block.getId(),
+                    source.streamUnorderedRuns().boxed().toList(),
+                    runIndexes)));
+    return new SavedExecution.Filter(orderedIndex, lastSequences, openBlocks);
+  }
+
+  /** Initializes a new filter from the result of {@link #save} for the same {@code voters}. */
+  void restore(SavedExecution.Filter saved, List<Peer> voters, Function<BlockId, Block> blocks) {
+    orderedIndex = saved.orderedIndex();
+    for (int rank = 0; rank < voters.size(); rank++) {
+      Peer voter = voters.get(rank);
+      senders.put(voter.id(), new Sender(voter, saved.lastSequences().get(rank)));
+    }
+    for (SavedExecution.OpenBlock open : saved.openBlocks()) {
+      OpenBlock source = new OpenBlock(blocks.apply(open.id()));
+      source.orderedRuns.set(0, source.block.getRunCount());
+      open.unorderedRuns().forEach(source.orderedRuns::clear);
+      source.unresolvedRunCount = open.unorderedRuns().size() + open.heldRuns().size();
+      if (!open.unorderedRuns().isEmpty()) {
+        partlyOrderedBlocks.put(open.id(), source);
+      }
+      for (int runIndex : open.heldRuns()) {
+        Sender sender = requireNonNull(senders.get(source.block.getSenderId(runIndex)));
+        sender.heldRuns.put(source.block.getFirstSequence(runIndex), new HeldRun(source, runIndex));
+      }
+    }
   }
 
   /** Retains a block of a cut until all its runs are ordered. */

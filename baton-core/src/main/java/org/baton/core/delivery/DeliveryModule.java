@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -114,6 +116,58 @@ public final class DeliveryModule implements ProtocolModule, Group {
   @Override
   public List<BlockId> listPartlyOrderedBlocks() {
     return filter.listPartlyOrderedBlocks();
+  }
+
+  public SavedState saveState() {
+    Current saved = requireNonNull(current);
+    return new SavedState(
+        saved.epochStart(), saved.state(), restartNotice, Optional.ofNullable(finalState));
+  }
+
+  public SavedExecution saveExecution() {
+    List<Peer> voters = requireNonNull(current).state().membership().voters();
+    return new SavedExecution(
+        executedSlot, stableSlot, new HashMap<>(lanePositions), filter.save(voters));
+  }
+
+  /**
+   * Continues after a predecessor's last executed slot, instead of {@link #enter}.
+   *
+   * @param blockIds the blocks that the store has restored
+   */
+  public void restore(
+      SavedState saved, SavedExecution execution, Roster roster, List<BlockId> blockIds) {
+    executedSlot = execution.executedSlot();
+    stableSlot = execution.stableSlot();
+    lanePositions.putAll(execution.lanePositions());
+    restartNotice = saved.restartNotice();
+    finalState = saved.finalState().orElse(null);
+    filter.restore(execution.filter(), saved.state().membership().voters(), lanes::getBlock);
+    Set<BlockId> openIds = new HashSet<>();
+    execution.filter().openBlocks().forEach(open -> openIds.add(open.id()));
+    for (BlockId id : blockIds) {
+      boolean isCut = id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L);
+      if (isCut ? !openIds.contains(id) : !roster.isVoter(id.writerId())) {
+        resolvedBlocks.add(new ResolvedBlock(executedSlot, id));
+      }
+    }
+    events.onEpoch(saved.epochStart());
+    publish(new Current(saved.epochStart(), saved.state(), roster));
+    if (finalState != null) {
+      // The predecessor has published the contents of the final slot.
+      long lastIndex = filter.getOrderedIndex();
+      events.onRemoved(
+          finalState,
+          new ExecutedSlot(
+              executedSlot,
+              lastIndex + 1,
+              lastIndex,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              false));
+    }
   }
 
   private void executeDecidedSlots() {

@@ -42,6 +42,7 @@ final class SlotLog {
   private long lastIndex;
   private long heldIndex;
   private long decidedIndex;
+  private long savedIndex;
 
   /** Creates a log whose slots up to {@code base} are executed and forgotten. */
   SlotLog(Position base) {
@@ -49,6 +50,28 @@ final class SlotLog {
     lastIndex = base.index();
     heldIndex = lastIndex;
     decidedIndex = lastIndex;
+  }
+
+  /** Fills an empty log. The blocks of the executed slots may have been freed. */
+  void restore(List<Slot> slots, long executedIndex, long savedDecidedIndex) {
+    slots.forEach(this::append);
+    heldIndex = executedIndex;
+    decidedIndex = savedDecidedIndex;
+    savedIndex = lastIndex;
+  }
+
+  /** Returns the slots that were appended since the last call, or all if {@code includesSaved}. */
+  List<Slot> takeUnsavedSlots(boolean includesSaved) {
+    List<Slot> slots = new ArrayList<>();
+    savedIndex = includesSaved ? base.index() : Math.max(savedIndex, base.index());
+    while (savedIndex < lastIndex) {
+      slots.add(requireNonNull(find(++savedIndex)));
+    }
+    return slots;
+  }
+
+  Position getBase() {
+    return base;
   }
 
   long getLastIndex() {
@@ -130,6 +153,7 @@ final class SlotLog {
       entries.remove(lastIndex);
     }
     heldIndex = Math.min(heldIndex, index);
+    savedIndex = Math.min(savedIndex, index);
     decidedIndex = Math.min(decidedIndex, index);
     cutPositions.clear();
   }

@@ -1,5 +1,7 @@
 package org.baton.core.state;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
@@ -33,6 +35,16 @@ public record Node(
   /** Returns the ids of the voters, then those of the learners. */
   public List<Long> listMemberIds() {
     return Stream.concat(voterIds.stream(), learnerIds.stream()).toList();
+  }
+
+  /**
+   * Returns the other members in the order in which they succeed {@code delegateId}. The first is
+   * the standby. The order is cyclic, so a member that has just been deposed comes last.
+   */
+  public List<Long> listSuccessorIds(long delegateId) {
+    List<Long> ids = new ArrayList<>(listMemberIds());
+    Collections.rotate(ids, -ids.indexOf(contains(delegateId) ? delegateId : delegate.id()));
+    return exclude(ids, delegateId);
   }
 
   public boolean contains(long memberId) {

@@ -25,12 +25,12 @@ final class NodeEditor {
   /** A node ends with its last member. */
   void removeMember(long memberId) {
     Node node = getNodeOf(memberId).removeMember(memberId);
-    List<Long> remainingIds = node.listMemberIds();
-    if (remainingIds.isEmpty()) {
+    if (node.listMemberIds().isEmpty()) {
       nodes.remove(node.id());
       MembershipRules.remove(node.voting() ? votingNodes : learningNodes, node.id());
     } else if (node.delegate().id() == memberId) {
-      Peer substitute = current.findMember(remainingIds.getFirst()).orElseThrow();
+      long standbyId = getNodeOf(memberId).listSuccessorIds(memberId).getFirst();
+      Peer substitute = current.findMember(standbyId).orElseThrow();
       nodes.put(node.id(), node.withDelegate(substitute, node.term()));
     } else {
       nodes.put(node.id(), node);

@@ -25,6 +25,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     DurabilityEditor views = new DurabilityEditor(current.durability());
     Membership membership = current.membership();
     boolean recovered = false;
+    boolean hasNewDelegate = false;
     for (Command command : commands) {
       switch (command) {
         case Command.Checkpoint _ -> editor.recordCheckpoint();
@@ -46,8 +47,11 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.CancelView cancel -> views.cancelView(cancel.revision(), membership);
         case Command.Nominate nomination -> views.nominate(nomination);
         case Command.ReportSync _ -> {}
-        case Command.RecordDelegate takeover ->
-            membership = MembershipRules.recordDelegate(membership, takeover);
+        case Command.RecordDelegate takeover -> {
+          Membership changed = MembershipRules.recordDelegate(membership, takeover);
+          hasNewDelegate |= !changed.equals(membership);
+          membership = changed;
+        }
         case Command.ChangeRoles change ->
             membership = MembershipRules.changeRoles(membership, change);
         case Command.Recover recovery -> {
@@ -66,14 +70,16 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.ReportFault fault -> editor.rollBack(fault);
       }
     }
-    if (membership.epoch() != current.getEpoch()) {
+    // The participants of an instance are fixed, and a successor is a new participant.
+    boolean hasNewParticipants = hasNewDelegate || membership.epoch() != current.getEpoch();
+    if (hasNewParticipants) {
       editor.restart(ModuleKind.FAILURE_DETECTOR);
       editor.restart(ModuleKind.TOTAL_ORDER);
     }
-    if (recovered || !membership.hasSameRoster(current.membership())) {
+    if (recovered || hasNewDelegate || !membership.hasSameRoster(current.membership())) {
       editor.restart(ModuleKind.RELIABLE_MULTICAST);
     }
-    if (membership.epoch() != current.getEpoch()) {
+    if (hasNewParticipants) {
       editor.restartTrial();
     }
     editor.advanceSwap(membership.voters());
