@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.baton.blackbox.Event.Callback;
 import org.baton.blackbox.Event.Delivered;
 import org.baton.blackbox.Event.Restored;
 import org.baton.blackbox.Event.Terminated;
@@ -15,7 +14,7 @@ import org.baton.blackbox.Event.Terminated;
  * and checks each record and snapshot against it.
  */
 final class Sequence {
-  private final Map<Long, Callback> callbacksByNumber = new TreeMap<>();
+  private final Map<Long, Event.Callback> callbacksByNumber = new TreeMap<>();
   private final Map<Long, Delivered> deliveriesByIndex = new TreeMap<>();
   private final Violations violations;
 
@@ -25,7 +24,7 @@ final class Sequence {
     checkSnapshots(histories);
   }
 
-  Collection<Callback> getCallbacks() {
+  Collection<Event.Callback> getCallbacks() {
     return callbacksByNumber.values();
   }
 
@@ -35,7 +34,7 @@ final class Sequence {
 
   private void mergeCallbacks(History history) {
     long number = 0;
-    for (Callback callback : history.select(Callback.class)) {
+    for (Event.Callback callback : history.select(Callback.class)) {
       if (callback instanceof Restored restored) {
         number = restored.callbackCount();
       } else if (!(callback instanceof Terminated)) {
