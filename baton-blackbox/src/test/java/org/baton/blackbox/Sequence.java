@@ -34,7 +34,7 @@ final class Sequence {
 
   private void mergeCallbacks(History history) {
     long number = 0;
-    for (Event.Callback callback : history.select(Callback.class)) {
+    for (Event.Callback callback : history.select(Event.Callback.class)) {
       if (callback instanceof Restored restored) {
         number = restored.callbackCount();
       } else if (!(callback instanceof Terminated)) {
