@@ -18,13 +18,26 @@ Three runs each, with `member.options`, on a shared machine.
 | --- | --- | --- | --- |
 | Position and limit (wrong) | 4 to 5 | 67 to 92 | 0 |
 | `slice` | 11 | 90 to 124 | 64 bytes |
-| **Copy to a direct buffer, with a cached view for each length** | 14 to 24 | 95 to 154 | 0 |
+| Copy to a direct buffer, with a cached view for each length | 14 to 24 | 95 to 154 | 0 |
 | The same with a heap buffer | 18 to 25 | 203 to 209 | 0 |
 
 Escape analysis cannot remove the slice: two calls of `payload()` return one buffer, so it is in a field.
 At 300,000 messages/s it would allocate 19 MB/s on every member, which fills the default eden every 2.5 s.
 The copy costs up to 0.6% of a core, and no pause. One view with a moving limit would save the cache, but
 `clear()` and `capacity()` would stay wrong. Above 2 KiB, a slice is small beside its payload.
+
+We chose the copy, but that loop had warm caches. With nine members per core, every wake-up finds the copy's 2,049 views cold.
+36 followers on 4 cores, 300,000 FIX messages/s in slots of 20 ms, through the scenario's recorder; the four ran side by side:
+
+| Option | Delivery thread, ns per message |
+| --- | --- |
+| The copy, with a view for each length | 172, 173 |
+| The copy, with one view (wrong capacity) | 158 |
+| `slice` | 142 |
+| **One view whose address and capacity are set through method handles** | 135, 141 |
+
+The last needs `--add-opens`, as Agrona and Arrow do, and falls back to `slice` without it. We prefer it to `slice` for
+the collections: a delegate's pause stops its whole node.
 
 ## Waiting in a callback
 
