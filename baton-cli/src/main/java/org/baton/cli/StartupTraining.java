@@ -1,5 +1,7 @@
 package org.baton.cli;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,17 +13,19 @@ import org.baton.api.MemberConfig;
 
 /**
  * The training run for the launcher's ahead-of-time cache. It runs operator commands against a
- * member of its own on loopback. The argument is a directory with credentials of the group
- * "training". Creating them here would make every start verify the generator's signed jars.
+ * member of its own on loopback, and then a warm-up. The argument is a directory with credentials
+ * of the group "training". Creating them here would make every start verify the generator's signed
+ * jars.
  */
 public final class StartupTraining {
   private static final String GROUP = "training";
+  private static final int PAYLOAD_BYTES = 400;
   private static final List<String> COMMANDS =
       List.of("status", "status --json", "swap swim", "history", "stack");
 
   private StartupTraining() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     Path directory = Path.of(arguments[0]);
     MemberConfig config =
         MemberConfig.builder(GROUP, "127.0.0.1:0")
@@ -42,5 +46,10 @@ public final class StartupTraining {
         }
       }
     }
+    ByteBuffer payload = ByteBuffer.allocate(PAYLOAD_BYTES);
+    Baton.warmUp(
+        MemberConfig.builder(GROUP, "127.0.0.1:0").disableSecurity().memoryOnly().build(),
+        () -> _ -> {},
+        payload::clear);
   }
 }

@@ -13,6 +13,8 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.baton.cli.daemon.SyntheticLoad;
 import org.baton.runtime.memory.HostDirectory;
+import org.baton.runtime.memory.NodeDirectory;
+import org.baton.scenario.run.MemberJvmOptions;
 import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.Role;
 import picocli.CommandLine.Command;
@@ -119,9 +121,8 @@ public final class ClusterCommand {
               "--credentials=" + directory.getCredentialsDirectory(),
               "--identity=" + Role.MEMBER,
               "--rate=" + rate / memberCount);
-      // On few cores, the optimizing compilers would double the CPU time of the start.
-      boolean hasFewCores = 2 * memberCount >= Runtime.getRuntime().availableProcessors();
-      List<String> jvmOptions = hasFewCores ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+      List<String> jvmOptions =
+          MemberJvmOptions.listProductionOptions(memberCount, /* isLightLoad= */ true);
       processes.add(MemberProcess.start(name, jvmOptions, options, directory));
       // Recorded at once, so that 'down' finds it even if this command is interrupted.
       directory.writeMembers(processes);
@@ -191,6 +192,7 @@ public final class ClusterCommand {
     Path parent = Path.of("/dev/shm");
     if (Files.isDirectory(parent)) {
       HostDirectory.deleteAbandoned(parent);
+      NodeDirectory.deleteAbandoned(parent);
     }
   }
 

@@ -25,9 +25,6 @@ record MemberProcess(String name, long pid, String token) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // First, because the operating system may report only the start of a long command line.
     command.add(TOKEN_OPTION + token);
-    for (String optionsFile : List.of("jvm.options", "member.options")) {
-      command.add("@" + Path.of(System.getProperty("baton.home"), "bin", optionsFile));
-    }
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(List.of(BatonCommand.class.getName(), "member", "--json", "--name", name));

@@ -63,9 +63,7 @@ final class AotCache {
         output.flush();
         createCache(cache);
       }
-      // Relocation would give each process a private copy of the cache.
-      return List.of(
-          "-XX:AOTCache=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
+      return List.of("-XX:AOTCache=" + cache);
     } catch (IOException e) {
       output.println("Members will start slowly, without an AOT cache: " + e.getMessage());
       return List.of();

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.baton.api.SwapRequest;
 import org.baton.checker.FaultLog;
 import org.baton.runtime.memory.HostDirectory;
+import org.baton.runtime.memory.NodeDirectory;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.Report;
 import org.baton.scenario.deployment.Deployment;
@@ -100,6 +101,7 @@ final class GroupRun {
     Path directory = Path.of("/dev/shm");
     if (Files.isDirectory(directory)) {
       HostDirectory.deleteAbandoned(directory);
+      NodeDirectory.deleteAbandoned(directory);
     }
   }
 

@@ -25,6 +25,7 @@ import org.baton.scenario.workload.Workload;
 /** Starts member processes. */
 final class MemberLauncher {
   private static final long MIB = 1 << 20;
+  private static final int CROWDED_MEMBERS_PER_CORE = 2;
   private static final long SEND_INTERVAL_NANOS_PER_MEMBER = 500_000;
 
   private final Workload workload;
@@ -37,6 +38,7 @@ final class MemberLauncher {
   private final Deployment deployment;
   private final Deployment.GroupIdentity identity;
   private final int localMemberCount;
+  private final List<String> jvmOptions;
 
   MemberLauncher(
       Workload workload,
@@ -59,7 +61,10 @@ final class MemberLauncher {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     memoryBudgetBytes = Math.clamp(machineBytes * 4 / 5 / localMemberCount, 256 * MIB, 4096 * MIB);
-    Files.createDirectories(directory.path().resolve("logs"));
+    Path logDirectory = Files.createDirectories(directory.path().resolve("logs"));
+    jvmOptions =
+        MemberJvmOptions.listScenarioOptions(
+            workload, localMemberCount, memoryBudgetBytes / MIB, logDirectory);
   }
 
   /** Returns a directory that is on the class path of the member at {@code index} alone. */
@@ -86,7 +91,7 @@ final class MemberLauncher {
 
   /** Returns whether the machine has too little memory and CPU time for spare processes. */
   boolean isCrowded() {
-    return MemberJvmOptions.isCrowded(getMembersPerCore());
+    return getMembersPerCore() > CROWDED_MEMBERS_PER_CORE;
   }
 
   /** Starts a process that waits for {@link Command.Join}. */
@@ -94,12 +99,7 @@ final class MemberLauncher {
     Path classes = Files.createDirectories(getClassPathDirectory(scratchDirectory, index));
     List<String> command = new ArrayList<>(testbed.getCommandPrefix(index));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        MemberJvmOptions.listOptions(
-            workload.scenario(),
-            getMembersPerCore(),
-            memoryBudgetBytes / MIB,
-            directory.path().resolve("logs")));
+    command.addAll(jvmOptions);
     command.add("-cp");
     command.add(System.getProperty("java.class.path") + File.pathSeparator + classes);
     command.addAll(extraOptions.apply(index));
