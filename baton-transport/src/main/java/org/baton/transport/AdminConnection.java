@@ -46,16 +46,20 @@ public final class AdminConnection implements AutoCloseable {
   private static final Peer OPERATOR = new Peer(-1, "operator", "", "");
 
   private final Channel channel;
+  private final FrameDecoder decoder;
   private final List<X509Certificate> peerCertificates;
 
   /** The received messages, then an empty element once the connection has closed. */
   private final BlockingQueue<Optional<byte[]>> messages = new LinkedBlockingQueue<>();
 
+  private volatile long lastReadNanos = System.nanoTime();
+
   private AdminConnection(Channel channel) {
     this.channel = channel;
     peerCertificates = TlsContexts.getPeerCertificates(channel);
     SocketBackend.setStallTimeout(channel, STALL_TIMEOUT);
-    channel.pipeline().get(FrameDecoder.class).setMaxFrameBytes(MAX_MESSAGE_BYTES);
+    decoder = channel.pipeline().get(FrameDecoder.class);
+    decoder.setMaxFrameBytes(MAX_MESSAGE_BYTES);
     channel.pipeline().addLast(new MessageHandler());
   }
 
@@ -163,7 +167,7 @@ public final class AdminConnection implements AutoCloseable {
    * Returns the next message.
    *
    * @throws EOFException if the connection is closed
-   * @throws SocketTimeoutException if no message arrives within {@code timeout}
+   * @throws SocketTimeoutException if no byte arrives for {@code timeout}
    */
   public byte[] receive(Duration timeout) throws IOException {
     if (messages.isEmpty()) {
@@ -171,7 +175,12 @@ public final class AdminConnection implements AutoCloseable {
     }
     Optional<byte[]> message;
     try {
-      message = messages.poll(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+      long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+      long silenceNanos = 0;
+      do {
+        message = messages.poll(timeoutNanos - silenceNanos, TimeUnit.NANOSECONDS);
+        silenceNanos = System.nanoTime() - lastReadNanos;
+      } while (message == null && silenceNanos < timeoutNanos);
     } catch (InterruptedException e) {
       throw restoreInterrupt();
     }
@@ -204,6 +213,24 @@ public final class AdminConnection implements AutoCloseable {
   }
 
   private final class MessageHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    private long nextAcknowledgementNanos = System.nanoTime();
+
+    /**
+     * A member acknowledges an incomplete request, because the operator already awaits the reply
+     * while the last bytes are in socket buffers.
+     */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      long nowNanos = System.nanoTime();
+      lastReadNanos = nowNanos;
+      if (channel.parent() != null
+          && decoder.getPartialFrame() != null
+          && nowNanos - nextAcknowledgementNanos >= 0) {
+        nextAcknowledgementNanos = nowNanos + SilenceDetector.ACKNOWLEDGEMENT_INTERVAL_NANOS;
+        context.writeAndFlush(Unpooled.copyInt(FrameDecoder.ACKNOWLEDGEMENT));
+      }
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       // Reading resumes when receive() needs another message, which bounds the queue.

@@ -102,6 +102,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Tests the connection without risking a frame. */
+  void sendProbe() {
+    if (!closing && encoder != null) {
+      silence.recordDataWritten();
+      writeStream(output -> output.writeNotice(FrameDecoder.PROBE));
+    }
+  }
+
   /** Tells whether this connection is silent, or has reached the usage limit of its TLS key. */
   boolean needsReplacement() {
     return silence.isSilent() || bytesUntilKeyLimit <= 0;
@@ -202,6 +210,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    hasReadData |= event == FrameDecoder.Event.PROBE_RECEIVED;
     if (event == FrameDecoder.Event.CLOSE_NOTICE_RECEIVED) {
       detachLinks(false);
       writeStream(FrameEncoder::endStream);

@@ -19,9 +19,13 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** The length that only shows that its sender is reading. See {@link SilenceDetector}. */
   static final int ACKNOWLEDGEMENT = -2;
 
-  /** The user event for {@link #CLOSE_NOTICE}. */
+  /** The length that is acknowledged like a frame, and has no other effect. */
+  static final int PROBE = -3;
+
+  /** The user events for {@link #CLOSE_NOTICE} and {@link #PROBE}. */
   enum Event {
-    CLOSE_NOTICE_RECEIVED
+    CLOSE_NOTICE_RECEIVED,
+    PROBE_RECEIVED
   }
 
   private int maxFrameBytes;
@@ -110,6 +114,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private void startFrame(ChannelHandlerContext context) {
     prefixByteCount = 0;
     if (prefix == ACKNOWLEDGEMENT) {
+      return;
+    }
+    if (prefix == PROBE) {
+      context.fireUserEventTriggered(Event.PROBE_RECEIVED);
       return;
     }
     stopped = true; // Stays set unless the frame is allocated: the stream position is then lost.

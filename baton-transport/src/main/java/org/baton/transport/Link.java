@@ -141,6 +141,9 @@ final class Link implements Connector.Listener {
       spareConnection = candidate;
       return;
     }
+    if (previous != null || probeDeadlineNanos - System.nanoTime() > 0) {
+      table.scheduleProbes();
+    }
     adoptConnection(candidate);
     if (previous != null && previous.needsReplacement()) {
       previous.sendCloseNotice();

@@ -38,6 +38,7 @@ final class LinkTable {
   private final PriorityClass control;
   private final PriorityClass bulk;
   private final Set<Connection> connections = new HashSet<>();
+  private boolean areProbesScheduled;
   private List<Peer> standbyPeers = List.of();
   private final ArrayDeque<Link> uncheckedStandbyLinks = new ArrayDeque<>();
 
@@ -194,6 +195,23 @@ final class LinkTable {
               counters.add(Counter.OPEN_CONNECTIONS, -1);
             });
     return connection;
+  }
+
+  /**
+   * A live peer has needed a new connection, so a firewall may have dropped the others too. Each
+   * would otherwise lose the first frames that are sent on it.
+   */
+  void scheduleProbes() {
+    if (!areProbesScheduled) {
+      areProbesScheduled = true;
+      // A probe must be answered only if it follows this much time without input.
+      loop.schedule(this::sendProbes, SilenceDetector.MAX_INPUT_GAP_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void sendProbes() {
+    areProbesScheduled = false;
+    List.copyOf(connections).forEach(Connection::sendProbe);
   }
 
   void disconnect(Peer peer) {

@@ -16,10 +16,10 @@ final class SilenceDetector {
   /** Above the 1 s pause that is tolerated, and far enough below the 2.3 s of an eviction. */
   static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(1100);
 
-  private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = TIMEOUT_NANOS / 5;
+  static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = TIMEOUT_NANOS / 5;
 
   /** The margin covers clocks that run at different rates. */
-  private static final long MAX_INPUT_GAP_NANOS = ACKNOWLEDGEMENT_INTERVAL_NANOS * 9 / 8;
+  static final long MAX_INPUT_GAP_NANOS = ACKNOWLEDGEMENT_INTERVAL_NANOS * 9 / 8;
 
   private final EventExecutor loop;
   private final Runnable onSilence;

@@ -10,7 +10,7 @@ import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.channels.ClosedChannelException;
+import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -132,10 +132,11 @@ final class TlsContexts {
     }
   }
 
-  /** Tells a rejection by either side from a connection that merely closed. */
+  /** Tells a rejection by either side from a connection that was merely closed or reset. */
   static boolean isRejection(SSLException failure) {
-    return !(failure instanceof SslClosedEngineException
-        || failure.getCause() instanceof ClosedChannelException);
+    Throwable cause = failure.getCause();
+    boolean isSocketFailure = cause instanceof IOException && !(cause instanceof SSLException);
+    return !(failure instanceof SslClosedEngineException || isSocketFailure);
   }
 
   /** Returns the innermost message: the outer ones name only the TLS provider. */

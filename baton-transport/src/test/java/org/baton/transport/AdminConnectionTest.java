@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.transport.TestCluster.GROUP;
 import static org.baton.transport.TestCluster.TIMEOUT;
 
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,6 +73,37 @@ class AdminConnectionTest {
     }
     assertThatThrownBy(() -> connect(server, GROUP, null))
         .hasMessage("cannot connect to " + server.peer.address() + ": connection refused");
+  }
+
+  /** The upload lasts longer than the timeout, and each byte waits for an acknowledgement. */
+  @Test
+  void slowUploadIsAcknowledgedAndDoesNotTimeOut() throws Exception {
+    TestNode server = cluster.addNode();
+    var received = new CompletableFuture<byte[]>();
+    server.network.setAdminHandler(
+        connection -> {
+          try {
+            received.complete(connection.receive(Duration.ofSeconds(2)));
+          } catch (IOException e) {
+            received.completeExceptionally(e);
+          }
+        });
+    int byteCount = 10;
+    try (RawClient client = RawClient.connect(server)) {
+      cluster.pollDuring(
+          () -> {
+            client.exchangeHandshake(RawClient.createHello(Handshake.Purpose.ADMIN));
+            client.writeBytes(Unpooled.copyInt(byteCount));
+            var input = new DataInputStream(client.socket().getInputStream());
+            for (int index = 0; index < byteCount; index++) {
+              assertThat(input.readInt()).isEqualTo(FrameDecoder.ACKNOWLEDGEMENT);
+              Thread.sleep(250);
+              client.writeBytes(Unpooled.wrappedBuffer(new byte[1]));
+            }
+            return received.get();
+          });
+    }
+    assertThat(received.get()).hasSize(byteCount);
   }
 
   @Test

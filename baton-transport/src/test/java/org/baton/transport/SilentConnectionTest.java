@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,34 @@ class SilentConnectionTest {
       cluster.pollUntil(
           () -> !receiver.frames.isEmpty() || sender.getCounter("connect_failures") > 0);
       assertThat(receiver.getTexts()).containsExactly("queued");
+    }
+  }
+
+  /** A firewall that loses its state drops every flow, including those that carry no frame. */
+  @Test
+  void replacesIdleConnectionsOnceAnotherWasDropped() throws IOException {
+    TestNode idleReceiver = cluster.addNode();
+    TestNode healthyReceiver = cluster.addNode();
+    try (var busy = new StallingProxy(receiver);
+        var idle = new StallingProxy(idleReceiver);
+        var healthy = new StallingProxy(healthyReceiver)) {
+      Stream.of(busy, idle, healthy).forEach(proxy -> sender.sendText(proxy.peer, "first"));
+      cluster.pollUntil(
+          () ->
+              Stream.of(receiver, idleReceiver, healthyReceiver)
+                  .allMatch(it -> it.frames.size() == 1));
+
+      busy.stallOpenConnections();
+      idle.stallOpenConnections();
+      cluster.pollUntil(
+          () -> {
+            sender.sendText(busy.peer, "repeated");
+            return sender.getCounter("connections_established") >= 5;
+          });
+      sender.sendText(idle.peer, "second");
+      cluster.pollUntil(() -> idleReceiver.frames.size() == 2);
+
+      assertThat(healthy.getConnectionCount()).isOne();
     }
   }
 }

@@ -9,6 +9,8 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +51,27 @@ class TlsTest {
   @Test
   void acceptsMemberCertificateFromAnotherTlsImplementation() throws Exception {
     assertThat(connectRaw(member, "TLSv1.3", Purpose.CONTROL)).isEqualTo(server.peer);
+  }
+
+  @Test
+  void resetDuringHandshakeIsNoRefusal() throws Exception {
+    TestNode client = addNode(member);
+    try (var firewall = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"))) {
+      Peer peer = new Peer(7, "filtered", "", "127.0.0.1:" + firewall.getLocalPort());
+      for (int readByteCount : new int[] {0, 1, 0, 1, 0, 0}) {
+        long failureCount = client.getCounter("connect_failures");
+        client.sendText(peer, "queued");
+        cluster.pollDuring(
+            () -> {
+              try (var socket = firewall.accept()) {
+                socket.setSoLinger(true, 0);
+                return socket.getInputStream().readNBytes(readByteCount);
+              }
+            });
+        cluster.pollUntil(() -> client.getCounter("connect_failures") > failureCount);
+      }
+    }
+    assertThat(client.refusals).isEmpty();
   }
 
   @Test
