@@ -26,7 +26,8 @@ public final class BatonRuntime implements Baton.Implementation {
   private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
 
   @Override
-  public Member found(MemberConfig config, Application application) {
+  public Member found(MemberConfig requested, Application application) {
+    MemberConfig config = DirectMemoryLimit.limitRetention(requested);
     ModuleLoader loader = new JarModuleLoader(config);
     config.modules().forEach(spec -> validateFoundingModule(config, spec, loader));
     return RuntimeMember.start(
@@ -34,7 +35,8 @@ public final class BatonRuntime implements Baton.Implementation {
   }
 
   @Override
-  public Member join(MemberConfig config, Application application) {
+  public Member join(MemberConfig requested, Application application) {
+    MemberConfig config = DirectMemoryLimit.limitRetention(requested);
     if (config.seeds().isEmpty() && config.dataDirectory().isEmpty()) {
       throw new IllegalArgumentException("seeds is empty; a member joins through at least one");
     }
