@@ -46,6 +46,7 @@ final class HistoryCopier {
             local,
             protocolExecutor,
             StoredFile.class,
+            Integer.MAX_VALUE,
             (file, output) -> {
               try {
                 new DataDirectory(getDisk()).exportFile(file, output);
@@ -161,6 +162,7 @@ final class HistoryCopier {
     transfer.download(
         offer.member(),
         offer.file(),
+        FileTransfer.Priority.FOREGROUND,
         input ->
             runDiskTask(
                 () ->

@@ -31,15 +31,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves and downloads {@link Content} for one module. Create it in the module's constructor.
  *
- * <p>The receiver drives a transfer: it requests a window of chunks, and repeats what gets no
- * answer. The source only remembers requests for chunks that it does not have yet, and answers them
- * as soon as it does. Content can therefore be relayed while it is produced or downloaded.
+ * <p>The receiver drives a transfer: it requests a window of chunks, and repeats what a {@link
+ * Probe} shows to be lost. The source only remembers requests for chunks that it does not have yet,
+ * and answers them as soon as it does. Content can therefore be relayed while it is produced or
+ * downloaded.
  */
 final class ChunkTransfer {
   /** The owning module. */
   interface Owner {
     /** Returns the content to serve for {@code key}, or null if there is none. */
-    @Nullable Content findContent(ContentKey key);
+    @Nullable Content findContent(Peer receiver, ContentKey key);
+
+    /** A receiver has called {@link ChunkTransfer#sendRelease}. The message can be lost. */
+    default void onReleased(Peer receiver, ContentKey key) {}
 
     /** Tells whether a receiver should wait for {@code content}, which has no chunk yet. */
     default boolean isPreparing(Content content) {
@@ -58,7 +62,17 @@ final class ChunkTransfer {
 
   record Preparing(long downloadId) implements Control {}
 
-  record ChunkHeader(long downloadId, ContentKey key, int chunkIndex, int checksum) {}
+  /** Its reply queues behind the chunks, so it tells a lost chunk from one on a slow link. */
+  record Probe(long downloadId, int requestCount) implements Control {}
+
+  record Release(ContentKey key) implements Control {}
+
+  sealed interface BulkHeader {}
+
+  record ChunkHeader(long downloadId, ContentKey key, int chunkIndex, int checksum)
+      implements BulkHeader {}
+
+  record ProbeReply(Probe probe) implements BulkHeader {}
 
   private record WaitingRequest(Peer receiver, long downloadId, int chunkIndex) {}
 
@@ -69,7 +83,7 @@ final class ChunkTransfer {
   private final Owner owner;
   private final Clock clock;
   private final Channel<Control> control;
-  private final BulkChannel<ChunkHeader> chunks;
+  private final BulkChannel<BulkHeader> chunks;
   private final Timer timer;
   private final Counters.Counter sentBytes;
   private final Counters.Counter corruptChunks;
@@ -88,7 +102,7 @@ final class ChunkTransfer {
     clock = context.require(Clock.SERVICE);
     control = new Channel<>(context, ChannelIds.TRANSFER_CONTROL, Control.class, this::onControl);
     chunks =
-        new BulkChannel<>(context, ChannelIds.TRANSFER_CHUNKS, ChunkHeader.class, this::onChunk);
+        new BulkChannel<>(context, ChannelIds.TRANSFER_CHUNKS, BulkHeader.class, this::onBulkFrame);
     timer = new Timer(context, this::onTick);
     sentBytes = local.counters().register("transfer_bytes_sent");
     corruptChunks = local.counters().register("transfer_chunks_corrupt");
@@ -106,11 +120,10 @@ final class ChunkTransfer {
 
   /** Starts to download the missing chunks of {@code content}, replacing an earlier download. */
   Download startDownload(
-      Content content, Peer source, long stallTimeoutNanos, Download.FailureHandler onFailure) {
+      Content content, Peer source, Download.Limits limits, Download.FailureHandler onFailure) {
     cancelDownload(content);
     Download download =
-        new Download(
-            ++lastDownloadId, content, source, stallTimeoutNanos, onFailure, clock.getNanos());
+        new Download(++lastDownloadId, content, source, limits, onFailure, clock.getNanos());
     downloads.put(download.getId(), download);
     download.requestNewChunks(control);
     timer.scheduleIfIdle(TICK_NANOS);
@@ -119,6 +132,11 @@ final class ChunkTransfer {
 
   void cancelDownload(Content content) {
     downloads.values().removeIf(download -> download.getContent() == content);
+  }
+
+  /** Tells {@code source} that this member has finished with the content. */
+  void sendRelease(Peer source, ContentKey key) {
+    control.send(source, new Release(key));
   }
 
   /** Deletes all content, on the calling thread. */
@@ -131,6 +149,8 @@ final class ChunkTransfer {
   private void onControl(Peer source, Control message) {
     switch (message) {
       case Request request -> onRequest(source, request);
+      case Probe probe -> chunks.send(source, new ProbeReply(probe), new byte[0]);
+      case Release(ContentKey key) -> owner.onReleased(source, key);
       case Preparing(long downloadId) -> {
         Download download = findDownload(source, downloadId);
         if (download != null) {
@@ -147,13 +167,14 @@ final class ChunkTransfer {
   }
 
   private void onRequest(Peer receiver, Request request) {
-    if (request.chunkIndices().size() > Download.WINDOW_CHUNKS
+    if (request.chunkIndices().size() > Download.MAX_WINDOW_CHUNKS
         || request.chunkIndices().stream().anyMatch(chunkIndex -> chunkIndex < 0)) {
       throw new MalformedMessageException(receiver + " sent the invalid " + request);
     }
-    Content content = owner.findContent(request.key());
+    Content content = owner.findContent(receiver, request.key());
     if (content == null) {
-      control.send(receiver, new Unavailable(request.downloadId(), "it does not hold the content"));
+      control.send(
+          receiver, new Unavailable(request.downloadId(), "it does not offer the content"));
       return;
     }
     if (owner.isPreparing(content)) {
@@ -186,6 +207,18 @@ final class ChunkTransfer {
         new ChunkHeader(
             request.downloadId(), content.getKey(), request.chunkIndex(), computeChecksum(chunk));
     chunks.send(request.receiver(), header, chunk);
+  }
+
+  private void onBulkFrame(Peer source, BulkHeader header, ByteBuf body) {
+    switch (header) {
+      case ChunkHeader chunk -> onChunk(source, chunk, body);
+      case ProbeReply(Probe probe) -> {
+        Download download = findDownload(source, probe.downloadId());
+        if (download != null) {
+          download.repeatLostRequests(control, probe);
+        }
+      }
+    }
   }
 
   private void onChunk(Peer source, ChunkHeader header, ByteBuf body) {
@@ -229,7 +262,7 @@ final class ChunkTransfer {
       if (download.isStalled(nowNanos)) {
         failDownload(download, Download.Failure.STALLED, "it stopped sending");
       } else {
-        download.repeatRequestsIfDue(control, nowNanos);
+        download.sendProbeIfDue(control, nowNanos);
       }
     }
     if (!downloads.isEmpty()) {

@@ -8,8 +8,8 @@ sealed interface ContentKey {
   /** Any snapshot that includes {@code minSlot}. The first chunk names the one that was chosen. */
   record AnySnapshot(long minSlot) implements ContentKey {}
 
-  /** One snapshot of one donor. */
-  record DonorSnapshot(long snapshotId) implements ContentKey {}
+  /** What one source has produced for an {@link AnySnapshot} or a {@link File}. */
+  record Export(long id) implements ContentKey {}
 
   /** A file of a {@link FileTransfer}. */
   record File(String encodedId) implements ContentKey {}

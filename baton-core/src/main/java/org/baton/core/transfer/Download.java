@@ -1,20 +1,29 @@
 package org.baton.core.transfer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.List;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
+import org.baton.core.timing.Backoff;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.service.Channel;
 import org.jspecify.annotations.Nullable;
 
 /** The receiver's window over one content from one source. */
 final class Download {
-  /** Bounds the chunks that are in flight or on their way to the disk. */
-  static final int WINDOW_CHUNKS = 8;
+  static final int MAX_WINDOW_CHUNKS = 8;
 
-  private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(200);
-  private static final int MAX_BACKOFF_SHIFT = 2;
+  private static final long PROBE_DELAY_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+
+  /**
+   * The limits of one download.
+   *
+   * @param windowChunks bounds the chunks that are in flight or on their way to the disk
+   */
+  record Limits(long stallTimeoutNanos, int windowChunks) {
+    Limits(long stallTimeoutNanos) {
+      this(stallTimeoutNanos, MAX_WINDOW_CHUNKS);
+    }
+  }
 
   enum Failure {
     REFUSED,
@@ -31,29 +40,30 @@ final class Download {
   private final long id;
   private final Content content;
   private final Peer source;
-  private final long stallTimeoutNanos;
+  private final Limits limits;
+  private final Backoff backoff = new Backoff(TimingConfig.DEFAULT.getGracePeriodNanos());
   private final FailureHandler failureHandler;
 
   /** The source's own key for the content. Until it is known, the window is one chunk. */
   private @Nullable ContentKey resolvedKey;
 
   private int requestedEnd;
-  private int retryCount;
+  private int requestCount;
   private boolean answered;
   private long progressNanos;
-  private long retryNanos;
+  private long probeNanos;
 
   Download(
       long id,
       Content content,
       Peer source,
-      long stallTimeoutNanos,
+      Limits limits,
       FailureHandler failureHandler,
       long nowNanos) {
     this.id = id;
     this.content = content;
     this.source = source;
-    this.stallTimeoutNanos = stallTimeoutNanos;
+    this.limits = limits;
     this.failureHandler = failureHandler;
     restartTimeouts(nowNanos);
   }
@@ -97,21 +107,27 @@ final class Download {
   }
 
   boolean isStalled(long nowNanos) {
-    return nowNanos - progressNanos >= stallTimeoutNanos;
+    return nowNanos - progressNanos >= limits.stallTimeoutNanos();
   }
 
   void requestNewChunks(Channel<ChunkTransfer.Control> channel) {
     int start = Math.max(requestedEnd, content.getStoredPrefix());
-    int windowEnd = content.getStoredPrefix() + (resolvedKey == null ? 1 : WINDOW_CHUNKS);
+    int windowEnd = content.getStoredPrefix() + (resolvedKey == null ? 1 : limits.windowChunks());
     requestedEnd = Math.max(requestedEnd, windowEnd);
-    requestMissingChunks(channel, start, WINDOW_CHUNKS);
+    requestMissingChunks(channel, start);
   }
 
-  /** The first retry is for one chunk, so that a slow link is not flooded with duplicates. */
-  void repeatRequestsIfDue(Channel<ChunkTransfer.Control> channel, long nowNanos) {
-    if (nowNanos >= retryNanos) {
-      requestMissingChunks(channel, content.getStoredPrefix(), retryCount == 0 ? 1 : WINDOW_CHUNKS);
-      retryNanos = nowNanos + (MIN_RETRY_NANOS << Math.min(retryCount++, MAX_BACKOFF_SHIFT));
+  void sendProbeIfDue(Channel<ChunkTransfer.Control> channel, long nowNanos) {
+    if (nowNanos >= probeNanos) {
+      channel.send(source, new ChunkTransfer.Probe(id, requestCount));
+      probeNanos = nowNanos + backoff.recordAttempt(PROBE_DELAY_NANOS);
+    }
+  }
+
+  /** An answered probe says nothing about the chunks that were requested after it. */
+  void repeatLostRequests(Channel<ChunkTransfer.Control> channel, ChunkTransfer.Probe probe) {
+    if (probe.requestCount() == requestCount) {
+      requestMissingChunks(channel, content.getStoredPrefix());
     }
   }
 
@@ -119,23 +135,22 @@ final class Download {
     failureHandler.onFailure(failure, reason);
   }
 
-  private void requestMissingChunks(
-      Channel<ChunkTransfer.Control> channel, int start, int maxCount) {
+  private void requestMissingChunks(Channel<ChunkTransfer.Control> channel, int start) {
     List<Integer> chunkIndices =
         IntStream.range(start, Math.min(requestedEnd, content.getChunkCount()))
             .filter(chunkIndex -> !content.isReceived(chunkIndex))
-            .limit(maxCount)
             .boxed()
             .toList();
     if (!chunkIndices.isEmpty()) {
       ContentKey key = resolvedKey != null ? resolvedKey : content.getKey();
+      requestCount++;
       channel.send(source, new ChunkTransfer.Request(id, key, chunkIndices));
     }
   }
 
   private void restartTimeouts(long nowNanos) {
     progressNanos = nowNanos;
-    retryNanos = nowNanos + MIN_RETRY_NANOS;
-    retryCount = 0;
+    probeNanos = nowNanos + PROBE_DELAY_NANOS;
+    backoff.reset();
   }
 }

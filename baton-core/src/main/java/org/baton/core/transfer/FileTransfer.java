@@ -5,24 +5,25 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves and downloads files whose bytes never change. It works without a group.
+ * Serves and downloads files, or parts of them. It works without a group.
  *
  * @param <F> identifies a file: a record, or a sealed interface of records
  */
@@ -36,40 +37,71 @@ public final class FileTransfer<F> {
     void exportFile(F file, OutputStream output) throws IOException;
   }
 
+  /** Determines how many bytes a download may queue on its path. */
+  public enum Priority {
+    FOREGROUND,
+    BACKGROUND
+  }
+
+  private static final class Export {
+    final Peer receiver;
+    final ContentKey fileKey;
+    final Content content;
+    long requestedNanos;
+
+    Export(Peer receiver, ContentKey fileKey, Content content) {
+      this.receiver = receiver;
+      this.fileKey = fileKey;
+      this.content = content;
+    }
+  }
+
   private final Executor protocolExecutor;
   private final Codec<F> codec;
+  private final int maxUploadCount;
   private final Exporter<F> exporter;
   private final ChunkTransfer transfer;
+  private final Clock clock;
   private final Timer expiryTimer;
-  private final Map<F, Content> exports = new LinkedHashMap<>();
-  private final Set<F> recentRequests = new HashSet<>();
+  private final List<Export> exports = new ArrayList<>();
   private final Map<Content, Runnable> completions = new HashMap<>();
+  private long lastExportId;
   private boolean closed;
 
+  /** This member refuses a download while it serves {@code maxUploadCount} others. */
   public FileTransfer(
       ModuleContext context,
       LocalMember local,
       Executor protocolExecutor,
       Class<F> fileType,
+      int maxUploadCount,
       Exporter<F> exporter) {
     this.protocolExecutor = protocolExecutor;
     this.codec = Codec.of(fileType);
+    this.maxUploadCount = maxUploadCount;
     this.exporter = exporter;
     this.transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
+    this.clock = context.require(Clock.SERVICE);
     this.expiryTimer = new Timer(context, this::expireIdleExports);
   }
 
   /** Calls one of the callbacks, unless this object is closed. The caller closes the stream. */
   public void download(
-      Peer source, F file, Consumer<InputStream> onComplete, Consumer<String> onFailure) {
+      Peer source,
+      F file,
+      Priority priority,
+      Consumer<InputStream> onComplete,
+      Consumer<String> onFailure) {
     if (closed) {
       return;
     }
-    Content content = transfer.createContent(createKey(file));
+    ContentKey key = new ContentKey.File(HexFormat.of().formatHex(codec.encode(file)));
+    Content content = transfer.createContent(key);
     Runnable release = () -> protocolExecutor.execute(() -> content.fail("it was read"));
     completions.put(
         content,
         () -> {
+          transfer.sendRelease(source, key);
           String failure = content.getFailure();
           if (failure == null) {
             onComplete.accept(content.openStream(release));
@@ -77,8 +109,9 @@ public final class FileTransfer<F> {
             onFailure.accept(failure);
           }
         });
-    transfer.startDownload(
-        content, source, IDLE_TIMEOUT_NANOS, (_, reason) -> content.fail(reason));
+    int windowChunks = priority == Priority.BACKGROUND ? 1 : Download.MAX_WINDOW_CHUNKS;
+    var limits = new Download.Limits(IDLE_TIMEOUT_NANOS, windowChunks);
+    transfer.startDownload(content, source, limits, (_, reason) -> content.fail(reason));
   }
 
   /** Ends all transfers, and deletes the spooled files. */
@@ -88,26 +121,44 @@ public final class FileTransfer<F> {
     transfer.close();
   }
 
-  private ContentKey createKey(F file) {
-    return new ContentKey.File(HexFormat.of().formatHex(codec.encode(file)));
+  private @Nullable Export findExport(Peer receiver, ContentKey key) {
+    return exports.stream()
+        .filter(it -> it.receiver.equals(receiver))
+        .filter(it -> it.fileKey.equals(key) || it.content.getKey().equals(key))
+        .findFirst()
+        .orElse(null);
   }
 
-  private Content startExport(F file) {
-    Content content = transfer.createContent(createKey(file));
+  /** A receiver that has crashed, or whose release was lost, soon stops counting. */
+  private boolean canStartExport() {
+    long minNanos = clock.getNanos() - TimingConfig.DEFAULT.getStallTimeoutNanos();
+    return !closed
+        && exports.stream().filter(it -> it.requestedNanos > minNanos).count() < maxUploadCount;
+  }
+
+  private Export startExport(Peer receiver, ContentKey.File key) {
+    F file = decodeFile(key.encodedId());
+    Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
     content.produce(output -> exporter.exportFile(file, output));
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
-    return content;
+    exports.add(new Export(receiver, key, content));
+    return exports.getLast();
+  }
+
+  private F decodeFile(String encodedId) {
+    try {
+      return codec.decode(HexFormat.of().parseHex(encodedId));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedMessageException("the id of a file is not hexadecimal", e);
+    }
   }
 
   private void expireIdleExports() {
-    exports.forEach(
-        (file, content) -> {
-          if (!recentRequests.contains(file)) {
-            content.fail("it expired");
-          }
-        });
-    exports.values().removeIf(content -> content.getFailure() != null);
-    recentRequests.clear();
+    for (Export export : List.copyOf(exports)) {
+      if (clock.getNanos() - export.requestedNanos >= IDLE_TIMEOUT_NANOS) {
+        export.content.fail("it expired");
+      }
+    }
     if (!exports.isEmpty()) {
       expiryTimer.schedule(IDLE_TIMEOUT_NANOS);
     }
@@ -115,28 +166,32 @@ public final class FileTransfer<F> {
 
   private final class TransferEvents implements ChunkTransfer.Owner {
     @Override
-    public @Nullable Content findContent(ContentKey key) {
-      if (closed || !(key instanceof ContentKey.File(String encodedId))) {
+    public @Nullable Content findContent(Peer receiver, ContentKey key) {
+      Export export = closed ? null : findExport(receiver, key);
+      if (export == null && key instanceof ContentKey.File file && canStartExport()) {
+        export = startExport(receiver, file);
+      }
+      if (export == null) {
         return null;
       }
-      F file = decodeFile(encodedId);
-      recentRequests.add(file);
-      return exports.computeIfAbsent(file, FileTransfer.this::startExport);
+      export.requestedNanos = clock.getNanos();
+      return export.content;
+    }
+
+    @Override
+    public void onReleased(Peer receiver, ContentKey key) {
+      Export export = findExport(receiver, key);
+      if (export != null) {
+        export.content.fail("it was released");
+      }
     }
 
     @Override
     public void onSettled(Content content) {
+      exports.removeIf(export -> export.content.getFailure() != null);
       Runnable completion = completions.remove(content);
       if (completion != null) {
         completion.run();
-      }
-    }
-
-    private F decodeFile(String encodedId) {
-      try {
-        return codec.decode(HexFormat.of().parseHex(encodedId));
-      } catch (IllegalArgumentException e) {
-        throw new MalformedMessageException("the id of a file is not hexadecimal", e);
       }
     }
   }

@@ -127,7 +127,7 @@ public final class JarLibrary implements ProtocolModule {
 
   /** Returns a blocking reader of the jar with this hash, if this member holds all of it. */
   public Optional<Callable<Artifact>> findJar(String hash) {
-    return Optional.ofNullable(jars.findContent(new ContentKey.Jar(hash)))
+    return Optional.ofNullable(jars.findJar(hash))
         .filter(Content::isComplete)
         .map(jar -> () -> readJar(hash, jar));
   }

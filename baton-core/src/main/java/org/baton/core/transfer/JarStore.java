@@ -17,6 +17,8 @@ import org.baton.api.Artifact;
 import org.baton.api.Peer;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.Backoff;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
@@ -34,7 +36,6 @@ final class JarStore implements ChunkTransfer.Owner {
   static final int FAN_OUT = 8;
   static final long FETCH_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   /** A parent refuses until it has executed the slot that starts the swap. */
@@ -44,6 +45,7 @@ final class JarStore implements ChunkTransfer.Owner {
     final Content content;
     int parentRefusals;
     int fallbackCount;
+    int stallCount;
     int storedPrefix;
     long progressNanos;
     boolean awaitsRetry;
@@ -119,10 +121,14 @@ final class JarStore implements ChunkTransfer.Owner {
     jars.clear();
   }
 
-  @Override
-  public @Nullable Content findContent(ContentKey key) {
-    Jar jar = key instanceof ContentKey.Jar(String hash) ? jars.get(hash) : null;
+  @Nullable Content findJar(String hash) {
+    Jar jar = jars.get(hash);
     return jar == null ? null : jar.content;
+  }
+
+  @Override
+  public @Nullable Content findContent(Peer receiver, ContentKey key) {
+    return key instanceof ContentKey.Jar(String hash) ? findJar(hash) : null;
   }
 
   @Override
@@ -144,10 +150,16 @@ final class JarStore implements ChunkTransfer.Owner {
       jar.content.fail("no member can supply jar " + hash + ": there is no other voter");
       return;
     }
+    // On a slow link, every source needs longer than the first timeout for one chunk.
+    long stallTimeoutNanos =
+        Backoff.computeDelayNanos(
+            TimingConfig.DEFAULT.getGracePeriodNanos(),
+            jar.progressNanos + FETCH_TIMEOUT_NANOS - clock.getNanos(),
+            jar.stallCount);
     transfer.startDownload(
         jar.content,
         source,
-        STALL_TIMEOUT_NANOS,
+        new Download.Limits(stallTimeoutNanos),
         (failure, reason) -> onDownloadFailed(hash, jar, failure, reason));
   }
 
@@ -162,6 +174,7 @@ final class JarStore implements ChunkTransfer.Owner {
               .formatted(hash, NANOSECONDS.toSeconds(FETCH_TIMEOUT_NANOS), reason));
       return;
     }
+    jar.stallCount += failure == Download.Failure.STALLED ? 1 : 0;
     jar.parentRefusals += failure == Download.Failure.REFUSED ? 1 : MAX_PARENT_REFUSALS;
     jar.awaitsRetry = true;
     retryTimer.scheduleIfIdle(RETRY_DELAY_NANOS);

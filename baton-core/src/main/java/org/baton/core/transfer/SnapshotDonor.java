@@ -2,11 +2,15 @@ package org.baton.core.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.baton.api.Application;
+import org.baton.api.Peer;
 import org.baton.api.Snapshot;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.state.Membership;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
@@ -21,6 +25,9 @@ final class SnapshotDonor {
 
   private static final class Entry {
     final Content content;
+
+    /** The slot that admitted each joiner that has requested the snapshot. */
+    final Map<Peer, Long> entrySlots = new HashMap<>();
 
     /** The snapshot includes this slot. It is a lower bound until the snapshot is taken. */
     long slotIndex;
@@ -60,11 +67,15 @@ final class SnapshotDonor {
     takenSnapshots = local.counters().register("snapshots_taken");
   }
 
-  @Nullable Content findContent(ContentKey key) {
+  @Nullable Content findContent(Peer joiner, ContentKey key) {
     Entry entry =
         switch (key) {
-          case ContentKey.AnySnapshot any -> findOrTakeSnapshot(any.minSlot());
-          case ContentKey.DonorSnapshot exact -> entries.get(exact.snapshotId());
+          case ContentKey.AnySnapshot(long minSlot) -> {
+            Entry found = findOrTakeSnapshot(minSlot);
+            found.entrySlots.put(joiner, minSlot);
+            yield found;
+          }
+          case ContentKey.Export(long id) -> entries.get(id);
           case ContentKey.Jar _, ContentKey.File _ -> null;
         };
     if (entry == null) {
@@ -84,6 +95,18 @@ final class SnapshotDonor {
         && entries.values().stream().anyMatch(entry -> entry.content == content && !entry.taken);
   }
 
+  /** Deletes the snapshots whose joiners have all left the group. */
+  void removeDepartedJoiners(EpochStart start) {
+    Membership membership = start.state().membership();
+    for (Entry entry : entries.values()) {
+      entry
+          .entrySlots
+          .entrySet()
+          .removeIf(it -> it.getValue() < start.slotIndex() && !membership.contains(it.getKey()));
+    }
+    expireIdleSnapshots();
+  }
+
   /** A joiner queues every slot after {@code minSlot}, so any later snapshot suits it. */
   private Entry findOrTakeSnapshot(long minSlot) {
     for (Entry entry : entries.values()) {
@@ -92,8 +115,7 @@ final class SnapshotDonor {
       }
     }
     lastSnapshotId++;
-    Entry entry =
-        new Entry(transfer.createContent(new ContentKey.DonorSnapshot(lastSnapshotId)), minSlot);
+    Entry entry = new Entry(transfer.createContent(new ContentKey.Export(lastSnapshotId)), minSlot);
     entries.put(lastSnapshotId, entry);
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS / 4);
     application.runBetweenSlots(minSlot, (state, position) -> takeSnapshot(entry, state, position));
@@ -126,7 +148,8 @@ final class SnapshotDonor {
 
   private void expireIdleSnapshots() {
     for (Entry entry : entries.values()) {
-      if (clock.getNanos() - entry.requestedNanos >= IDLE_TIMEOUT_NANOS) {
+      if (entry.entrySlots.isEmpty()
+          || clock.getNanos() - entry.requestedNanos >= IDLE_TIMEOUT_NANOS) {
         entry.expired = true;
         entry.content.fail("the snapshot expired");
       }

@@ -86,7 +86,8 @@ public final class StateTransfer implements ProtocolModule {
     Peer source = selectDonor(requireNonNull(roster));
     Content content = transfer.createContent(new ContentKey.AnySnapshot(entrySlot));
     Download download =
-        transfer.startDownload(content, source, stallTimeoutNanos, this::replaceDonor);
+        transfer.startDownload(
+            content, source, new Download.Limits(stallTimeoutNanos), this::replaceDonor);
     attempt = new Attempt(source, content, download);
   }
 
@@ -140,8 +141,8 @@ public final class StateTransfer implements ProtocolModule {
 
   private final class TransferEvents implements ChunkTransfer.Owner {
     @Override
-    public @Nullable Content findContent(ContentKey key) {
-      return application.isRestored() ? donor.findContent(key) : null;
+    public @Nullable Content findContent(Peer receiver, ContentKey key) {
+      return application.isRestored() ? donor.findContent(receiver, key) : null;
     }
 
     @Override
@@ -169,6 +170,7 @@ public final class StateTransfer implements ProtocolModule {
       if (entrySlot < 0) {
         entrySlot = start.slotIndex();
       }
+      donor.removeDepartedJoiners(start);
     }
 
     @Override

@@ -223,8 +223,9 @@ final class FakeMember implements Platform {
       if (bytes.length > 0 && network.drawFault()) {
         bytes[network.random.nextInt(bytes.length)]++;
       }
-      network.transmit(
+      network.transmitBulk(
           destinations.getFirst(),
+          bytes.length,
           target ->
               target
                   .services

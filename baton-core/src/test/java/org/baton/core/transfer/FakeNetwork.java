@@ -33,6 +33,10 @@ final class FakeNetwork {
   /** The probability of each of loss, duplication, reordering and, for chunks, corruption. */
   double faultProbability;
 
+  /** The rate at which each member receives chunks. */
+  long bulkBytesPerSecond = Long.MAX_VALUE;
+
+  private final Map<Peer, Long> linkIdleNanos = new LinkedHashMap<>();
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
@@ -53,6 +57,14 @@ final class FakeNetwork {
 
   void schedule(long delayNanos, Runnable action) {
     events.add(new Event(nowNanos + delayNanos, ++lastSequence, action));
+  }
+
+  void transmitBulk(Peer destination, long byteCount, Consumer<FakeMember> delivery) {
+    long idleNanos =
+        Math.max(linkIdleNanos.getOrDefault(destination, 0L), nowNanos)
+            + SECONDS.toNanos(byteCount) / bulkBytesPerSecond;
+    linkIdleNanos.put(destination, idleNanos);
+    schedule(idleNanos - nowNanos, () -> transmit(destination, delivery));
   }
 
   void transmit(Peer destination, Consumer<FakeMember> delivery) {

@@ -189,6 +189,15 @@ class JarLibraryTest {
   }
 
   @Test
+  void jarArrivesAlthoughAChunkTakesASecond() {
+    addMembers(2);
+    network.bulkBytesPerSecond = Spool.CHUNK_BYTES;
+    startSwap();
+
+    assertThat(loadOnLiveMembers(spec)).containsExactly("loaded", "loaded");
+  }
+
+  @Test
   void joinerFetchesARetainedJarAfterTheInitiatorCrashed() {
     addMembers(3);
     startSwap();

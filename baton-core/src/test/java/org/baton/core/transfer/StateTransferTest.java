@@ -46,6 +46,13 @@ class StateTransferTest {
     boolean deliveryBlocked;
     boolean outOfMemory;
 
+    void enterEpoch(long boundarySlot, GroupState group) {
+      EpochStart start =
+          new EpochStart(boundarySlot, Round.firstOf(0), 0, group, Map.of(), Map.of(), 0, 0);
+      member.notifyGroup(events -> events.onEpoch(start));
+      member.notifyState(group);
+    }
+
     @Override
     public boolean isRestored() {
       return state != null;
@@ -105,11 +112,7 @@ class StateTransferTest {
   /** The first donor is the coordinator, and so the joiner's last choice. */
   private TestMember startJoiner(long entrySlot, TestMember... donors) {
     TestMember joiner = new TestMember();
-    GroupState state = createState(joiner, donors);
-    EpochStart start =
-        new EpochStart(entrySlot, Round.firstOf(0), 0, state, Map.of(), Map.of(), 0, 0);
-    joiner.member.notifyGroup(events -> events.onEpoch(start));
-    joiner.member.notifyState(state);
+    joiner.enterEpoch(entrySlot, createState(joiner, donors));
     return joiner;
   }
 
@@ -148,6 +151,34 @@ class StateTransferTest {
     network.runFor(Duration.ofNanos(2 * SnapshotDonor.IDLE_TIMEOUT_NANOS));
     assertThat(donor.member.spoolFiles).noneMatch(SeekableByteChannel::isOpen);
     assertThat(joiner.member.spoolFiles).noneMatch(SeekableByteChannel::isOpen);
+  }
+
+  @ParameterizedTest(name = "{0} Mbit/s")
+  @ValueSource(ints = {2, 8, 10})
+  void slowLinkCarriesEachChunkOnce(int megabitsPerSecond) {
+    network.bulkBytesPerSecond = megabitsPerSecond * 125_000L;
+    TestMember donor = createDonor(17 << 20);
+
+    assertRestoresFrom(startJoiner(ENTRY_SLOT, donor), donor);
+
+    assertThat(donor.member.getCounter("transfer_bytes_sent"))
+        .isEqualTo(HEADER_BYTES + donor.state.length);
+    donor.transfer.close();
+  }
+
+  @Test
+  void crashLoopingJoinerOccupiesOneSnapshot() {
+    TestMember donor = createDonor(20 * Spool.CHUNK_BYTES);
+    for (int attemptIndex = 0; attemptIndex < 7; attemptIndex++) {
+      TestMember joiner = startJoiner(ENTRY_SLOT + attemptIndex, donor);
+      donor.enterEpoch(ENTRY_SLOT + attemptIndex, createState(joiner, donor));
+      network.runUntil(() -> !joiner.member.spoolFiles.isEmpty());
+      joiner.member.crashed = true;
+      joiner.transfer.close();
+
+      assertThat(donor.member.spoolFiles).filteredOn(SeekableByteChannel::isOpen).hasSize(1);
+    }
+    donor.transfer.close();
   }
 
   @Test
