@@ -29,7 +29,8 @@ public enum FixedModule {
   NODE_LIBRARY(20),
   OWN_NODE(21),
   ADMISSION(22),
-  PREPARATION(23);
+  PREPARATION(23),
+  FLOW(24);
 
   private final long id;
 

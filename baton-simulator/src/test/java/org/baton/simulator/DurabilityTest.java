@@ -204,10 +204,13 @@ final class DurabilityTest {
           cluster.runFor(Duration.ofSeconds(1));
           AtomicBoolean failing = failSnapshots(cluster, new IllegalStateException("no snapshot"));
           cluster.getWorkload().start(LARGE_MESSAGES);
-          cluster.runFor(Duration.ofSeconds(15));
+          cluster.runFor(Duration.ofSeconds(13));
           SimulatedMember sender = cluster.listActive().getFirst();
-          assertThat(sender.getStatus().orderedIndex())
-              .isGreaterThan(sender.getStatus().archive().durableIndex() + 100);
+          long durableIndex = sender.getStatus().archive().durableIndex();
+          cluster.runFor(Duration.ofSeconds(2));
+          assertThat(sender.getStatus().archive().durableIndex())
+              .isEqualTo(durableIndex)
+              .isLessThan(sender.getStatus().orderedIndex());
           failing.set(false);
           if (!restartsWhileFull) {
             cluster.runFor(Duration.ofSeconds(15));

@@ -17,6 +17,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.FaultInjector;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
@@ -129,21 +130,21 @@ final class EvictionTest {
         });
   }
 
-  /** With an archive, a view takes three slots. None may wait for further blocks. */
+  /** With an archive, a view takes three slots, and each waits for the queued blocks. */
   @Test
-  void removesASilentCrashWithin5SecondsWhileBlocksAreSlow() {
+  void removesASilentCrashWithin5SecondsWhileBlocksQueueOnEveryLink() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(12).withArchive(new ClusterSettings.Archive(3, 256 << 20)),
         cluster -> {
           cluster.runFor(Duration.ofSeconds(2));
           SimulatedNetwork network = cluster.getWorld().getNetwork();
-          long delayNanos = Duration.ofMillis(1300).toNanos();
-          cluster.listActive().forEach(it -> network.setBulkDelay(it.getIndex(), delayNanos));
+          network.setConditions(new NetworkConditions(1_000_000, 0, 2_000_000, 0, 0, 0, true));
+          cluster.getWorkload().start(new Workload.Settings(1000, 20, 1, 2000, 0, 0));
 
           assertRemovedInTime(cluster, List.of(Scripts.listOrdinary(cluster).getLast()));
 
-          cluster.listActive().forEach(it -> network.setBulkDelay(it.getIndex(), 0));
+          network.setConditions(NetworkConditions.CLEAN);
         });
   }
 

@@ -196,17 +196,25 @@ final class OverloadTest {
           cluster.getFaults().crash(ordinary.getLast(), true);
           cluster.runFor(Duration.ofSeconds(5));
 
-          assertThat(Scripts.isRemoved(cluster, ordinary.getLast())).isTrue();
-          assertThat(ordinary.getFirst().getApplication().getLastIndex())
-              .as("messages consumed in 13 s of virtual time")
-              .isGreaterThan(12_000 / slowestCostMillis);
+          // A slower member is left behind, and gets the view as late as its messages.
+          assertThat(cluster.listActive())
+              .hasSize(4)
+              .allSatisfy(
+                  member -> {
+                    int costMillis = member.equals(ordinary.getFirst()) ? slowestCostMillis : 10;
+                    assertThat(
+                            costMillis > 10
+                                ? member.getStatus().view().members()
+                                : member.getApplication().getView().members())
+                        .hasSize(4);
+                    assertThat(member.getApplication().getLastIndex())
+                        .as("messages consumed in 13 s of virtual time")
+                        .isGreaterThan(12_000 / costMillis);
+                  });
         });
   }
 
-  /**
-   * The limit is 1.2 s of consumption, which each sender may exceed by one run. Without a share of
-   * it, each of the ten senders would use all of it.
-   */
+  /** Without a share of the window, each of the ten senders would use all of it. */
   @Test
   void concurrentSendersShareTheBacklogLimit() {
     Duration messageCost = Duration.ofMillis(10);
@@ -229,7 +237,7 @@ final class OverloadTest {
 
           assertThat(messageCost.multipliedBy(maxMessageCount))
               .as("highest backlog of %s", observed)
-              .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(3));
+              .isBetween(Duration.ofMillis(100), Duration.ofMillis(800));
         });
   }
 

@@ -14,6 +14,7 @@ import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins while {@code takeSnapshot} takes seconds. All times are virtual. */
 class SlowDonorTest {
@@ -84,10 +85,12 @@ class SlowDonorTest {
   }
 
   /** The applications consume 1,000 messages/s, and limit the senders by their credit. */
-  @Test
-  void overloadedGroupKeepsDeliveringWhileTheDonorCatchesUp() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+  void overloadedGroupKeepsDeliveringWhileTheDonorCatchesUp(long seed) {
     Scripts.assertPasses(
-        5,
+        seed,
+        ClusterSettings.of(5),
         cluster -> {
           cluster.getWorkload().start(Workload.Settings.steady(1200));
           List<SimulatedMember> members = cluster.listActive();

@@ -10,7 +10,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import org.baton.api.ArchiveMember.State;
 import org.baton.api.Artifact;
-import org.baton.api.MemberConfig;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
@@ -75,7 +74,9 @@ final class Archiver {
     this.clock = context.require(Clock.SERVICE);
 
     this.failureCount = local.counters().register("archive_failures");
-    this.backlogLimitBytes = getBacklogLimitBytes(local.config());
+    this.backlogLimitBytes =
+        Math.clamp(
+            local.config().retentionBytes() / 8, MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES);
   }
 
   /** Does nothing unless this member archives. */
@@ -124,11 +125,6 @@ final class Archiver {
         synced,
         session.hasSnapshot() ? State.SYNCED : State.NO_SNAPSHOT,
         snapshots.needsTurn(session));
-  }
-
-  static long getBacklogLimitBytes(MemberConfig config) {
-    return Math.clamp(
-        config.retentionBytes() / 8, MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES);
   }
 
   boolean hasFailed() {

@@ -23,9 +23,6 @@ public interface Archives {
   /** Takes another member's knowledge. A removed member executes no further report. */
   void learnDurablePoint(DurablePoint point);
 
-  /** Tells whether so many bytes wait for the archives that senders must wait too. */
-  boolean isBacklogged();
-
   /** Tells whether an archiving member has yet to write its first snapshot. */
   boolean isRebuilding();
 

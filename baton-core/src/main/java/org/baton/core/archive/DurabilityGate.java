@@ -26,7 +26,7 @@ public final class DurabilityGate {
     void deliver(ExecutedSlot slot);
 
     /** This member's messages up to {@code sequence} are accepted. */
-    void onAccepted(long sequence);
+    void onAccepted(long sequence, long firstIndex, long lastIndex);
 
     /** No restart can change the last messages of these members any more. */
     void onDeparturesFinal(List<Departure> departures);
@@ -58,6 +58,7 @@ public final class DurabilityGate {
 
   public void release(long durableSlot) {
     long acceptedSequence = 0;
+    long firstIndex = position.lastIndex() + 1;
     while (!heldEntries.isEmpty() && heldEntries.element().slot().getSlotIndex() <= durableSlot) {
       LogEntry entry = heldEntries.remove();
       position = entry.getPosition();
@@ -76,7 +77,7 @@ public final class DurabilityGate {
       output.deliver(entry.slot());
     }
     if (acceptedSequence > 0) {
-      output.onAccepted(acceptedSequence);
+      output.onAccepted(acceptedSequence, firstIndex, position.lastIndex());
     }
   }
 

@@ -16,7 +16,6 @@ import org.baton.core.node.NodeStream;
 import org.baton.core.node.StreamRecord;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
-import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Derives from the ordered sync reports which slots are durable, and tells the node's members. */
 public final class DurabilityModule implements ProtocolModule, Archives, Group.Events {
 
-  private final long maxHeldBytes;
   private final NodeStream stream;
   private final Archives.Events events;
   private final SyncReports reports = new SyncReports();
@@ -35,15 +33,14 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
   /** The position after the last durable slot that the archives store. */
   private ArchivePosition archivedPosition = ArchivePosition.ORIGIN;
 
-  private long heldBytes;
   private long epochBoundarySlot;
   private @Nullable GroupState state;
 
   /** Null in a memory-only group. */
   private @Nullable Durability durability;
 
-  public DurabilityModule(ModuleContext context, LocalMember local) {
-    this.maxHeldBytes = Archiver.getBacklogLimitBytes(local.config()) / 4;
+  public DurabilityModule(ModuleContext context) {
+
     this.stream = context.require(NodeStream.SERVICE);
     this.events = context.getNotifier(Archives.SERVICE);
     context.provide(Archives.SERVICE, this);
@@ -60,7 +57,6 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
     position = saved.position();
     archivedPosition = saved.archivedPosition();
     heldSlots.addAll(saved.heldSlots());
-    heldBytes = heldSlots.stream().mapToLong(HeldSlot::byteCount).sum();
     reports.restore(saved.reports());
   }
 
@@ -74,11 +70,6 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
     if (state != null && point.generation() == getDurablePoint().generation()) {
       releaseSlots(point.position().slotIndex());
     }
-  }
-
-  @Override
-  public boolean isBacklogged() {
-    return heldBytes > maxHeldBytes;
   }
 
   @Override
@@ -142,14 +133,13 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
   private void holdSlot(ExecutedSlot slot, GroupState after) {
     boolean needsSync =
         slot.isArchived() && after.durability().isPresent() && !after.isProvisional();
-    long byteCount = needsSync ? slot.estimateByteCount() : 0;
+
     var end = new ArchivePosition(slot.getSlotIndex(), slot.getLastIndex());
     if (!slot.isArchived() && !heldSlots.isEmpty() && !heldSlots.getLast().isArchived()) {
       // Both become durable together. Merging them bounds the queue while the archives stall.
       heldSlots.removeLast();
     }
-    heldSlots.add(new HeldSlot(end, slot.isArchived(), needsSync, byteCount));
-    heldBytes += byteCount;
+    heldSlots.add(new HeldSlot(end, slot.isArchived(), needsSync));
   }
 
   /** Releases the slots up to {@code syncedSlot}, and the following ones that need no sync. */
@@ -158,7 +148,7 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
         && (!heldSlots.element().needsSync()
             || heldSlots.element().position().slotIndex() <= syncedSlot)) {
       HeldSlot slot = heldSlots.remove();
-      heldBytes -= slot.byteCount();
+
       position = slot.position();
       if (slot.isArchived()) {
         archivedPosition = position;

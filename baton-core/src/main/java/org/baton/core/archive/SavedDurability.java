@@ -12,8 +12,7 @@ public record SavedDurability(
     Reports reports) {
 
   /** An executed slot that is not durable yet. */
-  public record HeldSlot(
-      ArchivePosition position, boolean isArchived, boolean needsSync, long byteCount) {}
+  public record HeldSlot(ArchivePosition position, boolean isArchived, boolean needsSync) {}
 
   /** The fields of {@link SyncReports}. */
   public record Reports(

@@ -114,18 +114,22 @@ public final class Block {
     }
   }
 
-  /** Creates the block in which a run travels to its writer. Its lane sequence is 0. */
-  static Block wrap(long senderId, SealedRun run, ByteBufAllocator allocator) {
-    int contentBytes = RUN_HEADER_BYTES + run.getByteCount();
-    ByteBuf bytes = writeHeader(new BlockId(senderId, 0), 1, contentBytes, allocator);
-    new RunHeader(
-            senderId,
-            run.getFirstSequence(),
-            run.getMessageCount(),
-            run.getByteCount(),
-            run.getTimestampMicros())
-        .writeTo(bytes);
-    return seal(bytes.writeBytes(run.getMessages()));
+  /** Creates the block in which runs travel to their writer. Its lane sequence is 0. */
+  static Block wrap(
+      long nodeId, List<SealedRun> runs, long timestampMicros, ByteBufAllocator allocator) {
+    int contentBytes = runs.stream().mapToInt(run -> RUN_HEADER_BYTES + run.getByteCount()).sum();
+    ByteBuf bytes = writeHeader(new BlockId(nodeId, 0), runs.size(), contentBytes, allocator);
+    for (SealedRun run : runs) {
+      new RunHeader(
+              run.getSenderId(),
+              run.getFirstSequence(),
+              run.getMessageCount(),
+              run.getByteCount(),
+              timestampMicros)
+          .writeTo(bytes);
+    }
+    runs.forEach(run -> bytes.writeBytes(run.getMessages()));
+    return seal(bytes);
   }
 
   /** Creates a block with all runs of {@code parts}, in order. */

@@ -93,14 +93,15 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   @Override
   public void append(Run run, Peer writerPeer) {
-    if (!(run instanceof SealedRun sealedRun)) {
+    if (!(run instanceof RunBatch batch)) {
       throw new ContractViolation("append was given a run that the stack did not create");
     }
-    if (sealedRun.isReleased()) {
+    List<SealedRun> runs = batch.getRuns().stream().filter(it -> !it.isReleased()).toList();
+    if (runs.isEmpty()) {
       return;
     }
-    sealedRun.setWriter(writerPeer);
-    Block wrapped = Block.wrap(self.id(), sealedRun, allocator);
+    batch.setWriter(writerPeer);
+    Block wrapped = Block.wrap(self.id(), runs, batch.getTimestampMicros(), allocator);
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
     } else {

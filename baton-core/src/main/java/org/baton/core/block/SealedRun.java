@@ -1,34 +1,51 @@
 package org.baton.core.block;
 
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
-import java.util.Optional;
-import org.baton.api.Peer;
-import org.baton.spi.service.Run;
 import org.jspecify.annotations.Nullable;
 
-/** A run of this member's messages. It is never split or merged, so a resend is identical. */
-public final class SealedRun implements Run {
+/** Consecutive messages of one sender. A run is never split or merged, so a resend is identical. */
+public final class SealedRun {
   /** Each message is a big-endian length of this size, followed by the payload. */
   public static final int LENGTH_BYTES = Integer.BYTES;
 
   /** Only a run of one message may be larger. */
   public static final int MAX_BYTES = 128 << 10;
 
+  private final long senderId;
   private final long firstSequence;
   private final int messageCount;
   private final ByteBuffer messages;
-
-  private @Nullable Peer writer;
-  private long timestampMicros;
+  private @Nullable ByteBuf owner;
   private boolean full;
-  private boolean overdue;
   private boolean released;
 
   /** {@code messages} must not change before {@link #release}. */
-  public SealedRun(long firstSequence, int messageCount, ByteBuffer messages) {
+  public SealedRun(long senderId, long firstSequence, int messageCount, ByteBuffer messages) {
+    this.senderId = senderId;
     this.firstSequence = firstSequence;
     this.messageCount = messageCount;
     this.messages = messages;
+  }
+
+  /** Reads what {@link #writeTo} wrote, and retains {@code source} until {@link #release}. */
+  public static SealedRun readFrom(long senderId, ByteBuf source) {
+    var run = new SealedRun(senderId, source.readLong(), source.readInt(), source.nioBuffer());
+    run.owner = source.retain();
+    return run;
+  }
+
+  /** Writes the {@link #getEncodedByteCount} bytes in which a follower passes this run on. */
+  public void writeTo(ByteBuffer target) {
+    target.putLong(firstSequence).putInt(messageCount).put(getMessages());
+  }
+
+  public int getEncodedByteCount() {
+    return Long.BYTES + Integer.BYTES + getByteCount();
+  }
+
+  public long getSenderId() {
+    return senderId;
   }
 
   public long getFirstSequence() {
@@ -39,36 +56,15 @@ public final class SealedRun implements Run {
     return firstSequence + messageCount - 1;
   }
 
-  @Override
   public int getMessageCount() {
     return messageCount;
   }
 
-  @Override
   public int getByteCount() {
     return messages.remaining();
   }
 
-  @Override
-  public Optional<Peer> getOverdueWriter() {
-    return overdue ? Optional.ofNullable(writer) : Optional.empty();
-  }
-
-  /** Returns the writer to which this run was last sent. */
-  public @Nullable Peer getWriter() {
-    return writer;
-  }
-
-  /** Called once, before the run is first sent. */
-  public void setTimestampMicros(long epochMicros) {
-    timestampMicros = epochMicros;
-  }
-
-  long getTimestampMicros() {
-    return timestampMicros;
-  }
-
-  /** Records that the next queued message did not fit this run. */
+  /** Records that its sender has another run ready. */
   public void markFull() {
     full = true;
   }
@@ -77,22 +73,22 @@ public final class SealedRun implements Run {
     return full;
   }
 
-  /** Blames the last writer. That is right only for a run whose predecessors are all ordered. */
-  public void markOverdue() {
-    overdue = true;
-  }
-
-  void setWriter(Peer newWriter) {
-    writer = newWriter;
-    overdue = false;
-  }
-
-  /** The run is accepted, and its memory may be reused. A module may still hold this object. */
+  /** The run's memory may be reused. A module may still hold its batch. */
   public void release() {
+    if (!released && owner != null) {
+      owner.release();
+    }
     released = true;
   }
 
-  boolean isReleased() {
+  /** Releases the run if it is a copy, whose memory does not belong to a send queue. */
+  public void releaseCopy() {
+    if (owner != null) {
+      release();
+    }
+  }
+
+  public boolean isReleased() {
     return released;
   }
 

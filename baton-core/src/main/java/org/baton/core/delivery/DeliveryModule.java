@@ -171,7 +171,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   private void executeDecidedSlots() {
-    long previousSequence = filter.getLastSequence(members.getDelegateId());
+
     while (finalState == null && current != null) {
       Slot slot = log.findExecutableSlot(executedSlot + 1).orElse(null);
       // The slots that follow the end of an epoch are void, even if they were decided.
@@ -180,10 +180,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
       }
       execute(slot, current);
     }
-    long orderedSequence = filter.getLastSequence(members.getDelegateId());
-    if (orderedSequence > previousSequence) {
-      events.onOrdered(orderedSequence);
-    }
+
     releaseBlocks();
   }
 
@@ -328,7 +325,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
         before.state().isProvisional()
             ? !state.isProvisional()
             : !membership.voters().equals(before.state().membership().voters());
-    boolean dropsOwnRuns = filter.hasUnresolvedRuns(members.getDelegateId());
+    boolean dropsOwnRuns = members.listMemberIds().stream().anyMatch(filter::hasUnresolvedRuns);
     enterEpoch(
         new EpochStart(
             slot.index(),

@@ -49,10 +49,7 @@ public interface Group {
 
     default void onCheckpoint(Command.Checkpoint checkpoint) {}
 
-    /** This member's messages up to {@code sequence} were ordered. */
-    default void onOrdered(long sequence) {}
-
-    /** A view change dropped runs of this member that were cut, but not yet deliverable. */
+    /** A view change dropped runs of this node's members that were cut, but not yet deliverable. */
     default void onRunsDropped() {}
 
     /** Replaces {@link #onExecuted} for the slot that removes this member, which is its last. */

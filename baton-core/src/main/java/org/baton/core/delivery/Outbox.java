@@ -9,7 +9,4 @@ public interface Outbox {
 
   /** Tells whether the latest runs were ordered only after they bypassed the multicast module. */
   boolean dependsOnBypass();
-
-  /** Tells whether flow control has kept messages queued for a whole second. */
-  boolean areSendsQueued();
 }

@@ -1,18 +1,18 @@
 package org.baton.core.delivery;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
+import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
-import org.baton.core.node.MemberReport;
-import org.baton.core.node.NodeMembers;
-import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.BatchPacer;
 import org.baton.core.system.Counters;
@@ -29,18 +29,14 @@ import org.baton.spi.service.WallClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands this member's messages to the multicast module in runs, and repeats them until they are
- * ordered. The delivery filter removes the duplicates.
+ * Hands the runs of this node's members to the multicast module in batches, and repeats them until
+ * they are ordered. The delivery filter removes the duplicates.
  */
 public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
-
-  private static final long MIN_QUEUED_NANOS = SECONDS.toNanos(1);
-
-  private record SentRun(SealedRun run, long sentNanos) {}
+  private record SentBatch(RunBatch batch, long sequence, long sentNanos) {}
 
   private final Peer self;
-  private final SendPort application;
-  private final NodeMembers members;
+  private final SendPort ownSends;
   private final Clock clock;
   private final WallClock wallClock;
   private final ReliableMulticast multicast;
@@ -52,23 +48,20 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final Counters.Counter resentRuns;
   private final BatchPacer pacer = new BatchPacer();
   private final ResendTimeout timeout = new ResendTimeout(pacer);
-  private final SendWindow window = new SendWindow();
-  private final SendCredit credit = new SendCredit();
-  private final ArrayDeque<SentRun> unacceptedRuns = new ArrayDeque<>();
+  private final ArrayDeque<SealedRun> unsentRuns = new ArrayDeque<>();
+  private final ArrayDeque<SentBatch> unorderedBatches = new ArrayDeque<>();
+
   private @Nullable Roster roster;
+  private Set<Long> departedIds = Set.of();
   private long multicastInstallationId;
+  private long lastSequence;
   private long lastBypassedSequence;
   private boolean dependsOnBypass;
-  private long queuedSinceNanos = Long.MAX_VALUE;
-  private boolean windowExhausted;
   private int resendCount;
-  private long consumedCountAtCheckpoint;
-  private boolean isCallbackBlocked;
 
-  public OutboxModule(ModuleContext context, LocalMember local, SendPort application) {
+  public OutboxModule(ModuleContext context, LocalMember local, SendPort ownSends) {
     this.self = local.self();
-    this.application = application;
-    this.members = context.require(NodeMembers.SERVICE);
+    this.ownSends = ownSends;
     this.batchIntervalNanos = local.config().batchInterval().toNanos();
     this.clock = context.require(Clock.SERVICE);
     this.wallClock = context.require(WallClock.SERVICE);
@@ -76,7 +69,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.store = context.require(BlockStore.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.group = context.require(Group.SERVICE);
-    this.timer = new Timer(context, this::sendQueuedMessages);
+    this.timer = new Timer(context, this::sendRuns);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
     context.provide(Outbox.SERVICE, this);
@@ -87,14 +80,29 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     return dependsOnBypass;
   }
 
-  @Override
-  public boolean areSendsQueued() {
-    return queuedSinceNanos < clock.getNanos() - MIN_QUEUED_NANOS;
+  /** Takes ownership of a follower's run. */
+  public void addRun(SealedRun run) {
+    unsentRuns.add(run);
+    scheduleSend();
   }
 
-  /** Sends what the application has queued, as soon as the pace allows. */
+  /** Sends what the members have queued, as soon as the next batch is due. */
   public void scheduleSend() {
     timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
+  }
+
+  /** Releases the followers' runs. */
+  public void close() {
+    unsentRuns.forEach(SealedRun::releaseCopy);
+    unorderedBatches.forEach(sent -> sent.batch().getRuns().forEach(SealedRun::releaseCopy));
+  }
+
+  @Override
+  public void onEpoch(EpochStart start) {
+    departedIds =
+        start.state().membership().departures().stream()
+            .map(departure -> departure.member().id())
+            .collect(Collectors.toSet());
   }
 
   @Override
@@ -108,14 +116,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     if (previous == newRoster) {
       return;
     }
-    int memberCount = newRoster.getMembers().size();
-
-    window.setMemberCount(memberCount);
-    credit.setMemberCount(memberCount);
-    timeout.setMemberCount(memberCount);
+    timeout.setMemberCount(newRoster.getMembers().size());
     if (previous != null
-        && !unacceptedRuns.isEmpty()
-        && clock.getNanos() - unacceptedRuns.element().sentNanos() > 2 * pacer.getLatencyNanos()) {
+        && !unorderedBatches.isEmpty()
+        && clock.getNanos() - unorderedBatches.element().sentNanos()
+            > 2 * pacer.getLatencyNanos()) {
       resend(
           writer -> writer != null && previous.isEligible(writer) && !newRoster.isEligible(writer),
           multicast::multicast);
@@ -129,134 +134,122 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   }
 
   @Override
-  public void onCheckpoint(Command.Checkpoint checkpoint) {
-    boolean wasBlocked = credit.isBlocked();
-    credit.recordCheckpoint(checkpoint);
-    MemberReport report = members.getDelegateReport();
-    long consumedCount = report.consumedSlot() + report.consumedIndex();
-    isCallbackBlocked = consumedCount == consumedCountAtCheckpoint;
-    consumedCountAtCheckpoint = consumedCount;
-    if (wasBlocked && (!credit.isBlocked() || hasAwaitedSends())) {
-      scheduleSend();
-    }
-  }
-
-  @Override
-  public void onOrdered(long sequence) {
-    long nowNanos = clock.getNanos();
-    long lastSentNanos = nowNanos;
-    long byteCount = 0;
-    while (!unacceptedRuns.isEmpty()
-        && unacceptedRuns.element().run().getLastSequence() <= sequence) {
-      SentRun accepted = unacceptedRuns.remove();
-      byteCount += accepted.run().getByteCount();
-      credit.recordOrdered(accepted.run().getMessageCount());
-      lastSentNanos = accepted.sentNanos();
-    }
-    window.recordOrdered(byteCount, nowNanos - lastSentNanos, nowNanos);
-    pacer.recordLatency(nowNanos - lastSentNanos);
-    timeout.recordOrdered(sequence, nowNanos - lastSentNanos);
-    dependsOnBypass = sequence <= lastBypassedSequence;
-    resendCount = 0;
-    if (windowExhausted) {
-      windowExhausted = false;
-      scheduleSend();
-    }
-  }
-
-  @Override
   public void onExecuted(ExecutedSlot slot) {
-
-    credit.recordSlot(slot);
-    window.recordOrderedByGroup(slot.estimateByteCount(), clock.getNanos());
+    removeOrderedBatches();
     if (batchIntervalNanos > 0 && timer.isScheduled()) {
-      // This thread is awake anyway, and the run can still make the next slot.
+      // This thread is awake anyway, and the batch can still make the next slot.
       timer.schedule(0);
     }
-    if (timeout.recordSlot(describeOldestRun(), clock.getNanos())) {
-      resendOverdueRuns(unacceptedRuns.element().run());
+    if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())) {
+      resendOverdueBatches(unorderedBatches.element());
     }
   }
 
-  private ResendTimeout.@Nullable OldestRun describeOldestRun() {
-    SentRun oldest = unacceptedRuns.peek();
+  private void removeOrderedBatches() {
+    SentBatch last = null;
+    while (!unorderedBatches.isEmpty()
+        && unorderedBatches.element().batch().getRuns().stream().allMatch(this::isResolved)) {
+      last = unorderedBatches.remove();
+      last.batch().getRuns().forEach(SealedRun::releaseCopy);
+    }
+    if (last != null) {
+      long latencyNanos = clock.getNanos() - last.sentNanos();
+      pacer.recordLatency(latencyNanos);
+      timeout.recordOrdered(last.sequence(), latencyNanos);
+      dependsOnBypass = last.sequence() <= lastBypassedSequence;
+      resendCount = 0;
+    }
+  }
+
+  /** Tells whether a run is ordered, or never can be. */
+  private boolean isResolved(SealedRun run) {
+    return run.getLastSequence() <= group.getLastSequence(run.getSenderId())
+        || departedIds.contains(run.getSenderId());
+  }
+
+  private ResendTimeout.@Nullable OldestRun describeOldestBatch() {
+    SentBatch oldest = unorderedBatches.peek();
     if (oldest == null) {
       return null;
     }
-    Peer writer = oldest.run().getWriter();
+    Peer writer = oldest.batch().getWriter();
     return new ResendTimeout.OldestRun(
-        oldest.run().getLastSequence(),
+        oldest.sequence(),
         oldest.sentNanos(),
         writer == null ? 0 : lanes.getOrderedPosition(writer.id()),
-        () -> hasHeldRun(writer));
+        () -> hasRunInLog(writer));
   }
 
-  private boolean hasHeldRun(@Nullable Peer writer) {
-    return unacceptedRuns.stream()
-        .map(SentRun::run)
-        .filter(run -> Objects.equals(run.getWriter(), writer))
-        .anyMatch(run -> group.isHeldBack(self.id(), run.getFirstSequence()));
+  private boolean hasRunInLog(@Nullable Peer writer) {
+    return unorderedBatches.stream()
+        .filter(sent -> Objects.equals(sent.batch().getWriter(), writer))
+        .flatMap(sent -> sent.batch().getRuns().stream())
+        .anyMatch(
+            run -> isResolved(run) || group.isHeldBack(run.getSenderId(), run.getFirstSequence()));
   }
 
-  private void resendOverdueRuns(SealedRun oldest) {
-    boolean toAllWriters = timeout.precedesOutage(oldest.getLastSequence());
+  private void resendOverdueBatches(SentBatch oldest) {
+    boolean toAllWriters = timeout.precedesOutage(oldest.sequence());
     timeout.backOff();
     if (resendCount++ % 2 == 0) {
-      Peer overdueWriter = oldest.getWriter();
-      oldest.markOverdue();
+      Peer overdueWriter = oldest.batch().getWriter();
+      oldest.batch().markOverdue();
       resend(writer -> toAllWriters || Objects.equals(writer, overdueWriter), multicast::multicast);
     } else {
-      // After a second loss, use this member's own lane, which needs no multicast module.
-      lastBypassedSequence = unacceptedRuns.getLast().run().getLastSequence();
-      resend(_ -> true, run -> store.append(run, self));
+      // After a second loss, use this node's own lane, which needs no multicast module.
+      lastBypassedSequence = lastSequence;
+      resend(_ -> true, batch -> store.append(batch, self));
     }
   }
 
-  /** Such sends need no credit, because the credit may be waiting for the same callback. */
-  private boolean hasAwaitedSends() {
-    return application.hasAwaitedSends(isCallbackBlocked);
-  }
-
-  private void sendQueuedMessages() {
-    if ((credit.isBlocked() && !hasAwaitedSends())
-        || roster == null
-        || !roster.isVoter(self.id())) {
+  private void sendRuns() {
+    if (roster == null || !roster.isVoter(self.id())) {
       return;
     }
-    long nowNanos = clock.getNanos();
-    while (window.getAvailableBytes(nowNanos) > 0 && (credit.allowsRun() || hasAwaitedSends())) {
-      int maxRunBytes = Math.min(window.getMaxRunBytes(nowNanos), credit.getMaxRunBytes());
-      SealedRun run = application.pollRun(maxRunBytes);
-      if (run == null) {
-        queuedSinceNanos = Long.MAX_VALUE;
-        return;
-      }
-      run.setTimestampMicros(wallClock.getEpochMicros());
-      unacceptedRuns.add(new SentRun(run, nowNanos));
-      window.recordSent(run.getByteCount());
-      credit.recordSent(run);
-      timeout.recordSent(run.getLastSequence());
-      pacer.recordBatch(nowNanos);
-      multicast.multicast(run);
-      if (!run.isFull() && run.getByteCount() < maxRunBytes / 2) {
-        queuedSinceNanos = Long.MAX_VALUE;
-
-        // Polling again later costs one wake-up. An empty poll now would cost two.
-        timer.scheduleIfIdle(Math.max(pacer.getDelayNanos(nowNanos), 2 * batchIntervalNanos));
-        return;
-      }
+    SealedRun ownRun = ownSends.pollRun();
+    while (ownRun != null && unsentRuns.add(ownRun) && ownRun.isFull()) {
+      ownRun = ownSends.pollRun();
     }
-    windowExhausted = true;
-    queuedSinceNanos = Math.min(queuedSinceNanos, nowNanos);
+    while (!unsentRuns.isEmpty()) {
+      sendBatch();
+    }
+    if (ownRun != null) {
+      // Polling again later costs one wake-up. An empty poll now would cost two.
+      timer.schedule(Math.max(pacer.getDelayNanos(clock.getNanos()), 2 * batchIntervalNanos));
+    }
   }
 
-  /** Repeats the runs whose last writer matches. */
+  /** After a takeover, senders also repeat runs that are ordered, but not yet accepted. */
+  private void sendBatch() {
+    List<SealedRun> runs = new ArrayList<>();
+    int byteCount = 0;
+    while (!unsentRuns.isEmpty()
+        && (runs.isEmpty()
+            || byteCount + unsentRuns.element().getByteCount() <= SealedRun.MAX_BYTES)) {
+      SealedRun run = unsentRuns.remove();
+      if (isResolved(run)) {
+        run.releaseCopy();
+      } else {
+        runs.add(run);
+        byteCount += run.getByteCount();
+      }
+    }
+    if (!runs.isEmpty()) {
+      var batch = new RunBatch(runs, wallClock.getEpochMicros());
+      unorderedBatches.add(new SentBatch(batch, ++lastSequence, clock.getNanos()));
+      timeout.recordSent(lastSequence);
+      pacer.recordBatch(clock.getNanos());
+      multicast.multicast(batch);
+    }
+  }
+
+  /** Repeats the batches whose last writer matches. */
   private void resend(Predicate<@Nullable Peer> writerFilter, Consumer<Run> route) {
-    for (SentRun sent : unacceptedRuns) {
-      if (writerFilter.test(sent.run().getWriter())) {
+    for (SentBatch sent : unorderedBatches) {
+      if (writerFilter.test(sent.batch().getWriter())) {
         timeout.restart();
-        resentRuns.increment();
-        route.accept(sent.run());
+        resentRuns.add(sent.batch().getRuns().size());
+        route.accept(sent.batch());
       }
     }
   }

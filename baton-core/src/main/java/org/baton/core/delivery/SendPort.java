@@ -9,15 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface SendPort {
   /**
-   * Takes the oldest queued messages that have not been taken yet, as one run, which exceeds {@code
-   * maxBytes} only if it has one message. Returns null if there is none; the port must then call
-   * {@code NodeStack.onSendQueued} after the next send.
+   * Takes the oldest queued messages that have not been taken yet, as one run, as far as the credit
+   * allows. Returns null if there is none; the port must then call {@code NodeStack.onSendQueued}
+   * when there is one.
    */
-  @Nullable SealedRun pollRun(int maxBytes);
-
-  /**
-   * Tells whether a callback waits for a message that has not been taken yet. If {@code
-   * isCallbackBlocked}, it is assumed to wait for every message that a callback has sent.
-   */
-  boolean hasAwaitedSends(boolean isCallbackBlocked);
+  @Nullable SealedRun pollRun();
 }

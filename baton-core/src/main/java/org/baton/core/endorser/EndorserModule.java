@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import org.baton.api.ModuleKind;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.Group;
+import org.baton.core.flow.Flow;
 import org.baton.core.log.EndorsedRuns;
 import org.baton.core.log.GroupLog;
 import org.baton.core.order.OfferedBlocks;
@@ -51,6 +52,7 @@ public final class EndorserModule
   private final Clock clock;
   private final GroupLog log;
   private final Group group;
+  private final Flow flow;
   private final Replacement replacement;
   private final OfferedBlocks blocks;
   private final OrderingTimeout timeout;
@@ -73,6 +75,7 @@ public final class EndorserModule
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.group = context.require(Group.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
     this.replacement = context.require(Replacement.SERVICE);
     this.blocks = new OfferedBlocks(context);
     this.timeout = new OrderingTimeout(local.config().batchInterval());
@@ -95,7 +98,7 @@ public final class EndorserModule
       }
       instanceId = installation.instanceId();
       instanceState = InstanceState.RUNNING;
-      timeout.setDeclaredLatency(0);
+      onLatencyDeclared(0);
       blocks.discardOutput();
     }
     if (newRoster != roster) {
@@ -140,6 +143,7 @@ public final class EndorserModule
   @Override
   public void onLatencyDeclared(long latencyNanos) {
     timeout.setDeclaredLatency(latencyNanos);
+    flow.setDeclaredLatency(latencyNanos);
   }
 
   @Override

@@ -5,29 +5,24 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import org.baton.core.state.Command;
-import org.baton.spi.service.Clock;
 import org.baton.spi.service.Round;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what this member's next slot will contain, and reports when there can be one. */
 final class ProposalGate {
   private final CommandPool commands;
-  private final Clock clock;
+
   private final SlotExchange.Events exchangeEvents;
   private final GroupLog.Events logEvents;
   private final Deque<EndorsedRuns> runs = new ArrayDeque<>();
 
   private @Nullable Round proposingRound;
-  private boolean areRunsSuspended;
+
   private boolean wasProposable;
 
   ProposalGate(
-      Clock clock,
-      CommandPool commands,
-      SlotExchange.Events exchangeEvents,
-      GroupLog.Events logEvents) {
-    this.clock = clock;
+      CommandPool commands, SlotExchange.Events exchangeEvents, GroupLog.Events logEvents) {
+
     this.commands = commands;
     this.exchangeEvents = exchangeEvents;
     this.logEvents = logEvents;
@@ -39,17 +34,13 @@ final class ProposalGate {
     }
   }
 
-  void recordSubmittedCheckpoint(Command.Checkpoint checkpoint) {
-    areRunsSuspended = checkpoint.suspendsCuts();
-  }
-
   /** Notifies of what has changed since the last call. */
   void update(Replica replica) {
     Round round = replica.isProposer() ? replica.getPromisedRound() : null;
     if (!Objects.equals(round, proposingRound)) {
       proposingRound = round;
       runs.clear();
-      areRunsSuspended &= replica.getRoster().getLeader().equals(replica.getRoster().getSelf());
+
       wasProposable = false;
       logEvents.onProposingRound(Optional.ofNullable(round));
     }
@@ -66,7 +57,7 @@ final class ProposalGate {
         && replica.isBelowUndecidedLimit()
         && (!commands.isEmpty()
             || replica.getLog().getLast().round().epoch() < replica.getEpoch()
-            || (!runs.isEmpty() && admitsRuns(replica)));
+            || !runs.isEmpty());
   }
 
   /** Returns the new slot, or null if there can be none. */
@@ -75,18 +66,6 @@ final class ProposalGate {
     if (!replica.isProposer() || !canPropose(replica)) {
       return null;
     }
-    RunSequence sequence = admitsRuns(replica) ? RunSequence.takeFrom(runs) : RunSequence.EMPTY;
-    return replica.propose(sequence, commands.toList());
-  }
-
-  /**
-   * A stalled log takes no further blocks. A recovery adopts its undecided slots, and is decided
-   * only when a majority holds all their blocks. See journal/eviction.md.
-   */
-  private boolean admitsRuns(Replica replica) {
-    boolean isStalled =
-        replica.getLog().getLastIndex() > replica.getLog().getDecidedIndex()
-            && clock.getNanos() - replica.getLastProgressNanos() > GroupLog.STALL_NANOS;
-    return !isStalled && !areRunsSuspended;
+    return replica.propose(RunSequence.takeFrom(runs), commands.toList());
   }
 }

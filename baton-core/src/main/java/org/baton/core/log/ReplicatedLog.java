@@ -52,7 +52,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     this.logEvents = context.getNotifier(GroupLog.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.LOG, LogMessage.class, this::onMessage);
     this.commands = new CommandPool(clock);
-    this.gate = new ProposalGate(clock, commands, exchangeEvents, logEvents);
+    this.gate = new ProposalGate(commands, exchangeEvents, logEvents);
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
     this.election =
         new Election(context, local, channel, repair, this::getReplica, () -> replica != null);
@@ -272,9 +272,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
    */
   private boolean addCommand(Command command) {
     Replica state = getReplica();
-    if (command instanceof Command.Checkpoint checkpoint) {
-      gate.recordSubmittedCheckpoint(checkpoint);
-    }
+
     Predicate<Command> isDuplicate =
         command instanceof Command.Checkpoint ? command::equals : command::repeats;
     if (state.getLog().containsCommandAfter(state.getExecutedIndex(), isDuplicate)) {

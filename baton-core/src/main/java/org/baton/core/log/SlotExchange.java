@@ -36,7 +36,7 @@ public interface SlotExchange {
   /** The notifications. */
   interface Events {
     /** This member is the proposer, and has something to propose. It expects a {@link #propose}. */
-    void onProposable();
+    default void onProposable() {}
 
     /**
      * This member proposed a slot, in which case it is the {@code source}, or was first sent it.
@@ -44,11 +44,11 @@ public interface SlotExchange {
     void onSlot(long slotIndex, Peer source, boolean isRelayRequested);
 
     /** This member voted, or received votes that were new to it. */
-    void onVotes();
+    default void onVotes() {}
 
-    void onDecided(long slotIndex);
+    default void onDecided(long slotIndex) {}
 
     /** A new round or epoch has started. Earlier votes are void, and slot indexes may repeat. */
-    void onRoundOpened();
+    default void onRoundOpened() {}
   }
 }

@@ -11,6 +11,7 @@ import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.diagnostics.LatencyHistogram;
 import org.baton.core.diagnostics.MessageTap;
 import org.baton.core.diagnostics.SendLatencyRecorder;
+import org.baton.core.state.Command;
 
 /**
  * Passes durable slots to the application's threads. The {@link StreamConsumer}'s lock guards it.
@@ -60,6 +61,15 @@ final class DurableOutput implements DurabilityGate.Output {
     acceptanceMonitor.recordSends(lastSequence, sendQueue.getAcceptedSequence());
   }
 
+  /** A credit needs no durability, so it applies as soon as its slot is executed. */
+  void applyCredits(ExecutedSlot slot) {
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Command.Credit credit) {
+        sendQueue.applyCredit(credit);
+      }
+    }
+  }
+
   void setMajority(boolean hasMajority) {
     sendQueue.setMajority(hasMajority);
     status.setMajority(hasMajority);
@@ -84,9 +94,9 @@ final class DurableOutput implements DurabilityGate.Output {
   }
 
   @Override
-  public void onAccepted(long sequence) {
+  public void onAccepted(long sequence, long firstIndex, long lastIndex) {
     sendLatencies.recordAccepted(sequence);
-    sendQueue.acceptUpTo(sequence);
+    sendQueue.acceptUpTo(sequence, firstIndex, lastIndex);
   }
 
   @Override

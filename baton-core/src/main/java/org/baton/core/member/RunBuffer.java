@@ -1,6 +1,7 @@
 package org.baton.core.member;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.baton.core.flow.CostLedger.computeCost;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -35,19 +36,21 @@ final class RunBuffer {
       return bytes.position() - head;
     }
 
-    SealedRun takeRun(long firstSequence, int maxBytes) {
+    SealedRun takeRun(long senderId, long firstSequence, long maxCost) {
       int messageCount = untakenCount;
       int byteCount = getUntakenBytes();
-      if (byteCount > maxBytes) {
+      if (computeCost(messageCount, byteCount) > maxCost) {
         messageCount = 0;
         byteCount = 0;
         do {
           byteCount += getMessageBytes(head + byteCount);
           messageCount++;
-        } while (byteCount < maxBytes && byteCount + getMessageBytes(head + byteCount) <= maxBytes);
+        } while (messageCount < untakenCount
+            && computeCost(messageCount + 1L, (long) byteCount + getMessageBytes(head + byteCount))
+                <= maxCost);
       }
 
-      var run = new SealedRun(firstSequence, messageCount, bytes.slice(head, byteCount));
+      var run = new SealedRun(senderId, firstSequence, messageCount, bytes.slice(head, byteCount));
       head += byteCount;
       untakenCount -= messageCount;
       runCount++;
@@ -68,12 +71,15 @@ final class RunBuffer {
   private final TreeSet<Chunk> freeChunks = new TreeSet<>(Comparator.comparingLong(it -> it.id));
 
   private final ArrayDeque<TakenRun> takenRuns = new ArrayDeque<>();
+  private final ArrayDeque<SealedRun> repeatedRuns = new ArrayDeque<>();
+  private final long senderId;
   private long takenSequence;
   private long allocatedChunkCount;
   private long lastTrimNanos;
   private int minFreeCountSinceTrim;
 
-  RunBuffer(long nowNanos) {
+  RunBuffer(long senderId, long nowNanos) {
+    this.senderId = senderId;
     lastTrimNanos = nowNanos;
   }
 
@@ -110,20 +116,33 @@ final class RunBuffer {
     return next;
   }
 
-  /** Returns untaken messages of the first chunk: those that fit {@code maxBytes}, or one. */
-  @Nullable SealedRun pollRun(int maxBytes) {
+  /** Returns untaken messages of the first chunk: those that fit {@code maxCost}, or one. */
+  @Nullable SealedRun pollRun(long maxCost) {
     Chunk chunk = openChunks.peekFirst();
     if (chunk == null || chunk.getUntakenBytes() == 0) {
       return null;
     }
 
-    SealedRun run = chunk.takeRun(takenSequence + 1, maxBytes);
+    SealedRun run = chunk.takeRun(senderId, takenSequence + 1, maxCost);
     takenSequence = run.getLastSequence();
     takenRuns.addLast(new TakenRun(run, chunk));
     if (chunk.untakenCount == 0 && openChunks.size() > 1) {
       openChunks.removeFirst();
     }
     if (openChunks.getFirst().untakenCount > 0) {
+      run.markFull();
+    }
+    return run;
+  }
+
+  void repeatTakenRuns() {
+    repeatedRuns.clear();
+    takenRuns.forEach(taken -> repeatedRuns.add(taken.run()));
+  }
+
+  @Nullable SealedRun pollRepeatedRun() {
+    SealedRun run = repeatedRuns.poll();
+    if (run != null) {
       run.markFull();
     }
     return run;
@@ -136,6 +155,9 @@ final class RunBuffer {
       TakenRun taken = takenRuns.removeFirst();
       byteCount += taken.run().getByteCount();
       taken.run().release();
+      if (taken.run().equals(repeatedRuns.peek())) {
+        repeatedRuns.remove();
+      }
       taken.chunk().runCount--;
       recycleIfUnused(taken.chunk());
     }
@@ -161,6 +183,7 @@ final class RunBuffer {
     openChunks.clear();
     freeChunks.clear();
     takenRuns.clear();
+    repeatedRuns.clear();
   }
 
   /** Runs are taken in order, so only the first open chunk can have any. */

@@ -20,7 +20,10 @@ import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.core.block.SealedRun;
 import org.baton.core.delivery.SendPort;
+import org.baton.core.flow.CostLedger;
+import org.baton.core.flow.SendCredit;
 import org.baton.core.platform.Platform.ThreadRole;
+import org.baton.core.state.Command;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers this member's messages, and holds them until the protocol thread takes them in runs. */
@@ -41,7 +44,7 @@ final class SendQueue implements SendPort {
   private final Queue<PendingResult> queuedResults = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedResultCount = new AtomicLong();
   private final Runnable wakeConsumer;
-  private final QueueDelayLimit delay;
+  private final SendCredit credit = new SendCredit();
   private final RunBuffer runs;
   private final ArrayDeque<PendingResult> pendingResults = new ArrayDeque<>();
   private final long[] refusalCounts = new long[Refusal.values().length];
@@ -53,11 +56,12 @@ final class SendQueue implements SendPort {
   private long awaitedSequence;
   private volatile long acceptedSequence;
   private boolean consumerIdle = true;
+  private boolean isWaitingForCredit;
   private boolean opened;
   private boolean closed;
   private boolean hasMajority = true;
 
-  /** {@code wakeConsumer} runs after the first send that follows an empty {@link #pollRun}. */
+  /** {@code wakeConsumer} runs when there is a run again after an empty {@link #pollRun}. */
   SendQueue(
       long senderId,
       int capacityBytes,
@@ -68,8 +72,8 @@ final class SendQueue implements SendPort {
     this.senderId = senderId;
     this.capacityBytes = capacityBytes;
     this.clock = clock;
-    this.runs = new RunBuffer(clock.getAsLong());
-    this.delay = new QueueDelayLimit(clock);
+    this.runs = new RunBuffer(senderId, clock.getAsLong());
+
     this.resultExecutor = resultExecutor;
     this.threadRole = threadRole;
     this.wakeConsumer = wakeConsumer;
@@ -108,7 +112,7 @@ final class SendQueue implements SendPort {
       if (role == ThreadRole.DELIVERY) {
         lastCallbackSequence = sequence;
       }
-      delay.recordQueued(sequence);
+      credit.recordQueued(SealedRun.LENGTH_BYTES + length);
       unacceptedBytes += SealedRun.LENGTH_BYTES + length;
       wasIdle = consumerIdle;
       consumerIdle = false;
@@ -132,12 +136,6 @@ final class SendQueue implements SendPort {
     }
   }
 
-  @Override
-  public synchronized boolean hasAwaitedSends(boolean isCallbackBlocked) {
-    return takenSequence < awaitedSequence
-        || (isCallbackBlocked && takenSequence < lastCallbackSequence);
-  }
-
   private @Nullable Refusal findRefusal(int payloadBytes, ThreadRole role) {
     if (payloadBytes > Member.MAX_MESSAGE_BYTES) {
       return Refusal.TOO_LARGE;
@@ -155,7 +153,7 @@ final class SendQueue implements SendPort {
     long resultBytes = role == ThreadRole.RESULT ? 0 : queuedResultCount.get() * RESULT_BYTES;
     boolean fits =
         unacceptedBytes + resultBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes;
-    return fits && delay.tryAdmit(lastSequence + 1) ? null : Refusal.BACKPRESSURE;
+    return fits && !credit.isQueueFull() ? null : Refusal.BACKPRESSURE;
   }
 
   synchronized boolean awaitCapacity(int payloadBytes, Duration timeout)
@@ -173,21 +171,71 @@ final class SendQueue implements SendPort {
   }
 
   @Override
-  public synchronized @Nullable SealedRun pollRun(int maxBytes) {
-    SealedRun run = runs.pollRun(maxBytes);
+  public synchronized @Nullable SealedRun pollRun() {
+    SealedRun repeatedRun = runs.pollRepeatedRun();
+    if (repeatedRun != null) {
+      return repeatedRun;
+    }
+    long maxCost = getSendableCost();
+    SealedRun run = maxCost > 0 ? runs.pollRun(maxCost) : null;
     if (run == null) {
-      consumerIdle = true;
+      consumerIdle = takenSequence == lastSequence;
+      isWaitingForCredit = !consumerIdle;
     } else {
       takenSequence = run.getLastSequence();
+      credit.recordSent(run.getMessageCount(), run.getByteCount());
     }
     return run;
   }
 
-  synchronized void acceptUpTo(long sequence) {
-    acceptedSequence = Math.max(acceptedSequence, sequence);
-    unacceptedBytes -= runs.releaseRuns(sequence);
+  /** Makes {@link #pollRun} return the unaccepted runs again, for the delegate of a new term. */
+  synchronized void repeatUnacceptedRuns() {
+    runs.repeatTakenRuns();
+  }
+
+  /**
+   * A message that a callback may wait for needs no credit, because the pace may wait for that
+   * callback.
+   */
+  private long getSendableCost() {
+    boolean isAwaited =
+        takenSequence < awaitedSequence
+            || (credit.isPaceStalled() && takenSequence < lastCallbackSequence);
+    return isAwaited ? Long.MAX_VALUE : credit.getAvailableCost();
+  }
+
+  void applyCredit(Command.Credit newCredit) {
+    boolean resumes;
+    synchronized (this) {
+      boolean wasFull = credit.isQueueFull();
+      credit.applyCredit(newCredit);
+      resumes = isWaitingForCredit && getSendableCost() > 0;
+      isWaitingForCredit &= !resumes;
+      if (wasFull) {
+        notifyAll();
+      }
+    }
+    if (resumes) {
+      wakeConsumer.run();
+    }
+  }
+
+  synchronized long getDemand() {
+    return credit.getDemand();
+  }
+
+  synchronized boolean isWaitingForCredit() {
+    return isWaitingForCredit;
+  }
+
+  /** The newly accepted messages are among those from {@code firstIndex} to {@code lastIndex}. */
+  synchronized void acceptUpTo(long sequence, long firstIndex, long lastIndex) {
+    long byteCount = runs.releaseRuns(sequence);
+    credit.recordAccepted(
+        CostLedger.computeCost(sequence - acceptedSequence, byteCount), firstIndex, lastIndex);
+    acceptedSequence = sequence;
+    unacceptedBytes -= byteCount;
     runs.trimFreeChunks(clock.getAsLong());
-    delay.recordAccepted(acceptedSequence);
     queueResults(sequence);
     notifyAll();
   }

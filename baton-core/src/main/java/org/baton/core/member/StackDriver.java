@@ -179,6 +179,8 @@ final class StackDriver implements Network.Receiver {
         deliveryQueue.getConsumedIndex(),
         deliveryQueue.getSnapshotDelayNanos(),
         output.getAcceptanceMonitor().getSendWaitNanos(),
+        sendQueue.getDemand(),
+        sendQueue.isWaitingForCredit(),
         deliveryQueue.isRestored(),
         details);
   }

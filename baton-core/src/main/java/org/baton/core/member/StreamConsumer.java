@@ -139,6 +139,7 @@ final class StreamConsumer {
         new LogEntry(executed.slot(), change == null ? requireNonNull(state) : change.state());
     executedPosition = entry.getPosition();
     gate.add(entry);
+    output.applyCredits(executed.slot());
     if (change != null && !change.state().membership().contains(self)) {
       departure = change.state().membership().findDeparture(self.id()).orElseThrow();
       isArchiving = false;

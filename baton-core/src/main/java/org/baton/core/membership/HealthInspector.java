@@ -1,5 +1,6 @@
 package org.baton.core.membership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,9 +12,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
+import org.baton.core.flow.Flow;
 import org.baton.core.membership.MemberHealth.State;
 import org.baton.core.membership.MemberHealth.ThrottleCause;
-import org.baton.core.state.Command;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
@@ -23,24 +24,27 @@ public final class HealthInspector {
   /** Throttling alternates within 100 ms, which is too fast for a poll to see. */
   private static final long THROTTLE_EXPIRY_NANOS = SECONDS.toNanos(5);
 
+  /** Above the lag that a tolerated pause leaves behind. */
+  private static final long LAGGING_NANOS = MILLISECONDS.toNanos(1300);
+
   private final Peer self;
   private final long retentionBytes;
   private final Clock clock;
   private final Archives archives;
   private final HealthTable health;
-  private final LagPolicy lagPolicy;
+  private final Flow flow;
   private final SuspicionLog suspicions = new SuspicionLog();
   private final Map<Peer, ThrottleCause> throttleCauses = new HashMap<>();
   private long throttledNanos;
 
   HealthInspector(
-      LocalMember local, Clock clock, Archives archives, HealthTable health, LagPolicy lagPolicy) {
+      LocalMember local, Clock clock, Archives archives, HealthTable health, Flow flow) {
     this.self = local.self();
     this.retentionBytes = local.config().retentionBytes();
     this.clock = clock;
     this.archives = archives;
     this.health = health;
-    this.lagPolicy = lagPolicy;
+    this.flow = flow;
   }
 
   public GroupHealth inspectGroup() {
@@ -78,9 +82,9 @@ public final class HealthInspector {
     }
   }
 
-  void recordCheckpoint(Command.Checkpoint checkpoint, Roster roster) {
+  void recordCheckpoint(Roster roster) {
     long nowNanos = clock.getNanos();
-    if (checkpoint.throttled()) {
+    if (flow.isThrottled()) {
       throttledNanos = nowNanos;
       Map<Peer, ThrottleCause> causes = new HashMap<>();
       for (HealthTable.Entry entry : health.getEntries()) {
@@ -103,13 +107,15 @@ public final class HealthInspector {
     if (status == null) {
       return Optional.empty();
     }
-    if (lagPolicy.getUnexplainedLagNanos(entry) > BacklogPolicy.BUSY_LAG_NANOS) {
+    if (getLagNanos(entry) > status.snapshotDelayNanos()
+        && status.consumedSlot() < status.executedSlot()) {
       return Optional.of(ThrottleCause.LAG);
     }
     if (status.retainedBytes() > retentionBytes) {
       return Optional.of(ThrottleCause.RETENTION);
     }
-    return archives.isBacklogged() && archives.listMemberIds(_ -> true).contains(entry.peer.id())
+    return flow.isWaitingForArchives()
+            && archives.listMemberIds(_ -> true).contains(entry.peer.id())
         ? Optional.of(ThrottleCause.DISK)
         : Optional.empty();
   }
@@ -129,7 +135,7 @@ public final class HealthInspector {
     if (entry.unresponsive) {
       return State.UNRESPONSIVE;
     }
-    if (getLagNanos(entry) > LagPolicy.THROTTLE_LAG_NANOS) {
+    if (getLagNanos(entry) > LAGGING_NANOS) {
       return State.LAGGING;
     }
     if (suspicions.isSuspected(entry.peer, clock.getNanos())) {
@@ -158,6 +164,6 @@ public final class HealthInspector {
             ? status.executedSlot()
             : status.consumedSlot();
     long asOfNanos = entry.unresponsive ? clock.getNanos() : entry.statusNanos;
-    return Math.max(lagPolicy.getLagNanos(slotIndex, asOfNanos), 0);
+    return flow.getLag(slotIndex, asOfNanos).nanos();
   }
 }

@@ -65,9 +65,6 @@ final class HealthTable {
     /** The part of the current silence that other members observed, or that running time omits. */
     long unobservedNanos;
 
-    /** When the member's application last made progress. */
-    long consumedNanos;
-
     /** When a report last showed that the member receives the group's decisions. */
     long receivingNanos;
 
@@ -79,7 +76,6 @@ final class HealthTable {
     boolean unresponsive;
     boolean down;
     final Set<Peer> accusers = new LinkedHashSet<>();
-    final ConsumptionRate rate = new ConsumptionRate();
 
     Entry(Peer peer, long nowNanos) {
       this.peer = peer;
@@ -301,12 +297,7 @@ final class HealthTable {
     Entry entry = entries.get(source.id());
     if (entry != null
         && (entry.status == null || entry.status.executedSlot() <= status.executedSlot())) {
-      if (entry.status == null
-          || entry.status.consumedSlot() < status.consumedSlot()
-          || entry.status.consumedIndex() < status.consumedIndex()
-          || status.consumedSlot() == status.executedSlot()) {
-        entry.consumedNanos = clock.getNanos();
-      }
+
       if (entry.status == null || !entry.status.ready()) {
         entry.readySinceNanos = clock.getNanos();
       }

@@ -7,14 +7,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.admission.PendingJoiners;
-import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
-import org.baton.core.delivery.Group;
+import org.baton.core.flow.Flow;
 import org.baton.core.log.GroupLog;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
@@ -37,44 +35,40 @@ final class Leadership {
   private final Peer self;
   private final GroupLog log;
   private final Lanes lanes;
-  private final Group group;
+  private final Flow flow;
   private final HealthTable health;
   private final LagPolicy lagPolicy;
-  private final BacklogPolicy backlogPolicy;
+
   private final OverloadPolicy overloadPolicy;
   private final EvictionPolicy evictionPolicy;
   private final ModuleFaultPolicy moduleFaultPolicy;
   private final OperatorEviction operatorEviction;
   private final PendingJoiners joiners;
-  private final Archives archives;
   private final ViewChanger viewChanger;
   private final RepeatedCommand roleChange;
   private List<Removal> lagRemovals = List.of();
   private long nextCheckpointNanos;
   private long epochStartNanos;
   private long rolesChangedNanos;
-  private boolean stalledBeforeEviction;
 
   Leadership(
       ModuleContext context,
       Peer self,
       HealthTable health,
       LagPolicy lagPolicy,
-      BacklogPolicy backlogPolicy,
       PendingJoiners joiners) {
     this.self = self;
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
-    this.group = context.require(Group.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
     this.health = health;
     this.lagPolicy = lagPolicy;
-    this.backlogPolicy = backlogPolicy;
+
     this.overloadPolicy = new OverloadPolicy(health.getEntries(), lagPolicy);
     this.evictionPolicy = new EvictionPolicy(health, self);
     this.moduleFaultPolicy = new ModuleFaultPolicy(context, health);
     this.operatorEviction = new OperatorEviction(health);
     this.joiners = joiners;
-    this.archives = context.require(Archives.SERVICE);
     this.viewChanger = new ViewChanger(context, health);
     this.roleChange = new RepeatedCommand(context);
   }
@@ -110,27 +104,9 @@ final class Leadership {
 
   private void submitCheckpoint(Roster roster, long nowNanos) {
 
-    BacklogPolicy.Assessment backlog = backlogPolicy.assess(roster, nowNanos);
     LagPolicy.Assessment lag = lagPolicy.assess(roster, nowNanos, lanes.getStatistics());
     lagRemovals = lag.removals();
-    boolean exceedsLimit = group.getOrderedIndex() > backlog.maxIndex();
-    if (exceedsLimit) {
-      lagPolicy.recordOverload(nowNanos);
-    }
-    // Blocks that a crashed relay has lost stall the log, and a view would wait for their repair.
-    Map<Long, Long> silenceMillis = health.listSilences(roster);
-    boolean isStalled = nowNanos - log.getProgress().lastProgressNanos() > GroupLog.STALL_NANOS;
-    stalledBeforeEviction =
-        Command.Checkpoint.precedesEviction(silenceMillis) && (stalledBeforeEviction || isStalled);
-    boolean throttled =
-        exceedsLimit
-            || stalledBeforeEviction
-            || backlog.throttled()
-            || lag.throttled()
-            || archives.isBacklogged();
-
-    log.submit(
-        new Command.Checkpoint(lag.stableSlot(), throttled, backlog.maxIndex(), silenceMillis));
+    log.submit(new Command.Checkpoint(lag.stableSlot(), health.listSilences(roster)));
   }
 
   private void changeRoles(GroupState state, Roster roster, long nowNanos) {
@@ -160,7 +136,7 @@ final class Leadership {
       if (entry.getFreshStatus(nowNanos) != null
           && nowNanos - entry.responsiveSinceNanos > delayNanos
           && !ineligibleIds.contains(member.id())
-          && lagPolicy.canTakeRoles(entry, nowNanos)
+          && lagPolicy.canTakeRoles(entry)
           && (urgent || !requireNonNull(entry.status).overloaded())) {
         restored.add(member.id());
       }
@@ -174,6 +150,7 @@ final class Leadership {
   private void changeView(GroupState state, Roster roster, long nowNanos) {
     List<Removal> removals = new ArrayList<>(evictionPolicy.listFailedMembers(nowNanos));
     removals.addAll(lagRemovals);
+    removals.addAll(flow.listLagRemovals());
     operatorEviction.findRemoval(roster, nowNanos).ifPresent(removals::add);
     long batchNanos = roster.getMembers().size() * BATCH_NANOS_PER_MEMBER;
     if (removals.isEmpty() && nowNanos - epochStartNanos < batchNanos) {

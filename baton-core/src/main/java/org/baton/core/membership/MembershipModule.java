@@ -1,6 +1,5 @@
 package org.baton.core.membership;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
+import org.baton.core.flow.Flow;
 import org.baton.core.log.GroupLog;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.node.NodeRequest;
@@ -57,7 +57,7 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
   private final StatusReporter reporter;
   private final PendingJoiners joiners;
   private final LagPolicy lagPolicy;
-  private final BacklogPolicy backlogPolicy;
+  private final Flow flow;
   private final Leadership leadership;
   private final RecoveryTrigger recovery;
   private final ModuleAudit audit;
@@ -93,12 +93,12 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     this.health = new HealthTable(context, platform, channel, inheritedSilences);
     this.reporter = new StatusReporter(context, channel, health);
     this.joiners = new PendingJoiners(clock);
-    this.lagPolicy = new LagPolicy(health.getEntries(), local.config().retentionBytes());
-    this.backlogPolicy = new BacklogPolicy(health.getEntries(), lagPolicy);
-    this.leadership = new Leadership(context, self, health, lagPolicy, backlogPolicy, joiners);
+    this.flow = context.require(Flow.SERVICE);
+    this.lagPolicy = new LagPolicy(health.getEntries(), flow, local.config().retentionBytes());
+    this.leadership = new Leadership(context, self, health, lagPolicy, joiners);
     this.recovery = new RecoveryTrigger(context, self, channel, health);
     this.audit = new ModuleAudit(context, health);
-    this.inspector = new HealthInspector(local, clock, archives, health, lagPolicy);
+    this.inspector = new HealthInspector(local, clock, archives, health, flow);
     this.rosterChanges = local.counters().register("roster_changes");
     this.tickTimer = new Timer(context, this::tick);
 
@@ -172,10 +172,9 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     long nowNanos = clock.getNanos();
 
     inheritedSilences.recordCheckpoint(checkpoint.silenceMillis());
-    lagPolicy.recordSample(
-        executedSlot + 1, nowNanos, lanes.getStatistics().storedBytes(), checkpoint.throttled());
+
     if (roster != null) {
-      inspector.recordCheckpoint(checkpoint, roster);
+      inspector.recordCheckpoint(roster);
     }
     if (state != null && roster != null && roster.getLeader().equals(self)) {
       audit.run(state.deployment(), roster, nowNanos);
@@ -266,7 +265,10 @@ public final class MembershipModule implements ProtocolModule, Group.Events {
     if (!isCoordinator(members) || ownDeparture != null) {
       return;
     }
-    backlogPolicy.recordReport(requireNonNull(health.find(source.id())));
+    if (members.isVoter(source.id())) {
+      flow.recordProgress(
+          source.id(), status.consumedSlot(), status.consumedIndex(), status.snapshotDelayNanos());
+    }
     inspector.recordSuspicions(source, status);
     status.suspectIds().forEach(suspectId -> health.recordSuspicion(suspectId, source));
     status.downIds().forEach(downId -> health.recordSuspicion(downId, source));

@@ -15,7 +15,6 @@ import org.baton.spi.service.Round;
  * @param writtenPosition the last block of the member's own lane
  * @param ready the member has its application state and its modules
  * @param overloaded the member's application keeps falling behind
- * @param sendsAreQueued the member has been unable to send all that its application offers
  * @param multicastFailing the member's blocks or runs have lately moved by repair alone
  * @param suspectIds members that its failure detector suspects
  * @param downIds members whose address has refused it a connection
@@ -37,7 +36,6 @@ record Status(
     boolean leaving,
     boolean stalled,
     boolean overloaded,
-    boolean sendsAreQueued,
     boolean multicastFailing,
     List<ModuleFault> moduleFaults,
     List<Long> suspectIds,

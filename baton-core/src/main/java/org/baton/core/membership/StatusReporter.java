@@ -225,7 +225,6 @@ final class StatusReporter implements FailureDetector.Events {
         report.details().leaving(),
         nowNanos - progress.lastProgressNanos() > STALL_NANOS,
         consumptionGauge.isOverloaded(nowNanos) || executionGauge.isOverloaded(nowNanos),
-        outbox.areSendsQueued(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         replacement.listFaults(),
         listSuspectIds(current),

@@ -12,6 +12,8 @@ import org.baton.core.replacement.SwapPreparation;
  * @param consumedIndex the last consumed message, even in the middle of a slot
  * @param snapshotDelayNanos the part of the application's lag that its snapshots explain
  * @param sendWaitNanos how long the member has had pending sends without an acceptance
+ * @param demand the cost of its messages that are queued, or sent but not passed by the pace
+ * @param isWaitingForCredit its next message waits for credit
  * @param restored the application has its state: it founded the group or restored a snapshot
  */
 public record MemberReport(
@@ -20,6 +22,8 @@ public record MemberReport(
     long consumedIndex,
     long snapshotDelayNanos,
     long sendWaitNanos,
+    long demand,
+    boolean isWaitingForCredit,
     boolean restored,
     Details details) {
   /** The part that changes rarely. The node is told of each change at once. */

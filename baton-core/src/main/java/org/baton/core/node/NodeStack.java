@@ -10,12 +10,14 @@ import org.baton.core.ProtocolStack;
 import org.baton.core.archive.DurabilityModule;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.block.Lanes;
+import org.baton.core.block.SealedRun;
 import org.baton.core.delivery.DeliveryModule;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.Group;
 import org.baton.core.delivery.OutboxModule;
 import org.baton.core.delivery.SendPort;
 import org.baton.core.endorser.EndorserModule;
+import org.baton.core.flow.FlowModule;
 import org.baton.core.log.ReplicatedLog;
 import org.baton.core.membership.HealthInspector;
 import org.baton.core.membership.MembershipModule;
@@ -76,7 +78,8 @@ public final class NodeStack {
             FixedModule.REPLACEMENT, context -> new ReplacementModule(context, local, services));
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
-    stack.install(FixedModule.DURABILITY, context -> new DurabilityModule(context, local));
+    stack.install(FixedModule.DURABILITY, DurabilityModule::new);
+    stack.install(FixedModule.FLOW, context -> new FlowModule(context, local));
     services.start();
   }
 
@@ -114,6 +117,12 @@ public final class NodeStack {
     outbox.scheduleSend();
   }
 
+  /** Takes ownership of a follower's run. */
+  public void addRun(SealedRun run) {
+    stack.advanceClock();
+    outbox.addRun(run);
+  }
+
   /** Returns the reason for a refusal. Only the leader acts on the request. */
   public Optional<String> requestEviction(Removal removal) {
     return membership.requestEviction(removal);
@@ -139,6 +148,7 @@ public final class NodeStack {
   public void close() {
     replacement.close();
     stack.getServices().close();
+    outbox.close();
     store.close();
   }
 }

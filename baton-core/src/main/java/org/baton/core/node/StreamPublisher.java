@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.baton.core.archive.Archives;
 import org.baton.core.delivery.Group;
+import org.baton.core.flow.Flow;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
@@ -15,6 +16,7 @@ import org.baton.spi.Roster;
 /** Collects the records for the node's members, and adds the node's status. */
 final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events {
   private final Archives archives;
+  private final Flow flow;
   private final Counters.Counter checkpointCount;
   private final Counters.Counter throttledCheckpointCount;
   private final List<StreamRecord> records = new ArrayList<>();
@@ -27,6 +29,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
 
   StreamPublisher(ModuleContext context, LocalMember local) {
     this.archives = context.require(Archives.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
     this.checkpointCount = local.counters().register("checkpoints");
     this.throttledCheckpointCount = local.counters().register("checkpoints_throttled");
     context.subscribe(Group.SERVICE, this);
@@ -49,7 +52,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
 
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
-    throttled = checkpoint.throttled();
+    throttled = flow.isThrottled();
     checkpointCount.increment();
     throttledCheckpointCount.add(throttled ? 1 : 0);
     isStatusDue = true;

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.baton.core.block.Lanes;
+import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.order.OfferedBlocks;
 import org.baton.core.order.OrderingTimeout;
@@ -88,7 +89,8 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
     if (isLeader()) {
       // An idle group would test nothing. The delivery filter drops sequence 0.
       store.append(
-          new SealedRun(0, 1, ByteBuffer.allocate(SealedRun.LENGTH_BYTES)), roster.getSelf());
+          RunBatch.createProbe(roster.getSelf(), ByteBuffer.allocate(SealedRun.LENGTH_BYTES)),
+          roster.getSelf());
     }
     timer.schedule(PROBE_INTERVAL_NANOS);
   }

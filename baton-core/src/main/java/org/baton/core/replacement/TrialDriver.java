@@ -8,6 +8,7 @@ import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.Lanes;
+import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -80,7 +81,7 @@ interface TrialDriver extends ProtocolModule {
       ByteBuffer message =
           ByteBuffer.allocate(PROBE_BYTES).putInt(PROBE_BYTES - SealedRun.LENGTH_BYTES);
       // The delivery filter drops sequence 0, even if a module passes a probe to a live instance.
-      multicast.multicast(new SealedRun(0, 1, message.clear()));
+      multicast.multicast(RunBatch.createProbe(roster.getSelf(), message.clear()));
       timer.schedule(PROBE_INTERVAL_NANOS);
     }
   }

@@ -34,30 +34,55 @@ public sealed interface Command {
    * The leader's periodic slot, which also proves that a majority is still voting.
    *
    * @param stableSlot every member has executed the slots up to this one
-   * @param throttled senders must wait for lagging members
-   * @param maxIndex senders must also wait while the ordered index is above this
    * @param silenceMillis by member id, the silences in progress, which a new coordinator continues
    */
-  record Checkpoint(
-      long stableSlot, boolean throttled, long maxIndex, Map<Long, Long> silenceMillis)
-      implements Command {
-    private static final long TOLERATED_PAUSE_MILLIS = 1000;
-    private static final long MAX_REMOVAL_MILLIS = 5000;
+  record Checkpoint(long stableSlot, Map<Long, Long> silenceMillis) implements Command {
 
     @Override
     public boolean repeats(Command other) {
       return other instanceof Checkpoint;
     }
+  }
 
-    /** Tells whether proposers must cut no blocks, so that an eviction is decided quickly. */
-    public boolean suspendsCuts() {
-      return throttled && precedesEviction(silenceMillis);
+  /**
+   * The leader's limits on senders. Amounts are in the cost units of {@code flow.CostLedger}.
+   *
+   * @param paceIndex the messages up to this one no longer count against their senders
+   * @param targetDelayNanos the time from a send to the pace at which the window aims
+   * @param share the most that one sender may have beyond the pace
+   * @param allowance the part of the share that a sender may use before it has reported a demand
+   * @param maxQueuedCost a sender refuses messages while this much waits for credit
+   */
+  record Credit(
+      long paceIndex,
+      long targetDelayNanos,
+      long share,
+      long allowance,
+      long maxQueuedCost,
+      Load load)
+      implements Command {
+    public enum Load {
+      LIGHT,
+      /** Over half of the window is in use, or a sender waits. */
+      HEAVY,
+      /** The demand exceeds the window. */
+      SATURATED,
+      /** The pace does not advance. */
+      STALLED
     }
 
-    /** Tells whether a silence exceeds a tolerated pause, but not the time for a removal. */
-    public static boolean precedesEviction(Map<Long, Long> silenceMillis) {
-      return silenceMillis.values().stream()
-          .anyMatch(millis -> millis > TOLERATED_PAUSE_MILLIS && millis < MAX_REMOVAL_MILLIS);
+    public boolean isThrottled() {
+      return load == Load.SATURATED || load == Load.STALLED;
+    }
+
+    /** Tells whether senders have been throttled for long enough to show the group's capacity. */
+    public boolean isOverloaded() {
+      return maxQueuedCost < Long.MAX_VALUE;
+    }
+
+    @Override
+    public Optional<Command> mergeWith(Command earlier) {
+      return earlier instanceof Credit ? Optional.of(this) : Optional.empty();
     }
   }
 

@@ -17,6 +17,7 @@ public final class ChannelIds {
   public static final int RESTART = 13;
   public static final int RELAY = 14;
   public static final int ROUND_TRIP_PROBE = 15;
+  public static final int FLOW_REPORTS = 40;
 
   /** Shares its module with an order algorithm, whose own ids start at 1. */
   public static final int VOTE_LOG_ADAPTER = Short.MAX_VALUE;

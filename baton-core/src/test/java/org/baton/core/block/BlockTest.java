@@ -109,7 +109,8 @@ class BlockTest {
     new Random(1).nextBytes(randomBytes);
     for (int count = 0; count < 300; count++) {
       Block incompressible =
-          Block.wrap(1, new SealedRun(1, 1, ByteBuffer.wrap(randomBytes)), ALLOCATOR);
+          Block.wrap(
+              1, List.of(new SealedRun(1, 1, 1, ByteBuffer.wrap(randomBytes))), 0, ALLOCATOR);
       assertThat(policy.compressIfSmaller(incompressible)).isSameAs(incompressible);
     }
 
@@ -144,6 +145,10 @@ class BlockTest {
     byte[] payload = text.getBytes(StandardCharsets.UTF_8);
     byte[] message =
         ByteBuffer.allocate(4 + payload.length).putInt(payload.length).put(payload).array();
-    return Block.wrap(senderId, new SealedRun(sequence, 1, ByteBuffer.wrap(message)), ALLOCATOR);
+    return Block.wrap(
+        senderId,
+        List.of(new SealedRun(senderId, sequence, 1, ByteBuffer.wrap(message))),
+        0,
+        ALLOCATOR);
   }
 }

@@ -8,7 +8,7 @@ import org.baton.core.block.SealedRun;
 import org.junit.jupiter.api.Test;
 
 final class RunBufferTest {
-  private final RunBuffer buffer = new RunBuffer(0);
+  private final RunBuffer buffer = new RunBuffer(1, 0);
   private long nowNanos;
 
   @Test

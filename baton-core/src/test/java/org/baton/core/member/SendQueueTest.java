@@ -1,6 +1,7 @@
 package org.baton.core.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.core.flow.CostLedger.computeCost;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -15,7 +16,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +26,8 @@ import org.baton.api.SendResult;
 import org.baton.core.block.RunBytes;
 import org.baton.core.block.SealedRun;
 import org.baton.core.platform.Platform.ThreadRole;
+import org.baton.core.state.Command.Credit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,11 +58,12 @@ class SendQueueTest {
     var slowQueue =
         new SendQueue(SENDER_ID, CAPACITY_BYTES, () -> 0, resultTasks::add, role::get, () -> {});
     slowQueue.open();
+    slowQueue.applyCredit(new Credit(1, 1, 1, 1, Long.MAX_VALUE, Credit.Load.LIGHT));
     ByteBuffer payload = ByteBuffer.allocate(1);
     int maxResultCount = CAPACITY_BYTES / SendQueue.RESULT_BYTES;
     for (int sequence = 1; sequence <= maxResultCount; sequence++) {
       assertThat(slowQueue.multicast(payload)).isNotDone();
-      slowQueue.acceptUpTo(slowQueue.pollRun(100).getLastSequence());
+      slowQueue.acceptUpTo(slowQueue.pollRun().getLastSequence(), 1, 1);
     }
 
     assertThat(slowQueue.offer(payload)).isEqualTo(Refusal.BACKPRESSURE.code());
@@ -87,36 +90,56 @@ class SendQueueTest {
         .isCompletedWithValue(new SendResult.Refused(Refusal.TERMINATED));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void longDelayLimitsTheQueueUntilRefusalsEnd(boolean becomesIdle) {
-    var clock = new AtomicLong();
-    var timed =
-        new SendQueue(
-            SENDER_ID, CAPACITY_BYTES, clock::get, Runnable::run, () -> ThreadRole.OTHER, () -> {});
-    timed.open();
-    for (long timeNanos :
-        List.of(0L, QueueDelayLimit.MAX_DELAY_NANOS, QueueDelayLimit.MAX_DELAY_NANOS + 1)) {
-      clock.set(timeNanos);
-      for (int count = 0; count < QueueDelayLimit.SAMPLE_STRIDE; count++) {
-        assertThat(timed.offer(ByteBuffer.allocate(1))).isPositive();
-      }
-    }
-    assertThat(timed.offer(ByteBuffer.allocate(1))).isEqualTo(Refusal.BACKPRESSURE.code());
+  private void grantCredit(long paceIndex, long share, long maxQueuedCost) {
+    queue.applyCredit(new Credit(paceIndex, 1, share, share, maxQueuedCost, Credit.Load.SATURATED));
+  }
 
-    timed.acceptUpTo(3 * QueueDelayLimit.SAMPLE_STRIDE);
-    assertThat(countAdmitted(timed, 1000)).isEqualTo(4 * QueueDelayLimit.SAMPLE_STRIDE);
+  @BeforeEach
+  void grantAmpleCredit() {
+    grantCredit(0, Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
 
-    if (becomesIdle) {
-      timed.acceptUpTo(timed.peekLastSequence());
-      clock.addAndGet(QueueDelayLimit.WINDOW_NANOS);
-    } else {
-      for (int window = 0; window < 2; window++) {
-        clock.addAndGet(QueueDelayLimit.WINDOW_NANOS);
-        timed.acceptUpTo(timed.peekLastSequence());
-      }
+  @Test
+  void creditLimitsTheQueueUntilTheOverloadEnds() {
+    queue.open();
+    grantCredit(0, 1, 100 * computeCost(1, SealedRun.LENGTH_BYTES + 1));
+    assertThat(countAdmitted(queue, 1000)).isEqualTo(100);
+
+    grantCredit(0, 1, Long.MAX_VALUE);
+    assertThat(countAdmitted(queue, 1000)).isEqualTo(1000);
+  }
+
+  @Test
+  void acceptedMessagesUseCreditUntilThePacePassesThem() {
+    queue.open();
+    grantCredit(0, computeCost(2, 100), Long.MAX_VALUE);
+    IntStream.of(46, 46, 46, 46).forEach(this::offerBytes);
+    queue.acceptUpTo(queue.pollRun().getLastSequence(), 11, 20);
+    assertThat(queue.pollRun()).isNull();
+    assertThat(queue.getDemand()).isEqualTo(computeCost(4, 200));
+    assertThat(queue.isWaitingForCredit()).isTrue();
+
+    wakeCount.set(0);
+    grantCredit(15, computeCost(2, 100), Long.MAX_VALUE);
+    assertThat(wakeCount).hasValue(1);
+    assertThat(queue.pollRun().getLastSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void repeatsOnlyUnacceptedRunsWithTheirBoundaries() {
+    queue.open();
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
+      offerBytes(1);
+      offerBytes(1);
+      queue.pollRun();
     }
-    assertThat(countAdmitted(timed, 1000)).isEqualTo(1000);
+    offerBytes(1);
+    queue.repeatUnacceptedRuns();
+    queue.acceptUpTo(2, 1, 2);
+
+    assertThat(Stream.generate(queue::pollRun).takeWhile(Objects::nonNull))
+        .map(SealedRun::getFirstSequence)
+        .containsExactly(3L, 5L, 7L);
   }
 
   private static long countAdmitted(SendQueue queue, int offerCount) {
@@ -131,8 +154,7 @@ class SendQueueTest {
     int half = SealedRun.MAX_BYTES / 2 - SealedRun.LENGTH_BYTES;
     IntStream.of(half, half, half, SealedRun.MAX_BYTES, half).forEach(this::offerBytes);
 
-    assertThat(
-            Stream.generate(() -> queue.pollRun(SealedRun.MAX_BYTES)).takeWhile(Objects::nonNull))
+    assertThat(Stream.generate(queue::pollRun).takeWhile(Objects::nonNull))
         .map(run -> List.of(run.getFirstSequence(), run.getLastSequence()))
         .containsExactly(List.of(1L, 2L), List.of(3L, 3L), List.of(4L, 4L), List.of(5L, 5L));
   }
@@ -142,7 +164,12 @@ class SendQueueTest {
     queue.open();
     IntStream.of(46, 46, 46, 200, 46).forEach(this::offerBytes);
 
-    assertThat(Stream.generate(() -> queue.pollRun(100)).takeWhile(Objects::nonNull))
+    grantCredit(1, computeCost(2, 100), Long.MAX_VALUE);
+
+    assertThat(
+            Stream.generate(queue::pollRun)
+                .takeWhile(Objects::nonNull)
+                .peek(run -> queue.acceptUpTo(run.getLastSequence(), 1, 1)))
         .map(SealedRun::getByteCount)
         .containsExactly(100, 50, 204, 50);
   }
@@ -162,16 +189,15 @@ class SendQueueTest {
       assertThat(payload.position()).isEqualTo(3);
       expected.writeInt(payload.remaining()).writeBytes(payload);
       if (random.nextInt(4) == 0) {
-        int maxBytes = step % 3 == 0 ? step : SealedRun.MAX_BYTES;
-        Stream.ofNullable(queue.pollRun(maxBytes)).forEach(unacceptedRuns::add);
+        grantCredit(1, queue.getDemand() - (step % 3 == 0 ? step : 0), Long.MAX_VALUE);
+        Stream.ofNullable(queue.pollRun()).forEach(unacceptedRuns::add);
       }
       if (unacceptedRuns.size() > (step / 500 % 2) * 50) {
         acceptRun(unacceptedRuns.remove(), actual);
       }
     }
-    Stream.generate(() -> queue.pollRun(SealedRun.MAX_BYTES))
-        .takeWhile(Objects::nonNull)
-        .forEach(unacceptedRuns::add);
+    grantAmpleCredit();
+    Stream.generate(queue::pollRun).takeWhile(Objects::nonNull).forEach(unacceptedRuns::add);
     unacceptedRuns.forEach(run -> acceptRun(run, actual));
 
     assertThat(ByteBufUtil.getBytes(actual)).isEqualTo(ByteBufUtil.getBytes(expected));
@@ -179,7 +205,7 @@ class SendQueueTest {
 
   private void acceptRun(SealedRun run, ByteBuf output) {
     output.writeBytes(RunBytes.getMessages(run));
-    queue.acceptUpTo(run.getLastSequence());
+    queue.acceptUpTo(run.getLastSequence(), 1, 1);
   }
 
   @Test
@@ -187,12 +213,12 @@ class SendQueueTest {
     queue.open();
     offerBytes(1);
     offerBytes(1);
-    queue.pollRun(SealedRun.MAX_BYTES);
+    queue.pollRun();
     offerBytes(1);
-    queue.pollRun(SealedRun.MAX_BYTES);
+    queue.pollRun();
     assertThat(wakeCount).hasValue(1);
 
-    assertThat(queue.pollRun(SealedRun.MAX_BYTES)).isNull();
+    assertThat(queue.pollRun()).isNull();
     offerBytes(1);
     assertThat(wakeCount).hasValue(2);
   }
@@ -201,9 +227,9 @@ class SendQueueTest {
   void resultsAreAcceptedOrUnknown() {
     queue.open();
     var first = queue.multicast(ByteBuffer.allocate(8));
-    queue.pollRun(SealedRun.MAX_BYTES);
+    queue.pollRun();
     var second = queue.multicast(ByteBuffer.allocate(8));
-    queue.acceptUpTo(1);
+    queue.acceptUpTo(1, 1, 1);
     assertThat(first).isCompletedWithValue(new SendResult.Accepted(new MessageId(SENDER_ID, 1)));
     assertThat(second).isNotDone();
     assertThat(queue.isFullyAccepted()).isFalse();
@@ -218,7 +244,7 @@ class SendQueueTest {
   void awaitCapacityReturnsWhenBackpressureEnds(String event) throws Exception {
     queue.open();
     offerBytes(Member.MAX_MESSAGE_BYTES);
-    queue.pollRun(SealedRun.MAX_BYTES);
+    queue.pollRun();
     assertThat(queue.awaitCapacity(Member.MAX_MESSAGE_BYTES, Duration.ofMillis(1))).isFalse();
     FutureTask<Boolean> waiter =
         new FutureTask<>(
@@ -229,7 +255,7 @@ class SendQueueTest {
     }
 
     switch (event) {
-      case "accept" -> queue.acceptUpTo(1);
+      case "accept" -> queue.acceptUpTo(1, 1, 1);
       case "lose majority" -> queue.setMajority(false);
       default -> queue.close();
     }

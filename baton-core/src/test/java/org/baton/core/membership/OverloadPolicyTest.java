@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
+import org.baton.core.StubContext;
+import org.baton.core.flow.Flow;
 import org.baton.spi.Roster;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +16,12 @@ import org.junit.jupiter.api.Test;
 class OverloadPolicyTest {
   private final ReportingGroup group = new ReportingGroup(200);
   private final OverloadPolicy policy =
-      new OverloadPolicy(group.entries, new LagPolicy(group.entries, Long.MAX_VALUE));
+      new OverloadPolicy(
+          group.entries,
+          new LagPolicy(
+              group.entries,
+              StubContext.createStub(Flow.class, (_, _, _) -> new Flow.Lag(0, 0)),
+              Long.MAX_VALUE));
 
   @Test
   void demotesCoordinatorsOnlyAfterTheirExemptionExpires() {
@@ -54,7 +61,7 @@ class OverloadPolicyTest {
     long nowNanos = SECONDS.toNanos(nowSeconds);
     for (HealthTable.Entry entry : group.entries) {
       boolean overloaded = entry.peer.id() <= overloadedCount;
-      ReportingGroup.recordStatus(entry, 0, 0, 0, overloaded, false, nowNanos);
+      ReportingGroup.recordStatus(entry, 0, 0, 0, overloaded, nowNanos);
     }
     return policy.selectDemotions(roster, 0, nowNanos);
   }

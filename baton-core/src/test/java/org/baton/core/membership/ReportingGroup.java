@@ -28,21 +28,9 @@ final class ReportingGroup {
       long executedSlot,
       long consumedSlot,
       long consumedIndex,
-      boolean sendsAreQueued,
-      long nowNanos) {
-    recordStatus(entry, executedSlot, consumedSlot, consumedIndex, false, sendsAreQueued, nowNanos);
-  }
-
-  static void recordStatus(
-      HealthTable.Entry entry,
-      long executedSlot,
-      long consumedSlot,
-      long consumedIndex,
       boolean overloaded,
-      boolean sendsAreQueued,
       long nowNanos) {
     entry.statusNanos = nowNanos;
-    entry.consumedNanos = nowNanos;
     entry.receivingNanos = nowNanos;
     entry.status =
         new Status(
@@ -60,7 +48,6 @@ final class ReportingGroup {
             false,
             false,
             overloaded,
-            sendsAreQueued,
             false,
             List.of(),
             List.of(),

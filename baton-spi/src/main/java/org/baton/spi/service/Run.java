@@ -3,7 +3,7 @@ package org.baton.spi.service;
 import java.util.Optional;
 import org.baton.api.Peer;
 
-/** Consecutive messages of one sender. Only the stack creates runs; their bytes are opaque. */
+/** Messages of this node's members. Only the stack creates runs; their bytes are opaque. */
 public interface Run {
   int getMessageCount();
 

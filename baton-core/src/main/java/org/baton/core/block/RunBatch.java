@@ -1,0 +1,70 @@
+package org.baton.core.block;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.baton.api.Peer;
+import org.baton.spi.service.Run;
+import org.jspecify.annotations.Nullable;
+
+/** Runs of one node's members, which travel to a writer in one frame. */
+public final class RunBatch implements Run {
+  private final List<SealedRun> runs;
+  private final long timestampMicros;
+  private int messageCount;
+  private int byteCount;
+  private @Nullable Peer writer;
+  private boolean overdue;
+
+  public RunBatch(List<SealedRun> runs, long timestampMicros) {
+    this.runs = runs;
+    this.timestampMicros = timestampMicros;
+    for (SealedRun run : runs) {
+      messageCount += run.getMessageCount();
+      byteCount += run.getByteCount();
+    }
+  }
+
+  /** Creates a batch of one message with sequence 0, which the delivery filter drops. */
+  public static RunBatch createProbe(Peer node, ByteBuffer message) {
+    return new RunBatch(List.of(new SealedRun(node.id(), 0, 1, message)), 0);
+  }
+
+  public List<SealedRun> getRuns() {
+    return runs;
+  }
+
+  @Override
+  public int getMessageCount() {
+    return messageCount;
+  }
+
+  @Override
+  public int getByteCount() {
+    return byteCount;
+  }
+
+  @Override
+  public Optional<Peer> getOverdueWriter() {
+    return overdue ? Optional.ofNullable(writer) : Optional.empty();
+  }
+
+  /** Returns the writer to which this batch was last sent. */
+  public @Nullable Peer getWriter() {
+    return writer;
+  }
+
+  /** Blames the last writer. That is right only for a batch whose predecessors are all ordered. */
+  public void markOverdue() {
+    overdue = true;
+  }
+
+  void setWriter(Peer newWriter) {
+    writer = newWriter;
+    overdue = false;
+  }
+
+  long getTimestampMicros() {
+    return timestampMicros;
+  }
+}

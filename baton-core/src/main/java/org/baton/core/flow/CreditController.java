@@ -1,0 +1,115 @@
+package org.baton.core.flow;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.core.state.Command.Credit;
+
+/** Turns the voters' reports into credits. Every node follows the pace, because any may lead. */
+final class CreditController {
+  /** In an overload, a sender queues what its share carries in this time. */
+  private static final long MAX_QUEUE_DELAY_NANOS = SECONDS.toNanos(2);
+
+  /** After this many target delays with a filled window, the window shows the capacity. */
+  private static final int SETTLING_DELAY_COUNT = 3;
+
+  private record Demand(long cost, boolean isWaiting, long reportNanos) {}
+
+  private final Pace pace = new Pace();
+  private final Window window = new Window();
+  private final Map<Long, Demand> demands = new HashMap<>();
+  private int voterCount = 1;
+  private long orderedIndex;
+  private long creditNanos;
+  private long paceAdvanceNanos;
+  private long saturationNanos;
+
+  void setVoters(List<Peer> voters) {
+    voterCount = voters.size();
+    pace.setVoters(voters);
+    window.setVoterCount(voterCount);
+  }
+
+  void setAwaitedVoters(Set<Long> memberIds) {
+    pace.setAwaitedVoters(memberIds);
+  }
+
+  void recordExecuted(long firstIndex, long lastIndex, long byteCount, long nowNanos) {
+    orderedIndex = lastIndex;
+    window.recordExecuted(firstIndex, lastIndex, byteCount, nowNanos);
+  }
+
+  /** Tells whether so little is beyond the pace that it causes no queue. */
+  boolean isUnloaded() {
+    return window.getBacklogCost() <= Window.MIN_COST;
+  }
+
+  void recordReport(FlowReport report, long nowNanos) {
+    pace.recordConsumed(report.memberId(), report.consumedIndex(), orderedIndex, nowNanos);
+    demands.put(report.memberId(), new Demand(report.demand(), report.isWaiting(), nowNanos));
+  }
+
+  /** Takes another leader's credit. */
+  void followCredit(Credit credit, long nowNanos) {
+    pace.advanceTo(credit.paceIndex());
+    window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
+    creditNanos = nowNanos;
+    saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
+  }
+
+  Credit computeCredit(long targetDelayNanos, long nowNanos) {
+    demands.values().removeIf(it -> nowNanos - it.reportNanos() > targetDelayNanos);
+    long[] costs = demands.values().stream().mapToLong(Demand::cost).sorted().toArray();
+    long totalCost = Arrays.stream(costs).sum();
+    long previousIndex = pace.getIndex();
+    pace.updateIndex(nowNanos);
+    paceAdvanceNanos = pace.getIndex() > previousIndex ? nowNanos : paceAdvanceNanos;
+    window.updateCost(pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
+
+    boolean isStalled =
+        Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos) > targetDelayNanos;
+    Credit.Load load = isStalled ? Credit.Load.STALLED : classifyDemand(totalCost);
+    saturationNanos =
+        switch (load) {
+          case LIGHT, HEAVY -> 0;
+          case SATURATED, STALLED ->
+              saturationNanos
+                  + (nowNanos - paceAdvanceNanos < targetDelayNanos ? nowNanos - creditNanos : 0);
+        };
+    creditNanos = nowNanos;
+    long share = computeShare(costs, window.getCost());
+    long maxQueuedCost =
+        saturationNanos > SETTLING_DELAY_COUNT * targetDelayNanos
+            ? share * Math.ceilDiv(MAX_QUEUE_DELAY_NANOS, targetDelayNanos)
+            : Long.MAX_VALUE;
+    long allowance = 2 * window.getCost() / voterCount;
+    return new Credit(pace.getIndex(), targetDelayNanos, share, allowance, maxQueuedCost, load);
+  }
+
+  private Credit.Load classifyDemand(long totalCost) {
+    if (totalCost > window.getCost()) {
+      return Credit.Load.SATURATED;
+    }
+    return 2 * totalCost > window.getCost() || demands.values().stream().anyMatch(Demand::isWaiting)
+        ? Credit.Load.HEAVY
+        : Credit.Load.LIGHT;
+  }
+
+  /** Returns the max-min fair share. The largest demand gets whatever the others leave. */
+  private static long computeShare(long[] sortedCosts, long windowCost) {
+    long remainingCost = windowCost;
+    int remainingCount = Math.max(sortedCosts.length, 1);
+    for (long cost : sortedCosts) {
+      if (remainingCount > 1 && cost * remainingCount < remainingCost) {
+        remainingCost -= cost;
+        remainingCount--;
+      }
+    }
+    return remainingCost / remainingCount;
+  }
+}

@@ -1,0 +1,230 @@
+package org.baton.core.flow;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.archive.Archives;
+import org.baton.core.block.Lanes;
+import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.delivery.Group;
+import org.baton.core.log.GroupLog;
+import org.baton.core.log.SlotExchange;
+import org.baton.core.node.NodeMembers;
+import org.baton.core.state.Command;
+import org.baton.core.state.Command.Credit;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Removal;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
+
+/**
+ * Runs the control loop. Reports travel to the leader against the route of its slots, and credits
+ * return in slots. Both stop once the pace has passed every message.
+ */
+public final class FlowModule implements ProtocolModule, Flow, Group.Events, SlotExchange.Events {
+  private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
+  private static final long INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(10);
+
+  /** The interval while no sender is near its limit. */
+  private static final long RELAXED_INTERVAL_NANOS = Pace.INACTIVITY_NANOS * 2 / 5;
+
+  private final Peer self;
+  private final NodeMembers members;
+  private final Clock clock;
+  private final GroupLog log;
+  private final Lanes lanes;
+  private final Archives archives;
+  private final ReportExchange exchange;
+  private final Timer timer;
+  private final TargetDelay targetDelay;
+  private final LagPolicy lagPolicy;
+  private final CreditController controller = new CreditController();
+
+  private Peer leader;
+  private Peer slotSource;
+  private boolean isVoter;
+  private long intervalNanos;
+  private Credit credit = SendCredit.INITIAL_CREDIT;
+
+  private List<Removal> lagRemovals = List.of();
+  private long orderedIndex;
+  private long lastRunNanos;
+  private long nextRunNanos = Long.MAX_VALUE;
+
+  public FlowModule(ModuleContext context, LocalMember local) {
+    this.self = local.self();
+    this.leader = self;
+    this.slotSource = self;
+    this.members = context.require(NodeMembers.SERVICE);
+    this.clock = context.require(Clock.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
+    this.archives = context.require(Archives.SERVICE);
+    this.exchange = new ReportExchange(context, this::onReportsReceived);
+    this.timer = new Timer(context, this::runControlLoop);
+    this.targetDelay = new TargetDelay(local.config().batchInterval());
+    this.lagPolicy = new LagPolicy(local.config().retentionBytes());
+    context.subscribe(Group.SERVICE, this);
+    context.subscribe(SlotExchange.SERVICE, this);
+    context.provide(Flow.SERVICE, this);
+  }
+
+  @Override
+  public void setDeclaredLatency(long latencyNanos) {
+    targetDelay.setDeclaredLatency(latencyNanos);
+  }
+
+  @Override
+  public void recordProgress(
+      long memberId, long consumedSlot, long consumedIndex, long snapshotDelayNanos) {
+    lagPolicy.recordProgress(
+        memberId, consumedSlot, consumedIndex, snapshotDelayNanos, clock.getNanos());
+  }
+
+  @Override
+  public List<Removal> listLagRemovals() {
+    return lagRemovals;
+  }
+
+  @Override
+  public Lag getLag(long slotIndex, long asOfNanos) {
+    return lagPolicy.getLag(slotIndex, asOfNanos);
+  }
+
+  @Override
+  public boolean isThrottled() {
+    return credit.isThrottled();
+  }
+
+  @Override
+  public boolean isWaitingForArchives() {
+    return getLag(getDurableSlot(), clock.getNanos()).nanos() > credit.targetDelayNanos() / 2;
+  }
+
+  @Override
+  public void onState(GroupState state, Roster roster) {
+    List<Peer> voters = state.membership().voters();
+    controller.setVoters(voters);
+    lagPolicy.setVoters(voters);
+    lagRemovals = List.of();
+    leader = roster.getLeader();
+    slotSource = roster.isEligible(slotSource) ? slotSource : leader;
+    isVoter = roster.isVoter(self.id());
+    exchange.setLeader(isLeader());
+    intervalNanos = MIN_INTERVAL_NANOS + roster.getMembers().size() * INTERVAL_NANOS_PER_NODE;
+  }
+
+  @Override
+  public void onSlot(long slotIndex, Peer source, boolean isRelayRequested) {
+    slotSource = source;
+    if (nextRunNanos - clock.getNanos() < intervalNanos / 2) {
+      // The report shares a wake-up, and often a packet, with the vote.
+      timer.schedule(0);
+    }
+  }
+
+  @Override
+  public void onExecuted(ExecutedSlot slot) {
+    long nowNanos = clock.getNanos();
+    orderedIndex = slot.getLastIndex();
+    if (slot.getMessageCount() > 0) {
+      long firstIndex = orderedIndex - slot.getMessageCount() + 1;
+      controller.recordExecuted(firstIndex, orderedIndex, slot.estimateByteCount(), nowNanos);
+      targetDelay.recordExecuted(slot.getSlotIndex(), controller.isUnloaded(), nowNanos);
+    }
+    targetDelay.recordDurable(getDurableSlot(), nowNanos);
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Credit newCredit) {
+        credit = newCredit;
+        if (!isLeader()) {
+          controller.followCredit(credit, nowNanos);
+        }
+      } else if (command instanceof Command.Checkpoint) {
+        assessLags(slot.getSlotIndex(), nowNanos);
+      }
+    }
+    scheduleReport();
+  }
+
+  /** Schedules a report, if the leader needs one. */
+  private void scheduleReport() {
+    if (nextRunNanos <= lastRunNanos + intervalNanos) {
+      return;
+    }
+    List<FlowReport> reports = listNeededReports();
+    if (!reports.isEmpty()) {
+      scheduleRun(reports.stream().anyMatch(FlowReport::isWaiting));
+    }
+  }
+
+  private void assessLags(long executedSlot, long nowNanos) {
+    lagPolicy.recordCheckpoint(executedSlot, lanes.getStatistics().storedBytes(), nowNanos);
+    LagPolicy.Assessment assessment = lagPolicy.assessVoters(credit.isOverloaded(), nowNanos);
+    lagRemovals = assessment.removals();
+    if (isLeader()) {
+      controller.setAwaitedVoters(assessment.awaitedIds());
+      scheduleRun(false);
+    }
+  }
+
+  private void onReportsReceived(boolean hasWaitingSender) {
+    scheduleRun(hasWaitingSender || !isLeader());
+  }
+
+  private void scheduleRun(boolean isUrgent) {
+    boolean isRelaxed =
+        credit.load() == Credit.Load.STALLED || (credit.load() == Credit.Load.LIGHT && !isUrgent);
+    long nowNanos = clock.getNanos();
+    // A first report waits a little, because the applications have yet to consume the slot.
+    long runNanos =
+        isRelaxed
+            ? Math.max(lastRunNanos + RELAXED_INTERVAL_NANOS, nowNanos + intervalNanos)
+            : lastRunNanos + intervalNanos;
+    if (runNanos < nextRunNanos) {
+      nextRunNanos = runNanos;
+      timer.schedule(runNanos - nowNanos);
+    }
+  }
+
+  private void runControlLoop() {
+    lastRunNanos = clock.getNanos();
+    nextRunNanos = Long.MAX_VALUE;
+    if (isLeader()) {
+      submitCredit(listNeededReports(), exchange.takeReceived(), lastRunNanos);
+    } else {
+      exchange.sendReports(listNeededReports(), slotSource.equals(self) ? leader : slotSource);
+    }
+    scheduleReport();
+  }
+
+  private void submitCredit(List<FlowReport> own, List<FlowReport> received, long nowNanos) {
+    own.forEach(report -> controller.recordReport(report, nowNanos));
+    received.forEach(report -> controller.recordReport(report, nowNanos));
+    Credit next = controller.computeCredit(targetDelay.computeNanos(0), nowNanos);
+    if (!own.isEmpty() || !received.isEmpty() || !next.equals(credit)) {
+      log.submit(next);
+    }
+  }
+
+  private List<FlowReport> listNeededReports() {
+    List<FlowReport> reports =
+        isVoter ? members.listReports().stream().map(FlowReport::of).toList() : List.of();
+    return credit.paceIndex() < orderedIndex || reports.stream().anyMatch(it -> it.demand() > 0)
+        ? reports
+        : List.of();
+  }
+
+  private long getDurableSlot() {
+    return archives.getDurablePoint().position().slotIndex();
+  }
+
+  private boolean isLeader() {
+    return leader.equals(self);
+  }
+}

@@ -1,0 +1,72 @@
+package org.baton.core.flow;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The cost that all senders together may have beyond the pace: what the pace passes in one target
+ * delay. Whichever resource is the bottleneck, its queue is therefore about that long. See
+ * journal/flow-control.md.
+ */
+final class Window {
+  /** The window of an idle group, whose capacity is unknown. */
+  static final long MIN_COST = 1 << 20;
+
+  static final long MIN_COST_PER_VOTER = 8 << 10;
+
+  /** The time constant with which an unfilled window forgets its peak. */
+  private static final long PEAK_DECAY_NANOS = SECONDS.toNanos(2);
+
+  private final CostLedger executed = new CostLedger();
+  private double idleCost = MIN_COST;
+
+  /** Below {@link #idleCost} only if the applications need over a target delay even for that. */
+  private double floorCost = MIN_COST;
+
+  /** The released cost, decayed with the target delay as its time constant. */
+  private double recentCost;
+
+  private double peakCost;
+  private long updateNanos;
+
+  void setVoterCount(int voterCount) {
+    idleCost = (double) Math.max(MIN_COST, voterCount * MIN_COST_PER_VOTER);
+  }
+
+  void recordExecuted(long firstIndex, long lastIndex, long byteCount, long nowNanos) {
+    long cost = CostLedger.computeCost(lastIndex - firstIndex + 1, byteCount);
+    executed.addRange(firstIndex, lastIndex, cost, nowNanos);
+  }
+
+  /** {@code isFilled} tells whether the demand exceeds the window, so that the rate is a limit. */
+  void updateCost(long paceIndex, boolean isFilled, long targetDelayNanos, long nowNanos) {
+    double elapsedNanos = (double) (nowNanos - updateNanos);
+    updateNanos = nowNanos;
+    double decay = StrictMath.exp(-elapsedNanos / targetDelayNanos);
+    // A late batch that is released at once shows the rate of its whole wait.
+    double weight = (double) targetDelayNanos / Math.max(getLagNanos(nowNanos), targetDelayNanos);
+    recentCost = decay * recentCost + weight * executed.releaseUpTo(paceIndex);
+    double peakDecay = isFilled ? decay : StrictMath.exp(-elapsedNanos / PEAK_DECAY_NANOS);
+    peakCost = Math.max(recentCost, peakDecay * peakCost);
+
+    long lagNanos = getLagNanos(nowNanos);
+    if (lagNanos > targetDelayNanos) {
+      floorCost = Math.clamp(recentCost, (double) CostLedger.computeCost(1, 0), floorCost);
+    } else if (lagNanos < targetDelayNanos / 2) {
+      floorCost = Math.min(floorCost / decay, idleCost);
+    }
+  }
+
+  long getCost() {
+    return (long) Math.max(peakCost, floorCost);
+  }
+
+  /** Returns the cost of the executed messages beyond the pace. */
+  long getBacklogCost() {
+    return executed.getTotalCost();
+  }
+
+  /** Returns the time since the execution of the first message beyond the pace, or 0. */
+  long getLagNanos(long nowNanos) {
+    return executed.getAgeNanos(nowNanos);
+  }
+}
