@@ -13,7 +13,7 @@ public enum FixedModule {
   LOG(4),
   DELIVERY(5),
   OUTBOX(6),
-  MEMBERSHIP(7),
+  VIEW(7),
   REPLACEMENT(8),
   STATUS_PUBLISHER(9),
   STATE_TRANSFER(10),
@@ -30,7 +30,10 @@ public enum FixedModule {
   OWN_NODE(21),
   ADMISSION(22),
   PREPARATION(23),
-  FLOW(24);
+  FLOW(24),
+  LIVENESS(25),
+  HEALTH(26),
+  FAILOVER(27);
 
   private final long id;
 

@@ -20,8 +20,8 @@ import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.core.diagnostics.LatencyHistogram;
+import org.baton.core.health.MemberHealth;
 import org.baton.core.member.ManagedMember;
-import org.baton.core.membership.MemberHealth;
 import org.baton.runtime.admin.MemberReport;
 
 /**

@@ -2,7 +2,7 @@ package org.baton.monitor;
 
 import java.util.Optional;
 import org.baton.core.diagnostics.Stall;
-import org.baton.core.membership.MemberHealth;
+import org.baton.core.health.MemberHealth;
 import org.baton.runtime.admin.MemberReport;
 
 /** A member is ready if it is caught up, in a majority that accepts messages. */

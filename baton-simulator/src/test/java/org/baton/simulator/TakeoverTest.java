@@ -3,6 +3,7 @@ package org.baton.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
+import org.baton.core.FixedModule;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.NetworkConditions;
@@ -22,11 +24,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** An ordinary voter replaces the coordinators soon, and few others compete with it. */
 final class TakeoverTest {
-  /** Ranks 0 to 26 start in tiers, and the others in steps of 93 ranks from the last. */
   private static final int MEMBER_COUNT = 151;
 
   private static final int TIERED_COUNT = 27;
   private static final int STRIDE = 93;
+
+  /** 16 neighbors, 3 coordinators, a relay and a few random nodes. */
+  private static final int MAX_ORDINARY_PEER_COUNT = 26;
 
   /** The checker demands the removal of each crashed member within 5 s. */
   @ParameterizedTest
@@ -133,8 +137,7 @@ final class TakeoverTest {
         cluster -> {
           cluster.getFaults().breakLinks(1, 0, Duration.ofSeconds(3));
 
-          assertThat(listCandidateIndexes(cluster, Duration.ofMillis(2900)))
-              .hasSizeBetween(4, MEMBER_COUNT / 3);
+          assertThat(listCandidateIndexes(cluster, Duration.ofMillis(2900))).hasSizeBetween(4, 12);
         });
   }
 
@@ -159,7 +162,7 @@ final class TakeoverTest {
 
   /** Predecessors answer after their timeout, but not later than successors. */
   @Test
-  void slowAnswersMakeNoPacedVoterSkipItsDelay() {
+  void slowAnswersMakeFewCandidates() {
     Scripts.assertPasses(
         MEMBER_COUNT,
         cluster -> {
@@ -176,7 +179,7 @@ final class TakeoverTest {
                   0,
                   true));
 
-          assertThat(listCandidateIndexes(cluster, duration)).hasSizeBetween(4, MEMBER_COUNT / 3);
+          assertThat(listCandidateIndexes(cluster, duration)).hasSizeBetween(1, 8);
           network.setConditions(NetworkConditions.CLEAN);
         });
   }
@@ -205,12 +208,16 @@ final class TakeoverTest {
         });
   }
 
-  /** Runs for {@code duration}, and lists the members that send to a majority in that time. */
+  /** Runs for {@code duration}, and lists the members that probe beyond their neighbors. */
   private static List<Integer> listCandidateIndexes(Cluster cluster, Duration duration) {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
     Map<Integer, Set<String>> addressesBySource = new HashMap<>();
     network.setInterceptor(
         frame -> {
+          if (ByteBuffer.wrap(frame.header()).getLong()
+              != FixedModule.LIVENESS.getIdentity().id()) {
+            return frame;
+          }
           addressesBySource
               .computeIfAbsent(frame.source().getNodeIndex(), _ -> new HashSet<>())
               .add(frame.destination().address());
@@ -219,7 +226,7 @@ final class TakeoverTest {
     cluster.runFor(duration);
     network.setInterceptor(UnaryOperator.identity());
     return addressesBySource.entrySet().stream()
-        .filter(it -> it.getValue().size() > MEMBER_COUNT / 2)
+        .filter(it -> it.getValue().size() > MAX_ORDINARY_PEER_COUNT)
         .map(Map.Entry::getKey)
         .toList();
   }

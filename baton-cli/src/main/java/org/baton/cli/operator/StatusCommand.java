@@ -12,7 +12,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.diagnostics.Stall;
-import org.baton.core.membership.MemberHealth;
+import org.baton.core.health.MemberHealth;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.diagnostics.Diagnostics.MemberSummary;
-import org.baton.core.membership.MemberHealth;
-import org.baton.core.membership.Suspicion;
+import org.baton.core.health.MemberHealth;
+import org.baton.core.health.Suspicion;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.MemberReport;
 

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.core.diagnostics.Diagnostics;
-import org.baton.core.membership.MemberHealth;
+import org.baton.core.health.MemberHealth;
 import org.junit.jupiter.api.Test;
 
 class StatusTablesTest {

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
-import org.baton.core.membership.MemberHealth;
-import org.baton.core.membership.Suspicion;
+import org.baton.core.health.MemberHealth;
+import org.baton.core.health.Suspicion;
 import org.baton.core.stack.ModuleBindings;
 
 /**

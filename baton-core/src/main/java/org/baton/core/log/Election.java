@@ -1,31 +1,29 @@
 package org.baton.core.log;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.baton.api.Peer;
+import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.state.Command;
-import org.baton.core.system.AdaptiveTimeout;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.system.RelayedChannel;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.Backoff;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
-import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Round;
 import org.baton.spi.service.Timer;
-import org.baton.spi.service.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * Opens a round for a new leader, or after a stall, using direct links alone.
+ * Opens a round for a new leader, or after a stall, without any swappable module.
  *
  * <ol>
  *   <li>The candidate collects the promises of a majority, each with the end of the promiser's log.
@@ -35,27 +33,14 @@ import org.slf4j.Logger;
  *   <li>The candidate sends that slot to everyone, collects the votes, and announces the decision.
  * </ol>
  *
- * <p>A {@link Prepare} postpones its receiver's own candidacy, so a candidate that can send but not
- * receive could stall the group. It therefore goes only to members that the candidate has just
- * heard. The others first get a {@link PreVote}, which changes no state. See journal/eviction.md.
+ * <p>There is no pre-vote, because a candidate has just had round trips with a majority.
  */
 final class Election {
   private static final Logger LOG = PlainTextLogger.getLogger(Election.class);
 
   /** A candidate that has missed a decision for this long is refused, so it cannot disrupt. */
-  private static final long STALE_CANDIDATE_NANOS = MILLISECONDS.toNanos(200);
-
-  /** A candidacy without a majority ends this long after it was last requested. */
-  private static final long REQUEST_EXPIRY_NANOS = MILLISECONDS.toNanos(300);
-
-  /**
-   * A member that was heard this recently needs no pre-vote. It exceeds the interval of the reports
-   * to a coordinator, and is shorter than the stall after which an ordinary voter is a candidate.
-   */
-  private static final long RECENT_CONTACT_NANOS = MILLISECONDS.toNanos(500);
-
-  /** The minimum timeout of an ordinary voter for the promises beyond a majority. */
-  private static final long MIN_LATE_PROMISE_NANOS = MILLISECONDS.toNanos(20);
+  private static final long STALE_CANDIDATE_NANOS =
+      2 * TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   /** The slots before the decided index that are sent along with the opening slot. */
   private static final int OVERLAP_SLOTS = 2;
@@ -73,10 +58,6 @@ final class Election {
   record Grant(Round round, Position held, long decidedIndex, List<Command> commands)
       implements Message {}
 
-  record PreVote(Round round, long decidedIndex) implements Message {}
-
-  record PreVoteReply(Round round) implements Message {}
-
   private enum Phase {
     PREPARING,
     GRANTED,
@@ -88,12 +69,9 @@ final class Election {
   private static final class Candidacy {
     final Round round;
     final PromiseTally tally = new PromiseTally();
+    List<Command> commands = List.of();
     Phase phase = Phase.PREPARING;
-    long startNanos;
-    long grantNanos;
-    long lastTransmitNanos;
     long deadlineNanos;
-    boolean awaitsLatePromises;
     boolean openingSlotSent;
 
     Candidacy(Round round) {
@@ -111,17 +89,16 @@ final class Election {
 
   private final Peer self;
   private final Clock clock;
-  private final Transport transport;
+  private final PeerLiveness liveness;
   private final Supplier<Replica> replica;
-  private final Channel<LogMessage> logChannel;
+  private final RelayedChannel<LogMessage> logChannel;
   private final LogRepair repair;
-  private final Channel<Message> channel;
+  private final RelayedChannel<Message> channel;
   private final Timer retryTimer;
-  private final AdaptiveTimeout retryInterval;
-  private final AdaptiveTimeout phaseTimeout;
+  private final Backoff retryBackoff = new Backoff(TimingConfig.DEFAULT.getStallTimeoutNanos());
+  private final Backoff phaseBackoff = new Backoff(TimingConfig.DEFAULT.removalDeadlineNanos());
   private final Counters.Counter recoveries;
   private @Nullable Candidacy candidacy;
-  private @Nullable Candidacy lastGranted;
   private @Nullable Activity lastActivity;
   private long highestTerm;
   private long backoffDeadlineNanos;
@@ -130,18 +107,18 @@ final class Election {
   Election(
       ModuleContext context,
       LocalMember local,
-      Channel<LogMessage> logChannel,
+      RelayedChannel<LogMessage> logChannel,
       LogRepair repair,
       Supplier<Replica> replica,
       BooleanSupplier hasEntered) {
     this.self = local.self();
     this.clock = context.require(Clock.SERVICE);
-    this.transport = context.require(Transport.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.replica = replica;
     this.logChannel = logChannel;
     this.repair = repair;
     this.channel =
-        new Channel<>(
+        new RelayedChannel<>(
             context,
             ChannelIds.ELECTION,
             Message.class,
@@ -151,32 +128,16 @@ final class Election {
               }
             });
     this.retryTimer = new Timer(context, this::retry);
-    this.retryInterval = new AdaptiveTimeout(clock, 30, 250, 250);
-    this.phaseTimeout = new AdaptiveTimeout(clock, 200, 2000, 4000);
     this.recoveries = local.counters().register("recoveries_opened");
   }
 
   void enterEpoch(Roster roster) {
     candidacy = null;
     highestTerm = 0;
-    retryInterval.setMemberCount(roster.getMembers().size());
-    phaseTimeout.setMemberCount(roster.getMembers().size());
   }
 
   long getLastRecoveryNanos() {
     return lastRecoveryNanos;
-  }
-
-  /** Implements {@link GroupLog#getElectionSilenceNanos}. The retries serve as pings. */
-  long getSilenceNanos(Peer member) {
-    long nowNanos = clock.getNanos();
-    if (lastGranted == null
-        || nowNanos - lastGranted.lastTransmitNanos > RECENT_CONTACT_NANOS
-        || !replica.get().getRoster().isVoter(member.id())
-        || transport.getLastHeardNanos(member) >= lastGranted.startNanos) {
-      return 0;
-    }
-    return nowNanos - lastGranted.grantNanos;
   }
 
   /** Starts a forced recovery, or keeps the current one alive with newer commands. */
@@ -185,13 +146,12 @@ final class Election {
     Candidacy current = candidacy;
     if (current != null) {
       if (current.lacksPromises()) {
-        current.tally.setCommands(commands, replica.get().getRoster());
-        current.deadlineNanos = nowNanos + REQUEST_EXPIRY_NANOS;
+        current.commands = commands;
+        current.deadlineNanos = nowNanos + liveness.getTiming().getStallTimeoutNanos();
       }
       if (nowNanos < current.deadlineNanos) {
         return;
       }
-      phaseTimeout.recordSpuriousExpiry();
     }
     if (nowNanos >= backoffDeadlineNanos) {
       recordRound(replica.get().getPromisedRound());
@@ -243,20 +203,26 @@ final class Election {
     if (!replica.get().getRoster().isVoter(self.id())) {
       return;
     }
+    if (!replica.get().isElectionPending()) {
+      phaseBackoff.reset();
+    }
     LOG.debug("{} is a candidate for {} with {}", self, round, commands);
     Candidacy started = new Candidacy(round);
-    started.tally.setCommands(commands, replica.get().getRoster());
-    started.startNanos = clock.getNanos();
-    started.deadlineNanos = started.startNanos + REQUEST_EXPIRY_NANOS;
+    started.commands = commands;
+
+    started.deadlineNanos = clock.getNanos() + liveness.getTiming().getStallTimeoutNanos();
     candidacy = started;
     recordRound(round);
+    retryBackoff.reset();
     transmit(started);
     grantIfMajority(started);
   }
 
   private void enterPhase(Candidacy current, Phase phase) {
     current.phase = phase;
-    current.deadlineNanos = clock.getNanos() + phaseTimeout.getNanos();
+    current.deadlineNanos =
+        clock.getNanos() + phaseBackoff.recordAttempt(liveness.getTiming().getStallTimeoutNanos());
+    retryBackoff.reset();
     transmit(current);
   }
 
@@ -265,13 +231,9 @@ final class Election {
     if (current == null) {
       return;
     }
-    if (current.lacksPromises() && current.awaitsLatePromises) {
-      current.tally.demoteMissingVoters(replica.get().getRoster());
-      grantRound(current);
-    } else if (current.lacksPromises() && clock.getNanos() >= current.deadlineNanos) {
+    if (current.lacksPromises() && clock.getNanos() >= current.deadlineNanos) {
       candidacy = null;
     } else {
-      retryInterval.recordSpuriousExpiry();
       transmit(current);
     }
   }
@@ -280,26 +242,19 @@ final class Election {
     Replica state = replica.get();
     long decidedIndex = state.getLog().getDecidedIndex();
     switch (current.phase) {
-      case PREPARING -> requestPromises(current.round, listOthers());
+      case PREPARING ->
+          channel.send(
+              current.tally.listMissingVoters(state.getRoster()),
+              new Prepare(current.round, decidedIndex));
       case GRANTED -> {
         Map.Entry<Peer, Position> best = current.tally.findHighestPromise();
         channel.send(
             best.getKey(),
-            new Grant(current.round, best.getValue(), decidedIndex, current.tally.getCommands()));
+            new Grant(current.round, best.getValue(), decidedIndex, current.commands));
       }
       case DECIDING -> sendOpeningSlot(current);
     }
-    current.lastTransmitNanos = clock.getNanos();
-    retryTimer.schedule(retryInterval.getNanos());
-  }
-
-  private void requestPromises(Round round, List<Peer> members) {
-    long decidedIndex = replica.get().getLog().getDecidedIndex();
-    long recentNanos = clock.getNanos() - RECENT_CONTACT_NANOS;
-    Predicate<Peer> wasHeard = member -> transport.getLastHeardNanos(member) > recentNanos;
-    List<Peer> unheard = members.stream().filter(wasHeard.negate()).toList();
-    channel.send(members.stream().filter(wasHeard).toList(), new Prepare(round, decidedIndex));
-    channel.send(unheard, new PreVote(round, decidedIndex));
+    retryTimer.schedule(retryBackoff.recordAttempt(liveness.getTiming().getResponseTimeoutNanos()));
   }
 
   /** A retry is as small as possible, or it would queue behind itself in a large group. */
@@ -325,8 +280,6 @@ final class Election {
     if (message.round().epoch() != state.getEpoch()) {
       if (message instanceof Prepare prepare) {
         reconcileEpochs(source, prepare.round().epoch(), prepare.decidedIndex());
-      } else if (message instanceof PreVote preVote) {
-        reconcileEpochs(source, preVote.round().epoch(), preVote.decidedIndex());
       }
       return;
     }
@@ -338,8 +291,6 @@ final class Election {
       case Promise promise -> onPromise(source, promise);
       case Refuse refuse -> onRefuse(refuse);
       case Grant grant -> onGrant(source, grant);
-      case PreVote preVote -> onPreVote(source, preVote);
-      case PreVoteReply reply -> onPreVoteReply(source, reply);
     }
   }
 
@@ -355,21 +306,6 @@ final class Election {
   private boolean isStale(long decidedIndex) {
     long staleBeforeNanos = clock.getNanos() - STALE_CANDIDATE_NANOS;
     return replica.get().getLog().wasDecidedBefore(decidedIndex + 1, staleBeforeNanos);
-  }
-
-  private void onPreVote(Peer candidate, PreVote preVote) {
-    if (isStale(preVote.decidedIndex())) {
-      sendChain(candidate, preVote.round().epoch(), preVote.decidedIndex());
-    } else {
-      channel.send(candidate, new PreVoteReply(preVote.round()));
-    }
-  }
-
-  private void onPreVoteReply(Peer voter, PreVoteReply reply) {
-    Candidacy current = candidacy;
-    if (current != null && current.isAt(reply.round(), Phase.PREPARING)) {
-      requestPromises(current.round, List.of(voter));
-    }
   }
 
   private void onPrepare(Peer candidate, Prepare prepare) {
@@ -396,23 +332,9 @@ final class Election {
     }
   }
 
-  /**
-   * An ordinary voter has not observed the others, so the promises tell it which ones can be its
-   * standbys and relays. Its timeout for the late promises is the time that the majority took.
-   */
   private void grantIfMajority(Candidacy current) {
-    Replica state = replica.get();
-    if (!current.tally.hasMajority(state.getRoster())) {
-      return;
-    }
-    if (state.getRoster().getCoordinators().contains(self)
-        || current.tally.hasAllExpectedPromises()) {
+    if (current.tally.hasMajority(replica.get().getRoster())) {
       grantRound(current);
-    } else if (!current.awaitsLatePromises) {
-      current.awaitsLatePromises = true;
-      long elapsedNanos = clock.getNanos() - current.startNanos;
-      retryTimer.schedule(
-          Math.clamp(elapsedNanos, MIN_LATE_PROMISE_NANOS, retryInterval.getNanos()));
     }
   }
 
@@ -425,8 +347,7 @@ final class Election {
     }
     state.promise(current.round);
     current.tally.recordPromise(self, state.getLog().getHeld());
-    current.grantNanos = clock.getNanos();
-    lastGranted = current;
+
     enterPhase(current, Phase.GRANTED);
   }
 
@@ -460,7 +381,7 @@ final class Election {
 
   private void abandon() {
     candidacy = null;
-    backoffDeadlineNanos = clock.getNanos() + 2 * retryInterval.getNanos();
+    backoffDeadlineNanos = clock.getNanos() + 2 * liveness.getTiming().getResponseTimeoutNanos();
   }
 
   /** Each phase of a recovery delays other candidates once, so a stuck one cannot block them. */

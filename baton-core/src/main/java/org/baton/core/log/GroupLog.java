@@ -1,10 +1,7 @@
 package org.baton.core.log;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.List;
 import java.util.Optional;
-import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
@@ -12,8 +9,6 @@ import org.baton.spi.service.Round;
 
 /** The side of the replicated log that only fixed modules use. */
 public interface GroupLog {
-  /** A longer time without a decision is a stall, because checkpoints come every 100 ms. */
-  long STALL_NANOS = MILLISECONDS.toNanos(250);
 
   Service<GroupLog, Service.None, Events> SERVICE =
       Service.of(GroupLog.class, Service.None.class, Events.class);
@@ -36,6 +31,7 @@ public interface GroupLog {
   /**
    * Opens a round, in a term above {@code minimumTerm}, whose first slot has {@code command}. No
    * swappable module takes part. The caller repeats the request for as long as the log is stalled.
+   * A request interrupts the current round, so the caller must reach a majority.
    */
   void recover(Command.Recover command, long minimumTerm);
 
@@ -43,12 +39,6 @@ public interface GroupLog {
   Optional<Slot> findExecutableSlot(long slotIndex);
 
   Progress getProgress();
-
-  /**
-   * Returns how long {@code member} has been silent in the round that this member has just opened,
-   * counted from the majority of promises. It is 0 for a member that answered or was not asked.
-   */
-  long getElectionSilenceNanos(Peer member);
 
   long getDecidedIndex();
 

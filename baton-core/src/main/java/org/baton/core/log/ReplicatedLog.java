@@ -14,6 +14,7 @@ import org.baton.core.block.Lanes;
 import org.baton.core.state.Command;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
+import org.baton.core.system.RelayedChannel;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -35,6 +36,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final SlotExchange.Events exchangeEvents;
   private final GroupLog.Events logEvents;
   private final Channel<LogMessage> channel;
+  private final RelayedChannel<LogMessage> relayedChannel;
   private final CommandPool commands;
   private final ProposalGate gate;
   private final Election election;
@@ -51,11 +53,14 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     this.exchangeEvents = context.getNotifier(SlotExchange.SERVICE);
     this.logEvents = context.getNotifier(GroupLog.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.LOG, LogMessage.class, this::onMessage);
+    this.relayedChannel =
+        new RelayedChannel<>(context, ChannelIds.RELAYED_LOG, LogMessage.class, this::onMessage);
     this.commands = new CommandPool(clock);
     this.gate = new ProposalGate(commands, exchangeEvents, logEvents);
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
     this.election =
-        new Election(context, local, channel, repair, this::getReplica, () -> replica != null);
+        new Election(
+            context, local, relayedChannel, repair, this::getReplica, () -> replica != null);
     this.receiver =
         new SlotReceiver(
             exchangeEvents, this::getReplica, election, repair, repair::expectDecision);
@@ -162,7 +167,13 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   public void submit(Command command) {
     Peer proposer = getReplica().getExpectedProposer();
     if (addCommand(command) && !proposer.equals(self)) {
-      channel.send(proposer, new LogMessage.Submit(getReplica().getEpoch(), command, 1));
+      LogMessage message = new LogMessage.Submit(getReplica().getEpoch(), command, 1);
+      // Every node approves a swap, and the proposer has no link to most of them.
+      if (command instanceof Command.ApproveSwap) {
+        relayedChannel.send(proposer, message);
+      } else {
+        channel.send(proposer, message);
+      }
     }
   }
 
@@ -198,11 +209,6 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         state.getLastMajorityNanos(),
         election.getLastRecoveryNanos(),
         responsibleId == self.id() && !state.ownsPromisedRound());
-  }
-
-  @Override
-  public long getElectionSilenceNanos(Peer member) {
-    return election.getSilenceNanos(member);
   }
 
   private void onMessage(Peer source, LogMessage message) {

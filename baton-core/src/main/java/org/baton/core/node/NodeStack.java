@@ -17,10 +17,12 @@ import org.baton.core.delivery.Group;
 import org.baton.core.delivery.OutboxModule;
 import org.baton.core.delivery.SendPort;
 import org.baton.core.endorser.EndorserModule;
+import org.baton.core.failover.FailoverModule;
 import org.baton.core.flow.FlowModule;
+import org.baton.core.health.HealthInspector;
+import org.baton.core.health.HealthModule;
+import org.baton.core.liveness.LivenessModule;
 import org.baton.core.log.ReplicatedLog;
-import org.baton.core.membership.HealthInspector;
-import org.baton.core.membership.MembershipModule;
 import org.baton.core.platform.Network;
 import org.baton.core.relay.RelayModule;
 import org.baton.core.replacement.ReplacementModule;
@@ -30,6 +32,7 @@ import org.baton.core.stack.ModuleBindings;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.view.ViewModule;
 
 /**
  * The protocol of one node, for one term of its delegate. Only the protocol thread uses it, between
@@ -42,7 +45,8 @@ public final class NodeStack {
   private final BlockStoreModule store;
   private final DeliveryModule delivery;
   private final OutboxModule outbox;
-  private final MembershipModule membership;
+  private final HealthModule health;
+  private final ViewModule views;
   private final ReplacementModule replacement;
 
   /** {@code local} has the node as its {@code self}. */
@@ -71,8 +75,10 @@ public final class NodeStack {
     outbox =
         stack.install(
             FixedModule.OUTBOX, context -> new OutboxModule(context, local, delegate.sends()));
-    membership =
-        stack.install(FixedModule.MEMBERSHIP, context -> new MembershipModule(context, local));
+    stack.install(FixedModule.LIVENESS, context -> new LivenessModule(context, local));
+    health = stack.install(FixedModule.HEALTH, context -> new HealthModule(context, local));
+    stack.install(FixedModule.FAILOVER, context -> new FailoverModule(context, local));
+    views = stack.install(FixedModule.VIEW, context -> new ViewModule(context, local));
     replacement =
         stack.install(
             FixedModule.REPLACEMENT, context -> new ReplacementModule(context, local, services));
@@ -125,11 +131,11 @@ public final class NodeStack {
 
   /** Returns the reason for a refusal. Only the leader acts on the request. */
   public Optional<String> requestEviction(Removal removal) {
-    return membership.requestEviction(removal);
+    return views.requestEviction(removal);
   }
 
   public HealthInspector getInspector() {
-    return membership.getInspector();
+    return health.getInspector();
   }
 
   public List<ModuleBindings> describeModules() {

@@ -101,7 +101,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     running.retire(checkpoint.stableSlot());
-    if (checkpoint.silenceMillis().isEmpty()) {
+    if (!checkpoint.expectsEviction()) {
       stack.endExtendedSuspension();
     }
   }

@@ -1,7 +1,6 @@
 package org.baton.core.state;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveMember;
@@ -31,12 +30,12 @@ public sealed interface Command {
   }
 
   /**
-   * The leader's periodic slot, which also proves that a majority is still voting.
+   * The leader's periodic slot. Its absence is a stall, even in an idle group.
    *
    * @param stableSlot every member has executed the slots up to this one
-   * @param silenceMillis by member id, the silences in progress, which a new coordinator continues
+   * @param expectsEviction a node is silent to the leader
    */
-  record Checkpoint(long stableSlot, Map<Long, Long> silenceMillis) implements Command {
+  record Checkpoint(long stableSlot, boolean expectsEviction) implements Command {
 
     @Override
     public boolean repeats(Command other) {

@@ -17,6 +17,10 @@ public final class ChannelIds {
   public static final int RESTART = 13;
   public static final int RELAY = 14;
   public static final int ROUND_TRIP_PROBE = 15;
+  public static final int HEARTBEATS = 30;
+  public static final int RELAYED_BUNDLES = 31;
+  public static final int RELAYED_LOG = 32;
+  public static final int REMOVAL_NOTICES = 33;
   public static final int FLOW_REPORTS = 40;
 
   /** Shares its module with an order algorithm, whose own ids start at 1. */

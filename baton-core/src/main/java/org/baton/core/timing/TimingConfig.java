@@ -45,6 +45,11 @@ public record TimingConfig(
     return getHeartbeatIntervalNanos() / 5;
   }
 
+  /** Returns how long an event may wait to be handled together with later ones: 2 ms. */
+  public long getBatchDelayNanos() {
+    return getTickIntervalNanos() / 10;
+  }
+
   /** Returns the time after which a response is overdue: 40 ms plus four round trips, up to 1 s. */
   public long getResponseTimeoutNanos() {
     return Math.min(2 * getTickIntervalNanos() + 4 * roundTripNanos, toleratedPauseNanos);

@@ -27,7 +27,10 @@ record CodecUse(Class<?> type, Kind kind, Optional<Integer> channelId) {
 
   private static final String CODEC_CLASS = "org/baton/spi/codec/Codec";
   private static final Set<String> CHANNEL_CLASSES =
-      Set.of("org/baton/spi/service/Channel", "org/baton/core/system/BulkChannel");
+      Set.of(
+          "org/baton/spi/service/Channel",
+          "org/baton/core/system/BulkChannel",
+          "org/baton/core/system/RelayedChannel");
 
   /** Scans the bytecode of the Maven module of {@code anchor}, so that no list can be outdated. */
   static List<CodecUse> findUses(Class<?> anchor) throws Exception {

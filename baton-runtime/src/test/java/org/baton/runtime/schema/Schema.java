@@ -71,10 +71,10 @@ final class Schema {
     }
     Class<?> plain = (Class<?>) type;
     String name = plain.getCanonicalName().replace(plain.getPackageName() + ".", "");
-    Class<?> namesake = types.put(name, plain);
-    if (namesake != null && namesake != plain) {
-      throw new IllegalArgumentException(plain + " has the same name as " + namesake);
+    if (types.getOrDefault(name, plain) != plain) {
+      name = plain.getCanonicalName();
     }
+    types.put(name, plain);
     String prefix = name + (fixed ? " fixed-" : " ");
     if (plain.isRecord()) {
       entries.put(

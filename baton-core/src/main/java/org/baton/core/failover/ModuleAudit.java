@@ -1,0 +1,95 @@
+package org.baton.core.failover;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.baton.api.ModuleKind;
+import org.baton.core.health.Status;
+import org.baton.core.health.Statuses;
+import org.baton.core.liveness.PeerLiveness;
+import org.baton.core.log.RepeatedCommand;
+import org.baton.core.replacement.Replacement;
+import org.baton.core.state.Command;
+import org.baton.core.state.Deployment;
+import org.baton.core.state.DurableView;
+import org.baton.core.state.Installation;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+
+/**
+ * The leader's check for modules that fail without throwing. The stack masks such faults by repair
+ * and verification, so they cost time and never a promise; a lasting one is rolled back.
+ */
+final class ModuleAudit {
+  private static final long FAULT_DURATION_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_CHECKPOINT_GAP_NANOS = MILLISECONDS.toNanos(150);
+
+  private final Replacement replacement;
+  private final PeerLiveness liveness;
+  private final Statuses reports;
+  private final RepeatedCommand report;
+  private final Map<ModuleKind, Long> failingNanos = new EnumMap<>(ModuleKind.class);
+  private final Map<ModuleKind, Long> auditedInstallationIds = new EnumMap<>(ModuleKind.class);
+  private long lastRunNanos;
+
+  ModuleAudit(ModuleContext context) {
+    this.replacement = context.require(Replacement.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
+    this.reports = context.require(Statuses.SERVICE);
+    this.report = new RepeatedCommand(context);
+  }
+
+  /** Runs after each checkpoint, so only while the log is live. */
+  void run(Deployment deployment, Roster roster, long nowNanos) {
+    // A long gap between checkpoints was an outage, which says nothing about a module.
+    long liveNanos = Math.min(nowNanos - lastRunNanos, MAX_CHECKPOINT_GAP_NANOS);
+
+    lastRunNanos = nowNanos;
+    List<Status> statuses =
+        reports.getFreshStatuses().entrySet().stream()
+            .filter(entry -> roster.isVoter(entry.getKey().id()))
+            .map(Map.Entry::getValue)
+            .toList();
+    int voterCount = roster.getVoters().size();
+    audit(
+        deployment.getInstallation(ModuleKind.FAILURE_DETECTOR),
+        accusesMostMembers(statuses, voterCount),
+        "it suspects most members, although they respond",
+        liveNanos);
+    audit(
+        deployment.getInstallation(ModuleKind.RELIABLE_MULTICAST),
+        2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount,
+        "most members send or receive only by repair",
+        liveNanos);
+  }
+
+  private boolean accusesMostMembers(List<Status> statuses, int voterCount) {
+    Set<Long> responsiveNodeIds = DurableView.collectIds(liveness.listResponsiveNodes());
+    Set<Long> accusedIds = new HashSet<>();
+    int accuserCount = 0;
+    for (Status status : statuses) {
+      List<Long> responsiveIds =
+          status.suspectIds().stream().filter(responsiveNodeIds::contains).toList();
+      accusedIds.addAll(responsiveIds);
+      accuserCount += responsiveIds.isEmpty() ? 0 : 1;
+    }
+    return 4 * Math.min(accusedIds.size(), accuserCount) >= 3 * voterCount;
+  }
+
+  private void audit(Installation module, boolean failing, String reason, long liveNanos) {
+    ModuleKind kind = module.spec().kind();
+    Long auditedId = auditedInstallationIds.put(kind, module.installationId());
+    if (!failing || auditedId == null || auditedId != module.installationId()) {
+      failingNanos.remove(kind);
+    } else if (!replacement.isDelayedByAnotherModule(kind)
+        && failingNanos.merge(kind, liveNanos, Long::sum) > FAULT_DURATION_NANOS
+        && module.hasFallback()) {
+      report.submit(new Command.ReportFault(kind, module.installationId(), reason));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.baton.core.failover;
+
+import java.util.Comparator;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.core.state.Membership;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.Roster;
+
+/**
+ * The order in which nodes take the lead: the coordinators, the other eligible nodes, the demoted
+ * ones, and last the learners, which never lead.
+ */
+final class Succession {
+  /** This many nodes observe the demoted ones, so that each next leader knows their silences. */
+  private static final int WITNESS_COUNT = 16;
+
+  /**
+   * In any majority of the nodes, one has a running neighbor after it and none before it, if each
+   * has this many neighbors on either side.
+   */
+  private static final int NEIGHBOR_COUNT = 8;
+
+  private final Roster roster;
+  private final List<Peer> nodes;
+  private final int ownIndex;
+  private final Comparator<Peer> order;
+
+  Succession(Roster roster) {
+    this.roster = roster;
+    this.order = Comparator.comparingInt(node -> computeSortKey(node, roster));
+    this.nodes = roster.getMembers().stream().sorted(order).toList();
+    this.ownIndex = nodes.indexOf(roster.getSelf());
+  }
+
+  boolean isCoordinator() {
+    return ownIndex < roster.getCoordinators().size();
+  }
+
+  boolean isPredecessor(Peer node) {
+    return order.compare(node, roster.getSelf()) < 0;
+  }
+
+  List<Peer> listPredecessors() {
+    return nodes.subList(0, ownIndex);
+  }
+
+  /** Omits the coordinators, which probe this node themselves. */
+  List<Peer> listNeighbors() {
+    int firstIndex = Math.max(ownIndex - NEIGHBOR_COUNT, roster.getCoordinators().size());
+    return nodes.subList(firstIndex, Math.min(ownIndex + NEIGHBOR_COUNT + 1, nodes.size()));
+  }
+
+  List<Peer> listWitnessedNodes() {
+    return ownIndex < WITNESS_COUNT
+        ? roster.getVoters().stream().filter(voter -> !roster.isEligible(voter)).toList()
+        : List.of();
+  }
+
+  /** Nodes start in tiers of doubling size, so an early candidate spares the rest their probes. */
+  long getTierDelayNanos(TimingConfig timing) {
+    int index = Math.max(ownIndex - roster.getCoordinators().size(), 0);
+    int tierIndex = Integer.SIZE - Integer.numberOfLeadingZeros(index);
+    return tierIndex * timing.getHeartbeatIntervalNanos() / 2;
+  }
+
+  /**
+   * In a long stall, each node in turn looks for a majority, because its responsive predecessors
+   * may reach fewer nodes than it does.
+   */
+  boolean hasTurn(long stallNanos, TimingConfig timing) {
+    long intervalNanos = timing.toleratedPauseNanos() / 4;
+    long turnNanos = stallNanos - timing.getMaxHealthySilenceNanos() - ownIndex * intervalNanos;
+    return turnNanos >= 0
+        && turnNanos % (nodes.size() * intervalNanos) < timing.toleratedPauseNanos();
+  }
+
+  private static int computeSortKey(Peer node, Roster roster) {
+    int coordinatorIndex = roster.getCoordinators().indexOf(node);
+    if (coordinatorIndex >= 0) {
+      return coordinatorIndex - Membership.COORDINATOR_COUNT;
+    }
+    return roster.getRank(node.id()) + (roster.isEligible(node) ? 0 : Membership.MAX_MEMBERS);
+  }
+}

@@ -1,0 +1,38 @@
+package org.baton.core.health;
+
+import java.util.List;
+import java.util.Map;
+import org.baton.core.node.MemberReport;
+import org.baton.core.replacement.ModuleFault;
+import org.baton.core.state.Removal;
+import org.baton.spi.service.Round;
+
+/**
+ * What a node tells each coordinator that probes it.
+ *
+ * @param entryEpoch the node holds no slot of an earlier epoch
+ * @param writtenPosition the last block of the node's own lane
+ * @param multicastFailing the node's blocks or runs have lately moved by repair alone
+ * @param suspectIds the nodes that its failure detector suspects
+ * @param silenceNanos by node id, the silences that it observes and that no tolerated pause
+ *     explains
+ * @param reachedIds the demoted and joining nodes that it finds responsive
+ * @param members the last reports of its running members
+ * @param failedMembers its members that must be evicted
+ */
+public record Status(
+    long entryEpoch,
+    long epoch,
+    Round promisedRound,
+    long executedSlot,
+    long durableSlot,
+    long writtenPosition,
+    long retainedBytes,
+    boolean runsCurrentModules,
+    boolean multicastFailing,
+    List<ModuleFault> moduleFaults,
+    List<Long> suspectIds,
+    Map<Long, Long> silenceNanos,
+    List<Long> reachedIds,
+    List<MemberReport> members,
+    List<Removal> failedMembers) {}

@@ -1,0 +1,164 @@
+package org.baton.core.liveness;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.baton.api.Peer;
+import org.baton.core.timing.TimingConfig;
+
+/** Derives responsiveness, silences and the reachable majority from heartbeats. */
+final class LivenessTable {
+  private static final Comparator<PeerState> LATEST_ANSWER_FIRST =
+      Comparator.comparingLong(PeerState::getAnsweredProbeNanos)
+          .reversed()
+          .thenComparingLong(PeerState::getRoundTripNanos);
+
+  private final LongSupplier platformClock;
+  private final LongSupplier runningClock;
+  private final long startNanos;
+  private final PeerState own;
+  private final Map<Peer, PeerState> states = new LinkedHashMap<>();
+  private final RoundTripEstimator roundTrips = new RoundTripEstimator();
+  private TimingConfig timing = TimingConfig.DEFAULT;
+  private Set<Long> voterIds = Set.of();
+  private long majorityNanos = PeerState.NEVER;
+
+  LivenessTable(Peer self, LongSupplier platformClock, LongSupplier runningClock) {
+    this.platformClock = platformClock;
+    this.runningClock = runningClock;
+    this.startNanos = platformClock.getAsLong();
+    this.own = new PeerState(self);
+    states.put(self, own);
+  }
+
+  /** {@code voters} are members, and {@code isInRoster} tests nodes. */
+  void updateMembers(List<Peer> voters, Predicate<Peer> isInRoster) {
+    voterIds = voters.stream().map(Peer::id).collect(Collectors.toSet());
+    states.keySet().removeIf(isInRoster.negate());
+  }
+
+  TimingConfig getTiming() {
+    return timing;
+  }
+
+  long getMinRoundTripNanos() {
+    return roundTrips.getMinNanos();
+  }
+
+  /** Returns the last platform time at which a majority is known to have been reachable. */
+  long getMajorityNanos() {
+    return majorityNanos;
+  }
+
+  /** Returns the state of {@code node}, which is blank if no heartbeat was exchanged with it. */
+  PeerState getState(Peer node) {
+    PeerState state = states.get(node);
+    return state != null ? state : new PeerState(node);
+  }
+
+  List<Peer> listNodes(Predicate<PeerState> condition) {
+    return states.values().stream().filter(condition).map(PeerState::getPeer).toList();
+  }
+
+  boolean isResponsive(PeerState state) {
+    return state == own || state.isResponsive(runningClock.getAsLong(), timing);
+  }
+
+  boolean isOverdue(Peer node) {
+    return getState(node).isOverdue(runningClock.getAsLong(), timing);
+  }
+
+  boolean hasMajorityWithout(Set<Long> excludedIds) {
+    int responsiveCount = 0;
+    for (PeerState state : states.values()) {
+      responsiveCount += isResponsive(state) ? countVoters(state.getMemberIds(), excludedIds) : 0;
+    }
+    return isMajority(responsiveCount, excludedIds);
+  }
+
+  void recordProbe(Peer node, long probeNanos) {
+    states.computeIfAbsent(node, PeerState::new).recordProbe(probeNanos, runningClock.getAsLong());
+  }
+
+  /** This node answers its own probes at once. */
+  void recordOwnAnswer(long probeNanos, List<Long> runningMemberIds) {
+    own.recordAnswer(probeNanos, runningMemberIds, probeNanos, runningClock.getAsLong(), timing);
+  }
+
+  void recordDown(Peer node) {
+    states.computeIfAbsent(node, PeerState::new).recordDown(platformClock.getAsLong());
+  }
+
+  void recordHeartbeat(Peer source, Heartbeat heartbeat) {
+    PeerState state = states.computeIfAbsent(source, PeerState::new);
+    state.recordHeartbeat(heartbeat.sentNanos());
+    long nowNanos = platformClock.getAsLong();
+    long echoNanos = heartbeat.echoNanos().orElse(PeerState.NEVER);
+    // Any other echo is that of an earlier delegate's heartbeat.
+    if (echoNanos >= startNanos && echoNanos <= nowNanos) {
+      state.recordAnswer(
+          echoNanos, heartbeat.memberIds(), nowNanos, runningClock.getAsLong(), timing);
+      // The heartbeat was sent after echoNanos, however long it has waited in a socket since.
+      if (heartbeat.majorityAgeNanos() < timing.getMajorityLeaseNanos()) {
+        advanceMajority(echoNanos - Math.max(heartbeat.majorityAgeNanos(), 0));
+      }
+    }
+  }
+
+  /** A node that probes no majority uses another node's measurement. */
+  void adoptRoundTrip(long roundTripNanos) {
+    timing = timing.withRoundTrip(Math.clamp(roundTripNanos, 0, timing.toleratedPauseNanos()));
+  }
+
+  /** Finds the last probe that a majority has answered. */
+  void countAnswers() {
+    int answerCount = 0;
+    for (PeerState state : states.values().stream().sorted(LATEST_ANSWER_FIRST).toList()) {
+      answerCount += countVoters(state.getMemberIds(), Set.of());
+      if (isMajority(answerCount, Set.of())) {
+        if (advanceMajority(state.getAnsweredProbeNanos())) {
+          // The limit keeps one pause from raising the timeouts for long.
+          roundTrips.recordSample(
+              Math.min(state.getRoundTripNanos(), timing.getResponseTimeoutNanos()));
+          adoptRoundTrip(roundTrips.getEstimateNanos());
+        }
+        return;
+      }
+    }
+  }
+
+  /** After an outage, every node gets the full timeout to connect again. */
+  private boolean advanceMajority(long newMajorityNanos) {
+    if (newMajorityNanos <= majorityNanos) {
+      return false;
+    }
+    boolean followsOutage = newMajorityNanos - majorityNanos > timing.getMaxHealthySilenceNanos();
+    for (PeerState state : states.values()) {
+      if (followsOutage) {
+        state.restartSilence();
+      } else {
+        state.extendSilence(majorityNanos, newMajorityNanos);
+      }
+    }
+    majorityNanos = newMajorityNanos;
+    return true;
+  }
+
+  private boolean isMajority(int voterCount, Set<Long> excludedIds) {
+    return 2 * voterCount > voterIds.size() - countVoters(excludedIds, Set.of());
+  }
+
+  private int countVoters(Collection<Long> memberIds, Set<Long> excludedIds) {
+    int voterCount = 0;
+    for (Long memberId : memberIds) {
+      voterCount += voterIds.contains(memberId) && !excludedIds.contains(memberId) ? 1 : 0;
+    }
+    return voterCount;
+  }
+}

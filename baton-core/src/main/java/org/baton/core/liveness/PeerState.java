@@ -1,0 +1,130 @@
+package org.baton.core.liveness;
+
+import java.util.List;
+import java.util.Optional;
+import org.baton.api.Peer;
+import org.baton.core.timing.TimingConfig;
+
+/**
+ * The round trips with one node. Probes are identified by their platform time. Timeouts use running
+ * time, which omits this node's own pauses.
+ */
+final class PeerState {
+  static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final Peer peer;
+  private Optional<Long> echoNanos = Optional.empty();
+  private List<Long> memberIds = List.of();
+  private long roundTripNanos;
+  private long silenceNanos;
+  private boolean isDown;
+
+  // Platform times.
+  private long answeredProbeNanos = NEVER;
+  private long unansweredProbeNanos = NEVER;
+  private long downNanos = NEVER;
+
+  // Running times.
+  private long lastAnswerNanos = NEVER;
+  private long responsiveSinceNanos;
+  private long waitingSinceNanos;
+
+  PeerState(Peer peer) {
+    this.peer = peer;
+  }
+
+  Peer getPeer() {
+    return peer;
+  }
+
+  Optional<Long> getEchoNanos() {
+    return echoNanos;
+  }
+
+  List<Long> getMemberIds() {
+    return memberIds;
+  }
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  long getAnsweredProbeNanos() {
+    return answeredProbeNanos;
+  }
+
+  long getSilenceNanos() {
+    return silenceNanos;
+  }
+
+  long getResponsiveSinceNanos() {
+    return responsiveSinceNanos;
+  }
+
+  boolean isDown() {
+    return isDown;
+  }
+
+  boolean isResponsive(long runningNanos, TimingConfig timing) {
+    return !isDown && runningNanos - lastAnswerNanos <= timing.getStallTimeoutNanos();
+  }
+
+  boolean isOverdue(long runningNanos, TimingConfig timing) {
+    return isDown
+        || (unansweredProbeNanos != NEVER
+            && runningNanos - waitingSinceNanos > timing.getResponseTimeoutNanos());
+  }
+
+  void recordHeartbeat(long sentNanos) {
+    echoNanos = Optional.of(sentNanos);
+  }
+
+  void recordProbe(long platformNanos, long runningNanos) {
+    if (unansweredProbeNanos == NEVER) {
+      unansweredProbeNanos = platformNanos;
+      waitingSinceNanos = runningNanos;
+    }
+  }
+
+  /** Any new answer ends a silence, however late it is, so a slow node is never a silent one. */
+  void recordAnswer(
+      long probeNanos,
+      List<Long> runningMemberIds,
+      long platformNanos,
+      long runningNanos,
+      TimingConfig timing) {
+    if (probeNanos <= Math.max(answeredProbeNanos, downNanos)) {
+      return;
+    }
+    if (!isResponsive(runningNanos, timing)) {
+      responsiveSinceNanos = runningNanos;
+    }
+    answeredProbeNanos = probeNanos;
+    roundTripNanos = platformNanos - probeNanos;
+    memberIds = runningMemberIds;
+    lastAnswerNanos = runningNanos;
+    isDown = false;
+    endSilence();
+  }
+
+  void recordDown(long platformNanos) {
+    isDown = true;
+    downNanos = platformNanos;
+  }
+
+  /** A majority has answered the probes from {@code startNanos} to {@code endNanos}. */
+  void extendSilence(long startNanos, long endNanos) {
+    if (unansweredProbeNanos != NEVER) {
+      silenceNanos += Math.max(endNanos - Math.max(startNanos, unansweredProbeNanos), 0);
+    }
+  }
+
+  void restartSilence() {
+    silenceNanos = 0;
+  }
+
+  void endSilence() {
+    unansweredProbeNanos = NEVER;
+    silenceNanos = 0;
+  }
+}

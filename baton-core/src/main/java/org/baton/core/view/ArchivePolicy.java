@@ -1,0 +1,163 @@
+package org.baton.core.view;
+
+import static org.baton.core.state.DurableView.hasMajority;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.baton.api.ArchiveMember.State;
+import org.baton.api.Peer;
+import org.baton.core.archive.Archives;
+import org.baton.core.archive.DiskStatus;
+import org.baton.core.health.ObservedMember;
+import org.baton.core.health.Statuses;
+import org.baton.core.state.Command;
+import org.baton.core.state.Durability;
+import org.baton.core.state.Membership;
+
+/** Decides which members archive, and when they replace the current archive members. */
+final class ArchivePolicy {
+  /** The first ranks coordinate and write. A growing group takes the archive off them. */
+  private static final int BUSY_RANK_COUNT = 16;
+
+  private static final int MIN_VOTERS_TO_SEPARATE_DUTIES = 24;
+
+  private final Statuses statuses;
+  private final Archives archives;
+
+  ArchivePolicy(Statuses statuses, Archives archives) {
+    this.statuses = statuses;
+    this.archives = archives;
+  }
+
+  /**
+   * Returns the ids of the members that should archive after {@code change}, in ascending order.
+   * The choice is stable, and spreads over hosts. A failed member without a replacement keeps its
+   * position, because a smaller set would deliver messages with fewer copies.
+   */
+  List<Long> selectNominees(
+      Command.ChangeView change, Durability durability, Membership membership) {
+    List<Peer> members = listCandidates(change, durability, membership);
+    Set<Long> archivingIds = durability.collectArchivingIds();
+    Set<Long> blockingIds = listBlockingIds(durability);
+    List<Peer> healthy =
+        members.stream().filter(it -> !hasFailed(it) && !blockingIds.contains(it.id())).toList();
+    LinkedHashSet<Peer> candidates = new LinkedHashSet<>();
+    healthy.stream()
+        .filter(it -> durability.nomineeIds().contains(it.id()))
+        .forEach(candidates::add);
+    healthy.stream().filter(it -> archivingIds.contains(it.id())).forEach(candidates::add);
+    // The last ranks have the fewest other duties.
+    healthy.reversed().stream()
+        .filter(it -> findDiskStatus(it.id()).isPresent())
+        .forEach(candidates::add);
+    if (candidates.size() >= MIN_VOTERS_TO_SEPARATE_DUTIES) {
+      membership.voters().stream()
+          .limit(BUSY_RANK_COUNT)
+          .filter(candidates::contains)
+          .toList()
+          .forEach(candidates::addLast);
+    }
+
+    Set<String> hosts = new HashSet<>();
+    Set<Peer> ranking = new LinkedHashSet<>();
+    candidates.stream().filter(candidate -> hosts.add(candidate.host())).forEach(ranking::add);
+    ranking.addAll(candidates);
+    members.stream().filter(durability.getArchiveMembers()::contains).forEach(ranking::add);
+    ranking.addAll(members);
+    members.forEach(member -> hosts.add(member.host()));
+    int size = durability.getArchiveSize(hosts.size());
+    return ranking.stream().limit(size).map(Peer::id).sorted().toList();
+  }
+
+  /**
+   * Tells whether the nominees should be the archive members now. They wait until most of them have
+   * snapshots, unless delivery would wait too. A restart then reads the former members' files.
+   */
+  boolean canAdopt(List<Long> nomineeIds, Durability durability) {
+    Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
+    if (!durability.established()) {
+      return completeIds.containsAll(nomineeIds);
+    }
+    return 2 * nomineeIds.stream().filter(completeIds::contains).count() > nomineeIds.size();
+  }
+
+  /** Tells whether too few archive members sync, apart from those with {@code evictedIds}. */
+  boolean isDeliveryBlocked(Durability durability, List<Long> evictedIds) {
+    Set<Long> syncingIds = new HashSet<>(archives.listMemberIds(State::isSyncing));
+    evictedIds.forEach(syncingIds::remove);
+    return durability.established() && !hasMajority(durability.getArchiveMembers(), syncingIds);
+  }
+
+  /** Returns the identities for which responsive members have synced {@code revision}. */
+  Set<Long> listIdentitiesAt(long revision, Membership membership) {
+    Set<Long> ids = new HashSet<>();
+    for (Peer member : membership.listMembers()) {
+      DiskStatus disk = findDiskStatus(member.id()).orElse(null);
+      if (disk != null && disk.recordedRevision() == revision) {
+        ids.add(member.id());
+        ids.addAll(disk.formerIds());
+      }
+    }
+    return ids;
+  }
+
+  Set<Long> listFormerIdentities(List<Peer> members) {
+    Set<Long> ids = new HashSet<>();
+    members.forEach(
+        it -> findDiskStatus(it.id()).map(DiskStatus::formerIds).ifPresent(ids::addAll));
+    return ids;
+  }
+
+  /** A learner may vote once its identity is on its disk. */
+  boolean isPromotable(long memberId) {
+    return findDiskStatus(memberId)
+        .filter(disk -> disk.recordedRevision() > 0 && !disk.failed())
+        .isPresent();
+  }
+
+  /** Returns the voters that stay. A single one needs a learner for the second copy. */
+  private static List<Peer> listCandidates(
+      Command.ChangeView change, Durability durability, Membership membership) {
+    Set<Long> removedIds = Set.copyOf(change.listRemovedIds());
+    List<Peer> members = new ArrayList<>(membership.voters());
+    members.removeIf(voter -> removedIds.contains(voter.id()));
+    if (membership.voters().size() == 1 && durability.established()) {
+      membership.learners().stream()
+          .filter(it -> !removedIds.contains(it.id()))
+          .filter(
+              it ->
+                  change.promoted().contains(it.id()) || durability.nomineeIds().contains(it.id()))
+          .forEach(members::add);
+    }
+    return members;
+  }
+
+  /**
+   * Returns the stalled members that delivery waits for. A replacement costs a snapshot, so none is
+   * made for a stall while an earlier one lacks its snapshot, unless the member is silent.
+   */
+  private Set<Long> listBlockingIds(Durability durability) {
+    Set<Long> syncingIds = archives.listMemberIds(State::isSyncing);
+    if (!durability.established() || durability.record().hasArchiveMajorities(syncingIds)) {
+      return Set.of();
+    }
+    Set<Long> ids = new HashSet<>(archives.listMemberIds(State.STALLED::equals));
+    if (archives.isRebuilding()) {
+      ids.removeIf(id -> findDiskStatus(id).isPresent());
+    }
+    return ids;
+  }
+
+  /** Returns the disk status of a responsive member. */
+  private Optional<DiskStatus> findDiskStatus(long memberId) {
+    return statuses.findFreshReport(memberId).map(ObservedMember::getDisk);
+  }
+
+  private boolean hasFailed(Peer member) {
+    return statuses.findLastReport(member.id()).filter(it -> it.getDisk().failed()).isPresent();
+  }
+}

@@ -1,0 +1,135 @@
+package org.baton.core.view;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.baton.api.Peer;
+import org.baton.core.health.Status;
+import org.baton.core.health.Statuses;
+import org.baton.core.liveness.PeerLiveness;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Removal;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+
+/**
+ * Decides which members have failed. A node's delegate decides for its followers. A node that is
+ * silent to the leader has failed if most of its observers, on at least two hosts, find it silent.
+ *
+ * <p>The failure detector chooses the time between two fixed bounds, so no detector can evict a
+ * node that paused for 1 s, or keep one that crashed for 5 s.
+ */
+final class EvictionPolicy {
+  private static final int MIN_OBSERVER_COUNT = 2;
+
+  /**
+   * @param isLeaderFaulty most observers reach a node that is silent to the leader, which should
+   *     therefore resign
+   */
+  record Assessment(List<Removal> removals, boolean isLeaderFaulty) {}
+
+  /** The nodes that observe one silent node, which may include the leader. */
+  private static final class Observers {
+    final List<Peer> confirming = new ArrayList<>();
+    long maxSilenceNanos;
+    int refutingCount;
+
+    void addConfirmation(Peer observer, long silenceNanos) {
+      confirming.add(observer);
+      maxSilenceNanos = Math.max(maxSilenceNanos, silenceNanos);
+    }
+  }
+
+  private final PeerLiveness liveness;
+  private final Statuses statuses;
+
+  EvictionPolicy(ModuleContext context) {
+    this.liveness = context.require(PeerLiveness.SERVICE);
+    this.statuses = context.require(Statuses.SERVICE);
+  }
+
+  Assessment assessMembers(Membership membership, Roster roster) {
+    TimingConfig timing = liveness.getTiming();
+    Map<Peer, Status> reports = statuses.getFreshStatuses();
+    List<Peer> responsiveVoters = roster.getVoters().stream().filter(reports::containsKey).toList();
+    List<Peer> failedNodes = new ArrayList<>();
+    boolean isAnyDue = false;
+    boolean isLeaderFaulty = false;
+    for (Map.Entry<Long, Observers> entry : collectObservers(reports).entrySet()) {
+      Peer node = requireNonNull(roster.findMember(entry.getKey()));
+      Observers observers = entry.getValue();
+      long silenceNanos = liveness.getSilenceNanos(node);
+      // The second condition ends the resignations if no node reaches all others.
+      if (isConfirmed(observers, responsiveVoters)
+          || silenceNanos >= timing.getProgressTimeoutNanos()) {
+        failedNodes.add(node);
+        isAnyDue =
+            isAnyDue || isDue(node, Math.max(silenceNanos, observers.maxSilenceNanos), reports);
+      } else if (observers.refutingCount >= Math.max(observers.confirming.size(), 1)) {
+        isLeaderFaulty |= silenceNanos >= timing.getMinEvictionSilenceNanos();
+      }
+    }
+    List<Removal> removals = new ArrayList<>();
+    reports.values().forEach(status -> removals.addAll(status.failedMembers()));
+    // Nodes that fail together leave in one view.
+    if (isAnyDue) {
+      failedNodes.forEach(node -> removals.addAll(listRemovals(node, membership, roster)));
+    }
+    return new Assessment(removals, isLeaderFaulty);
+  }
+
+  /** Returns the observers of each node that is silent to the leader, by its id. */
+  private Map<Long, Observers> collectObservers(Map<Peer, Status> reports) {
+    Map<Long, Observers> observersById = new LinkedHashMap<>();
+    liveness.listSilentNodes().forEach(node -> observersById.put(node.id(), new Observers()));
+    Function<Long, Optional<Observers>> lookup = id -> Optional.ofNullable(observersById.get(id));
+    for (Map.Entry<Peer, Status> report : reports.entrySet()) {
+      Status status = report.getValue();
+      status
+          .silenceNanos()
+          .forEach(
+              (id, nanos) ->
+                  lookup.apply(id).ifPresent(it -> it.addConfirmation(report.getKey(), nanos)));
+      status.reachedIds().forEach(id -> lookup.apply(id).ifPresent(it -> it.refutingCount++));
+    }
+    return observersById;
+  }
+
+  /** Two nodes on two hosts must agree, as far as that many respond. */
+  private static boolean isConfirmed(Observers observers, List<Peer> responsiveVoters) {
+    return observers.confirming.size() > observers.refutingCount
+        && observers.confirming.size() >= Math.min(responsiveVoters.size(), MIN_OBSERVER_COUNT)
+        && countHosts(observers.confirming) >= countHosts(responsiveVoters);
+  }
+
+  private static long countHosts(List<Peer> nodes) {
+    return nodes.stream().map(Peer::host).distinct().limit(MIN_OBSERVER_COUNT).count();
+  }
+
+  private boolean isDue(Peer node, long silenceNanos, Map<Peer, Status> reports) {
+    TimingConfig timing = liveness.getTiming();
+    return liveness.isDown(node)
+        || silenceNanos >= timing.getMaxEvictionSilenceNanos()
+        || (silenceNanos >= timing.getMinEvictionSilenceNanos()
+            && reports.values().stream()
+                .anyMatch(status -> status.suspectIds().contains(node.id())));
+  }
+
+  private List<Removal> listRemovals(Peer node, Membership membership, Roster roster) {
+    long silenceMillis = NANOSECONDS.toMillis(liveness.getSilenceNanos(node));
+    String reason =
+        liveness.isDown(node)
+            ? "its address refuses connections"
+            : "silent to " + roster.getSelf() + " for " + silenceMillis + " ms";
+    return membership.findNode(node.id()).orElseThrow().listMemberIds().stream()
+        .map(memberId -> new Removal(memberId, false, reason))
+        .toList();
+  }
+}

@@ -1,0 +1,194 @@
+package org.baton.core.view;
+
+import static org.baton.core.state.DurableView.collectIds;
+import static org.baton.core.state.DurableView.listIds;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.baton.api.Restart;
+import org.baton.core.archive.Archives;
+import org.baton.core.health.Statuses;
+import org.baton.core.log.RepeatedCommand;
+import org.baton.core.state.Command;
+import org.baton.core.state.Durability;
+import org.baton.core.state.DurableView;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Removal;
+import org.baton.core.state.ViewRecord;
+import org.baton.spi.ModuleContext;
+
+/**
+ * Turns the change that the leader currently requires into commands.
+ *
+ * <p>With an archive, the next voters and archive members are first prepared. They are committed
+ * once enough members have that {@link ViewRecord} on disk, and enough of the next archive members
+ * have caught up. Voting never waits for a disk, and an eviction never for a snapshot or for the
+ * former archive members.
+ */
+final class ViewChanger {
+  private final Archives archives;
+  private final ArchivePolicy policy;
+  private final RepeatedCommand viewCommand;
+  private final RepeatedCommand nomination;
+  private long durableEpoch;
+  private boolean hasDurableView;
+  private long seenEpoch;
+  private long seenRevision;
+
+  ViewChanger(ModuleContext context) {
+    this.archives = context.require(Archives.SERVICE);
+    this.policy = new ArchivePolicy(context.require(Statuses.SERVICE), archives);
+    this.viewCommand = new RepeatedCommand(context);
+    this.nomination = new RepeatedCommand(context);
+    context.subscribe(Archives.SERVICE, epoch -> durableEpoch = epoch);
+  }
+
+  /** Takes the next step. {@code required} may be empty. */
+  void run(Command.ChangeView required, GroupState state) {
+    long revision = state.durability().map(Durability::getRevision).orElse(0L);
+    if (state.getEpoch() != seenEpoch || revision != seenRevision) {
+      seenEpoch = state.getEpoch();
+      seenRevision = revision;
+      viewCommand.reset();
+    }
+    state
+        .durability()
+        .map(durability -> planDurably(required, durability, state.membership()))
+        .orElseGet(() -> required.isEmpty() ? Optional.empty() : Optional.of(required))
+        .ifPresent(viewCommand::submit);
+  }
+
+  private Optional<Command> planDurably(
+      Command.ChangeView required, Durability durability, Membership membership) {
+    Command.ChangeView change =
+        new Command.ChangeView(
+            required.epoch(),
+            canAdmit(durability, required.epoch()) ? required.admitted() : List.of(),
+            required.promoted().stream().filter(id -> policy.isPromotable(id)).toList(),
+            required.removals());
+    List<Long> nomineeIds = policy.selectNominees(change, durability, membership);
+    if (!nomineeIds.equals(durability.nomineeIds())) {
+      nomination.submit(new Command.Nominate(durability.nomineeIds(), nomineeIds));
+    }
+    if (!durability.established()) {
+      return planFirstView(change, nomineeIds, durability, membership);
+    }
+
+    List<Long> currentIds = listIds(durability.getArchiveMembers());
+    List<Long> archiveIds = nomineeIds;
+    if (!policy.canAdopt(nomineeIds, durability)
+        || !listVotersAfter(change, membership).containsAll(nomineeIds)) {
+      boolean awaitsSecondCopy = currentIds.size() == 1 && nomineeIds.size() > 1;
+      // An archive member leaves only once its successors no longer need its files.
+      change =
+          restrict(
+              change,
+              _ -> !awaitsSecondCopy,
+              removal -> !removal.voluntary() || !currentIds.contains(removal.memberId()));
+      archiveIds =
+          policy.isDeliveryBlocked(durability, change.listRemovedIds()) && !awaitsSecondCopy
+              ? policy.selectNominees(change, durability, membership)
+              : currentIds;
+    }
+    if (!archiveIds.equals(currentIds)
+        || !listVotersAfter(change, membership).equals(collectIds(membership.voters()))) {
+      return planView(change, archiveIds, durability, membership);
+    }
+    if (durability.prepared()) {
+      return Optional.of(new Command.CancelView(durability.getRevision()));
+    }
+    return change.isEmpty() ? Optional.empty() : Optional.of(change);
+  }
+
+  /**
+   * A joiner must not record a generation that has no view on disk, or that a crash would revert.
+   */
+  private boolean canAdmit(Durability durability, long epoch) {
+    hasDurableView |= durability.established() && durableEpoch == epoch;
+    boolean isRevertible =
+        !hasDurableView
+            && durability.restart().filter(Restart::forced).isPresent()
+            && durability.record().listVoters().size() == 1;
+    return !durability.getBaseViews().isEmpty() && !isRevertible;
+  }
+
+  /** The first view waits for the inherited majorities, so that it is as large as they are. */
+  private Optional<Command> planFirstView(
+      Command.ChangeView change,
+      List<Long> nomineeIds,
+      Durability durability,
+      Membership membership) {
+    // Any new epoch cancels a prepared view, so only a removal may interrupt one.
+    if (durability.prepared() ? !change.removals().isEmpty() : !change.isEmpty()) {
+      return Optional.of(change);
+    }
+    Set<Long> formerIds = policy.listFormerIdentities(membership.voters());
+    if (policy.canAdopt(nomineeIds, durability)
+        && durability.getBaseViews().stream()
+            .allMatch(view -> DurableView.hasMajority(view.voters(), formerIds))) {
+      var noChange = new Command.ChangeView(change.epoch(), List.of(), List.of(), List.of());
+      return planView(noChange, nomineeIds, durability, membership);
+    }
+    return durability.prepared()
+        ? Optional.of(new Command.CancelView(durability.getRevision()))
+        : Optional.empty();
+  }
+
+  /** Learners that became ready after the view was prepared wait for the next one. */
+  private Optional<Command> planView(
+      Command.ChangeView change,
+      List<Long> archiveIds,
+      Durability durability,
+      Membership membership) {
+    DurableView prepared = durability.getPreparedView().orElse(null);
+    if (prepared != null && listIds(prepared.archiveMembers()).equals(archiveIds)) {
+      Set<Long> preparedIds = collectIds(prepared.voters());
+      Command.ChangeView preparedChange = restrict(change, preparedIds::contains, _ -> true);
+      if (listVotersAfter(preparedChange, membership).equals(preparedIds)) {
+        return planCommit(preparedChange, prepared, durability, membership);
+      }
+    }
+    return Optional.of(
+        new Command.PrepareView(
+            durability.getRevision(), change.promoted(), change.listRemovedIds(), archiveIds));
+  }
+
+  /**
+   * Since the preparation, slots become durable only through both sets of archive members. A
+   * majority of the new set that has caught up therefore knows where the durable sequence ends.
+   */
+  private Optional<Command> planCommit(
+      Command.ChangeView change,
+      DurableView prepared,
+      Durability durability,
+      Membership membership) {
+    long revision = durability.getRevision();
+    boolean areArchivesReady =
+        prepared.archiveMembers().equals(durability.getArchiveMembers())
+            || DurableView.hasMajority(prepared.archiveMembers(), archives.listCaughtUpIds());
+    long durableIndex = archives.getDurablePoint().position().lastIndex();
+    return areArchivesReady
+            && durability.record().hasVoterMajorities(policy.listIdentitiesAt(revision, membership))
+        ? Optional.of(new Command.CommitView(revision, change, durableIndex))
+        : Optional.empty();
+  }
+
+  private static Command.ChangeView restrict(
+      Command.ChangeView change,
+      Predicate<Long> promotionFilter,
+      Predicate<Removal> removalFilter) {
+    return new Command.ChangeView(
+        change.epoch(),
+        change.admitted(),
+        change.promoted().stream().filter(promotionFilter).toList(),
+        change.removals().stream().filter(removalFilter).toList());
+  }
+
+  private static Set<Long> listVotersAfter(Command.ChangeView change, Membership membership) {
+    return DurableView.collectIdsAfter(
+        membership.voters(), change.promoted(), change.listRemovedIds());
+  }
+}

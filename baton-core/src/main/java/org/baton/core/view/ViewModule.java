@@ -1,0 +1,90 @@
+package org.baton.core.view;
+
+import java.util.Optional;
+import org.baton.core.admission.PendingJoiners;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.delivery.Group;
+import org.baton.core.failover.LeaderTask;
+import org.baton.core.health.Status;
+import org.baton.core.health.Statuses;
+import org.baton.core.liveness.PeerLiveness;
+import org.baton.core.log.RepeatedCommand;
+import org.baton.core.node.NodeMembers;
+import org.baton.core.node.NodeRequest;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Joiner;
+import org.baton.core.state.Removal;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+
+/** Keeps the view current. On the leader, it submits the checkpoints and the view changes. */
+public final class ViewModule implements ProtocolModule, Group.Events {
+  private final PeerLiveness liveness;
+  private final Statuses statuses;
+  private final PendingJoiners joiners;
+  private final OperatorEviction operatorEviction;
+  private final ViewPlanner planner;
+  private final Departures departures;
+  private final LeaderTask leaderTask;
+  private final RepeatedCommand checkpoint;
+
+  public ViewModule(ModuleContext context, LocalMember local) {
+    this.liveness = context.require(PeerLiveness.SERVICE);
+    this.statuses = context.require(Statuses.SERVICE);
+    this.joiners = new PendingJoiners(context.require(Clock.SERVICE));
+    this.operatorEviction = new OperatorEviction(context);
+    this.planner = new ViewPlanner(context, local, joiners, operatorEviction);
+    this.departures = new Departures(context);
+    this.leaderTask = new LeaderTask(context, this::submitCommands);
+    this.checkpoint = new RepeatedCommand(context);
+    context.subscribe(Group.SERVICE, this);
+    context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
+  }
+
+  /** Returns the reason for a refusal. Only the leader acts on the request. */
+  public Optional<String> requestEviction(Removal removal) {
+    return leaderTask.isLeader() ? operatorEviction.submitRequest(removal) : Optional.empty();
+  }
+
+  @Override
+  public void onEpoch(EpochStart start) {
+    planner.recordEpochStart();
+  }
+
+  @Override
+  public void onState(GroupState state, Roster roster) {
+    boolean wasLeader = leaderTask.isLeader();
+    leaderTask.updateState(state, roster);
+    if (leaderTask.isLeader() && !wasLeader) {
+      planner.recordLeadershipStart();
+    }
+  }
+
+  @Override
+  public void onRemoved(GroupState finalState, ExecutedSlot finalSlot) {
+    leaderTask.stop();
+  }
+
+  private void onRequest(NodeRequest request) {
+    if (request instanceof NodeRequest.Admit(Joiner joiner)) {
+      joiners.add(joiner);
+    } else if (request instanceof NodeRequest.ReportChanged) {
+      departures.closeIfLastVoterLeaves();
+    }
+  }
+
+  private void submitCommands(GroupState state, Roster roster) {
+    long stableSlot =
+        roster.getMembers().stream()
+            .mapToLong(node -> statuses.findLastStatus(node).map(Status::executedSlot).orElse(0L))
+            .min()
+            .orElseThrow();
+    checkpoint.submit(new Command.Checkpoint(stableSlot, !liveness.listSilentNodes().isEmpty()));
+    planner.changeView(state, roster);
+  }
+}
