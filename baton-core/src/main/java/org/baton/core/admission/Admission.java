@@ -12,11 +12,13 @@ import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.delivery.EpochStart;
+import org.baton.core.node.NodeChoice;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.OwnNode;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Joiner;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
@@ -72,6 +74,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
 
   @Override
   public void onEpoch(EpochStart start) {
+    joinClient.stopApplying();
     epochStart = start;
     encodedEpochStart = null;
     start.state().membership().learners().stream().filter(joiners::remove).forEach(this::welcome);
@@ -80,6 +83,11 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState state, Roster roster) {
     membership = state.membership();
+  }
+
+  @Override
+  public void onChoiceChanged() {
+    joinClient.onChoiceChanged();
   }
 
   private void onMessage(Peer source, AdmissionMessage message) {
@@ -109,7 +117,10 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
       String reason =
           "refused by " + apply.address() + ": " + LocalMember.describeStateMismatch(hasState);
       channel.send(joiner, new AdmissionMessage.Refuse(false, reason));
-    } else if (current.learners().contains(joiner)) {
+    } else if (current
+        .findNodeOf(joiner.id())
+        .filter(it -> !apply.choice().unusableNodeIds().contains(it.id()))
+        .isPresent()) {
       welcome(joiner);
     } else if (departure.isPresent()) {
       channel.send(joiner, new AdmissionMessage.Refuse(true, departure.get().reason()));
@@ -121,11 +132,49 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     } else {
       sendRedirect(joiner, current);
       if (current.roles().leader().equals(self)) {
-        Joiner applicant = new Joiner(joiner, joiner.id());
-        joiners.add(applicant);
-        node.submit(new NodeRequest.Admit(applicant));
+        assignNode(joiner, apply.choice(), current);
       }
     }
+  }
+
+  /** A joiner is admitted only once it has created its node, or is reading its log. */
+  private void assignNode(Peer joiner, NodeChoice choice, Membership current) {
+    Joiner applicant = new Joiner(joiner, choice.nodeId());
+    if (applicant.createsNode() || current.findNode(choice.nodeId()).isPresent()) {
+      joiners.add(applicant);
+      node.submit(new NodeRequest.Admit(applicant));
+    } else {
+      channel.send(
+          joiner,
+          new AdmissionMessage.SelectNode(current.epoch(), selectNode(joiner, choice, current)));
+    }
+  }
+
+  /** Returns 0 while another joiner of the same host is creating a node. */
+  private long selectNode(Peer joiner, NodeChoice choice, Membership current) {
+    for (Node candidate : current.nodes().reversed()) {
+      if (sharesMemory(joiner, candidate.delegate())
+          && !choice.unusableNodeIds().contains(candidate.id())) {
+        return candidate.id();
+      }
+    }
+    Peer creator =
+        joiners
+            .streamJoiners()
+            .filter(Joiner::createsNode)
+            .map(Joiner::member)
+            .filter(other -> sharesMemory(joiner, other))
+            .findFirst()
+            .orElse(joiner);
+    if (!creator.equals(joiner)) {
+      return 0;
+    }
+    joiners.add(new Joiner(joiner, joiner.id()));
+    return joiner.id();
+  }
+
+  private static boolean sharesMemory(Peer first, Peer second) {
+    return first.sharedMemoryId() == second.sharedMemoryId() && first.host().equals(second.host());
   }
 
   private void sendRedirect(Peer joiner, Membership current) {
@@ -133,7 +182,12 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     channel.send(joiner, new AdmissionMessage.Redirect(current.roles().leader(), voters));
   }
 
+  /** Only the creator of a node needs this. The other members enter from their node's log. */
   private void welcome(Peer learner) {
+    Membership current = requireNonNull(epochStart).state().membership();
+    if (current.findNode(learner.id()).filter(it -> !it.voting()).isEmpty()) {
+      return;
+    }
     if (encodedEpochStart == null) {
       encodedEpochStart = EPOCH_START_CODEC.encode(requireNonNull(epochStart));
     }

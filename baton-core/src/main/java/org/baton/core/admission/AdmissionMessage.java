@@ -3,6 +3,8 @@ package org.baton.core.admission;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.Peer;
+import org.baton.core.node.NodeChoice;
+import org.baton.core.node.OwnNode;
 
 /**
  * The requests of joiners and founders, and the answers that do not admit them. An {@code address}
@@ -10,7 +12,7 @@ import org.baton.api.Peer;
  */
 sealed interface AdmissionMessage {
   /** {@code groupId} is the group of the sender's data directory. */
-  record Apply(String address, boolean hasState, Optional<Long> groupId)
+  record Apply(String address, boolean hasState, Optional<Long> groupId, NodeChoice choice)
       implements AdmissionMessage {}
 
   /** {@code voters} are further members to ask, in case the leader and the seeds depart. */
@@ -36,4 +38,7 @@ sealed interface AdmissionMessage {
 
   /** The sender knows of no history, and has synced {@code record}. */
   record FoundingReply(String address, FoundingRecord record) implements AdmissionMessage {}
+
+  /** The leader's answer to a joiner without a suitable node. See {@link OwnNode#selectNode}. */
+  record SelectNode(long epoch, long nodeId) implements AdmissionMessage {}
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
+import org.baton.core.node.OwnNode;
 import org.baton.core.platform.Network;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -36,6 +37,7 @@ public final class JoinClient {
   private final LocalMember local;
   private final Peer self;
   private final Clock clock;
+  private final OwnNode node;
   private final Channel<AdmissionMessage> channel;
   private final Timer retryTimer;
   private final Consumer<Termination> terminator;
@@ -48,6 +50,7 @@ public final class JoinClient {
   private AdmissionMessage.@Nullable Redirect redirect;
   private @Nullable Founder founder;
   private long lastAnswerNanos;
+  private long selectionEpoch;
   private int retryCount;
   private int seedIndex;
   private boolean applying;
@@ -62,6 +65,7 @@ public final class JoinClient {
     this.local = local;
     this.self = local.self();
     this.clock = context.require(Clock.SERVICE);
+    this.node = context.require(OwnNode.SERVICE);
     this.channel = channel;
     this.retryTimer = new Timer(context, this::retry);
     this.terminator = terminator;
@@ -110,13 +114,22 @@ public final class JoinClient {
 
   /** Also asks {@code member}, once. */
   public void applyTo(Peer member) {
-    channel.send(member, new AdmissionMessage.Apply(member.address(), local.hasState(), groupId));
+    channel.send(
+        member,
+        new AdmissionMessage.Apply(member.address(), local.hasState(), groupId, node.getChoice()));
   }
 
   /** Ignores any admission from now on. */
   public void stopApplying() {
     applying = false;
     founder = null;
+    node.selectNode(0);
+  }
+
+  void onChoiceChanged() {
+    if (applying && redirect != null) {
+      applyTo(redirect.leader());
+    }
   }
 
   public void onPeerDown(Peer peer) {
@@ -154,6 +167,12 @@ public final class JoinClient {
           applyTo(next.leader());
         }
         redirect = next;
+      }
+      case AdmissionMessage.SelectNode(long epoch, long nodeId) -> {
+        if (applying && epoch >= selectionEpoch) {
+          selectionEpoch = epoch;
+          node.selectNode(nodeId);
+        }
       }
       case AdmissionMessage.Defer _ -> recordAnswer();
       case AdmissionMessage.OtherGroup(String address) ->

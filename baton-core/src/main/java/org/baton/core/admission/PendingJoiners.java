@@ -37,10 +37,20 @@ public final class PendingJoiners {
   /** Returns the joiners that the next view should admit. */
   public List<Joiner> listAdmissible(Membership membership) {
     return streamJoiners()
-        .filter(joiner -> !membership.contains(joiner.member()))
-        .filter(joiner -> joiner.createsNode() || membership.findNode(joiner.nodeId()).isPresent())
+        .filter(joiner -> isAdmissible(joiner, membership))
         .limit(MAX_ADMISSIONS_PER_VIEW)
         .toList();
+  }
+
+  /** A learner applies again if its node fails before it has entered. */
+  private static boolean isAdmissible(Joiner joiner, Membership membership) {
+    Peer member = joiner.member();
+    return membership
+            .findNode(joiner.nodeId())
+            .map(node -> !node.contains(member.id()))
+            .orElse(joiner.createsNode())
+        && !membership.voters().contains(member)
+        && membership.findDeparture(member.id()).isEmpty();
   }
 
   /** Returns the joiners in the order of their first applications. */

@@ -2,6 +2,7 @@ package org.baton.core.block;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -93,6 +94,9 @@ public final class Block {
 
   /** The compressed form of a block from shared memory. It saves the archive a compression. */
   private @Nullable ByteBuf compressedBytes;
+
+  /** Present if no reference count protects the bytes, which must then be copied to be retained. */
+  private @Nullable ByteBufAllocator copyAllocator;
 
   private Block(ByteBuf bytes, ByteBuffer view) {
     this.bytes = bytes;
@@ -205,11 +209,18 @@ public final class Block {
     return block;
   }
 
+  /** Presents what {@link #writeShared} wrote, for as long as {@code bytes} stay intact. */
+  public static Block borrow(ByteBuffer bytes, ByteBufAllocator copyAllocator) {
+    Block block = adopt(Unpooled.wrappedBuffer(bytes));
+    block.copyAllocator = copyAllocator;
+    return block;
+  }
+
   /**
    * Fills {@code target}, which has {@link #getSharedByteCount} bytes, with the uncompressed block,
    * the compressed block if there is one, and the size of the former.
    */
-  void writeShared(ByteBuffer target) {
+  public void writeShared(ByteBuffer target) {
     ByteBuffer uncompressed = target.slice(0, getUncompressedByteCount());
     uncompressed
         .put(0, view, 0, getMessagesOffset())
@@ -223,7 +234,7 @@ public final class Block {
     target.putInt(target.limit() - Integer.BYTES, uncompressed.limit());
   }
 
-  int getSharedByteCount() {
+  public int getSharedByteCount() {
     return getUncompressedByteCount() + (isCompressed() ? getByteCount() : 0) + Integer.BYTES;
   }
 
@@ -322,7 +333,11 @@ public final class Block {
 
   /** Returns the smallest form at hand, which stays valid until any thread releases it. */
   public Block retainSmallestForm() {
-    ByteBuf smallest = Objects.requireNonNullElse(compressedBytes, bytes).retain();
+    ByteBuf source = Objects.requireNonNullElse(compressedBytes, bytes);
+    ByteBuf smallest =
+        copyAllocator == null
+            ? source.retain()
+            : copyAllocator.buffer(source.readableBytes()).writeBytes(source.nioBuffer());
     return new Block(smallest, smallest.nioBuffer().slice());
   }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
@@ -56,6 +57,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Counters.Counter repairedBlocks;
   private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
   private final Set<Lane> lanesWithUnorderedBlocks = new LinkedHashSet<>();
+  private Consumer<BlockId> storeListener = _ -> {};
   private long receivedCount;
   private long pushedCount;
   private long storedBytes;
@@ -249,6 +251,17 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         writer.getWrittenPosition(), receivedCount, pushedCount, storedBytes, retainedBytes);
   }
 
+  /** {@code listener} learns of each new block, before anything depends on it. */
+  public void setStoreListener(Consumer<BlockId> listener) {
+    storeListener = listener;
+  }
+
+  /** Returns null if the block is missing, or has been released. */
+  public @Nullable Block findBlock(BlockId id) {
+    Lane.Entry entry = findEntry(id);
+    return entry == null ? null : entry.block;
+  }
+
   /** Frees every block. The store must receive no further calls. */
   public void close() {
     writer.discardPendingRuns();
@@ -357,6 +370,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     repairLimiter.recordStored(block);
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();
+    storeListener.accept(block.getId());
     if (lane.store(entry)) {
       lanesWithUnorderedBlocks.add(lane);
       events.onBlocksHeld();

@@ -29,6 +29,12 @@ final class Replica {
 
     void onHeld();
 
+    /**
+     * This node may vote for {@code slot}. Returns how many of its voters are known to be running;
+     * {@link #castVote} follows for the others.
+     */
+    int onVotable(Position slot);
+
     void onVotes(boolean includesOwnVote);
 
     void onDecided();
@@ -46,6 +52,7 @@ final class Replica {
   private Position highestDecision;
   private long highestDecisionNanos;
   private Position executed;
+  private Position votable;
   private long lastProgressNanos;
   private long lastMajorityNanos;
 
@@ -69,6 +76,7 @@ final class Replica {
     tally = new VoteTally(Round.firstOf(newEpoch), newRoster);
     highestDecision = boundary;
     executed = boundary;
+    votable = boundary;
   }
 
   void markExecuted(Position position, Roster newRoster) {
@@ -204,10 +212,19 @@ final class Replica {
       observer.onHeld();
     }
     Position held = log.getHeld();
-    if (roster.isVoter(self.id())
+    if (roster.getWeight(self) > 0
         && held.round().equals(getPromisedRound())
-        && tally.add(
-            new VoteTally.Vote(roster.getRank(self.id()), roster.getWeight(self), held.index()))) {
+        && held.isAfter(votable)) {
+      votable = held;
+      castVote(held, observer.onVotable(held));
+    }
+  }
+
+  /** Counts {@code voterCount} of this node's voters for a slot that was votable. */
+  void castVote(Position slot, int voterCount) {
+    if (voterCount > 0
+        && slot.round().equals(getPromisedRound())
+        && tally.add(new VoteTally.Vote(roster.getRank(self.id()), voterCount, slot.index()))) {
       countVotes(true);
     }
   }

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
+import org.baton.core.node.NodeMembers;
+import org.baton.core.node.NodeRequest;
 import org.baton.core.state.Command;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
@@ -33,6 +35,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final Peer self;
   private final Clock clock;
   private final Lanes lanes;
+  private final NodeMembers members;
   private final SlotExchange.Events exchangeEvents;
   private final GroupLog.Events logEvents;
   private final Channel<LogMessage> channel;
@@ -64,6 +67,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     this.receiver =
         new SlotReceiver(
             exchangeEvents, this::getReplica, election, repair, repair::expectDecision);
+    this.members = context.require(NodeMembers.SERVICE);
+    context.subscribe(NodeMembers.SERVICE, new MemberEvents());
     context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
     context.provide(SlotExchange.SERVICE, this);
     context.provide(GroupLog.SERVICE, this);
@@ -334,6 +339,18 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     return requireNonNull(replica, "this member has not entered an epoch");
   }
 
+  private final class MemberEvents implements NodeMembers.Events {
+    @Override
+    public void onRequest(long memberId, NodeRequest request) {}
+
+    @Override
+    public void onAcknowledged(Position slot, int voterCount) {
+      getReplica().castVote(slot, voterCount);
+      election.onLogChanged();
+      gate.update(getReplica());
+    }
+  }
+
   /** Turns the replica's changes into requests and notifications. */
   private final class ReplicaObserver implements Replica.Observer {
     @Override
@@ -357,6 +374,15 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
       if (getDecidedIndex() > getReplica().getExecutedIndex()) {
         logEvents.onExecutable();
       }
+    }
+
+    @Override
+    public int onVotable(Position slot) {
+      if (members.isDelegateSoleVoter(slot.round().epoch())) {
+        return 1;
+      }
+      members.requestAcknowledgements(slot);
+      return 0;
     }
 
     @Override

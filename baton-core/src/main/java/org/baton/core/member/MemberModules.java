@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.baton.api.Termination;
 import org.baton.core.FixedModule;
 import org.baton.core.ProtocolStack;
@@ -14,7 +13,6 @@ import org.baton.core.admission.Admission;
 import org.baton.core.admission.JoinClient;
 import org.baton.core.archive.ArchiveModule;
 import org.baton.core.diagnostics.DiagnosticsModule;
-import org.baton.core.node.DelegatePort;
 import org.baton.core.node.NodeStack;
 import org.baton.core.node.OwnNode;
 import org.baton.core.replacement.SwapPreparer;
@@ -43,7 +41,7 @@ record MemberModules(
       DeliveryQueue deliveryQueue,
       DurableOutput output,
       StatusPublisher status,
-      Supplier<DelegatePort> port,
+      MemberPort port,
       Lifecycle lifecycle) {
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
     Consumer<Termination> terminator = lifecycle::depart;

@@ -1,10 +1,9 @@
 package org.baton.core.member;
 
-import java.util.function.Supplier;
 import org.baton.core.archive.DurabilityGate;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.delivery.EpochStart;
-import org.baton.core.node.DelegatePort;
+import org.baton.core.node.NodeChoice;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.OwnNode;
 import org.baton.core.node.StreamRecord;
@@ -17,13 +16,14 @@ import org.baton.spi.ProtocolModule;
 final class OwnNodeModule implements ProtocolModule, OwnNode {
   private final StreamConsumer consumer;
   private final Delegation delegation;
+  private final Attachment attachment;
 
   OwnNodeModule(
       ModuleContext context,
       LocalMember local,
       ServiceStack services,
       DurableOutput output,
-      Supplier<DelegatePort> port,
+      MemberPort port,
       Lifecycle lifecycle) {
     OwnNode.Events events = context.getNotifier(OwnNode.SERVICE);
     this.consumer =
@@ -36,16 +36,22 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
             },
             lifecycle::depart);
     this.delegation = new Delegation(local, consumer, port, services.getGuard());
+    this.attachment =
+        new Attachment(local, consumer, delegation, port, lifecycle, events::onChoiceChanged);
     context.provide(OwnNode.SERVICE, this);
   }
 
   @Override
   public void start() {
-    delegation.createNode();
+    attachment.start();
   }
 
   StreamConsumer getConsumer() {
     return consumer;
+  }
+
+  Attachment getAttachment() {
+    return attachment;
   }
 
   Delegation getDelegation() {
@@ -54,12 +60,22 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
 
   @Override
   public void enter(EpochStart start) {
-    delegation.findNode().orElseThrow().enter(start);
+    attachment.enter(start);
+  }
+
+  @Override
+  public void selectNode(long nodeId) {
+    attachment.selectNode(nodeId);
+  }
+
+  @Override
+  public NodeChoice getChoice() {
+    return attachment.getChoice();
   }
 
   @Override
   public void submit(NodeRequest request) {
-    delegation.findNode().ifPresent(node -> node.submit(request));
+    attachment.submit(request);
   }
 
   @Override

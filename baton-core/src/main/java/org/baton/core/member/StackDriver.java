@@ -8,7 +8,6 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.ProtocolStack;
 import org.baton.core.block.Lanes;
-import org.baton.core.node.DelegatePort;
 import org.baton.core.node.MemberReport;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.NodeStack;
@@ -32,6 +31,7 @@ final class StackDriver implements Network.Receiver {
   private final ProtocolStack stack;
   private final StreamConsumer consumer;
   private final Delegation delegation;
+  private final Attachment attachment;
   private final SwapRequests swapRequests;
   private final PendingCalls pendingCalls;
   private volatile MemberReport.Details details = MemberReport.Details.INITIAL;
@@ -45,12 +45,12 @@ final class StackDriver implements Network.Receiver {
     this.deliveryQueue = deliveryQueue;
     this.lifecycle = lifecycle;
     this.output = new DurableOutput(local.platform()::nanoTime, sendQueue, deliveryQueue, status);
-    this.modules =
-        MemberModules.install(
-            local, deliveryQueue, output, status, this::createDelegatePort, lifecycle);
+    var port = new MemberPort(this::createReport, sendQueue, () -> getModules().library());
+    this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
     this.stack = modules.stack();
     this.consumer = modules.node().getConsumer();
     this.delegation = modules.node().getDelegation();
+    this.attachment = modules.node().getAttachment();
     Executor protocolExecutor = lifecycle::executeOnProtocolThread;
     this.swapRequests = new SwapRequests(local, protocolExecutor, modules);
     this.pendingCalls = new PendingCalls(protocolExecutor);
@@ -86,8 +86,9 @@ final class StackDriver implements Network.Receiver {
     return delegation.findNode().flatMap(node -> node.requestEviction(removal));
   }
 
+  /** Thread-safe. */
   void onSendQueued() {
-    delegation.findNode().ifPresent(NodeStack::onSendQueued);
+    attachment.onSendQueued();
   }
 
   @Override
@@ -133,7 +134,7 @@ final class StackDriver implements Network.Receiver {
     }
     shutDown = true;
     status.setMajority(false);
-    lifecycle.terminate(cause, this::stopWork, delegation::close);
+    lifecycle.terminate(cause, this::stopWork, attachment::close);
     return Long.MAX_VALUE;
   }
 
@@ -144,7 +145,7 @@ final class StackDriver implements Network.Receiver {
       updateDetails();
     }
     if (lifecycle.getTermination() == null) {
-      delegation.runOnce();
+      attachment.runOnce();
       updateDetails();
     }
   }
@@ -165,10 +166,6 @@ final class StackDriver implements Network.Receiver {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());
     }
-  }
-
-  private DelegatePort createDelegatePort() {
-    return new DelegatePort(local.self().id(), this::createReport, sendQueue, modules.library());
   }
 
   /** Thread-safe. */
@@ -196,6 +193,7 @@ final class StackDriver implements Network.Receiver {
           nowNanos);
     }
     consumer.endBatch();
+    attachment.endTurn();
     if (modules.archive().areModulesDurable()) {
       modules.preparer().drainFinishedSwaps(swapRequests::finish);
     }

@@ -50,7 +50,7 @@ public final class StackMember implements ManagedMember {
     group = local.config().group();
     permitsOperatorSends = application.permitsOperatorSends();
     Platform platform = local.platform();
-    Runnable notifyStack = this::notifySendQueued;
+
     sendQueue =
         new SendQueue(
             self.id(),
@@ -58,7 +58,7 @@ public final class StackMember implements ManagedMember {
             platform::nanoTime,
             platform.getResultExecutor(),
             platform::getCurrentThreadRole,
-            () -> platform.getProtocolExecutor().execute(notifyStack));
+            this::notifySendQueued);
     DeliveryQueue deliveryQueue =
         new DeliveryQueue(
             self,
@@ -125,7 +125,7 @@ public final class StackMember implements ManagedMember {
   }
 
   private void notifySendQueued() {
-    lifecycle.runGuarded(driver::onSendQueued);
+    driver.onSendQueued();
   }
 
   @Override

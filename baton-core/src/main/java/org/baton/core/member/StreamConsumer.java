@@ -34,12 +34,13 @@ final class StreamConsumer {
   private final DurableOutput output;
   private final Consumer<Consumer<OwnNode.Events>> notifier;
   private final Consumer<Termination> terminator;
-  private @Nullable DurabilityGate gate;
+  private volatile @Nullable DurabilityGate gate;
   private @Nullable GroupState state;
   private @Nullable Roster roster;
   private @Nullable Departure departure;
-  private ArchivePosition executedPosition = ArchivePosition.ORIGIN;
+  private volatile ArchivePosition executedPosition = ArchivePosition.ORIGIN;
   private StreamRecord.Status status = StreamRecord.Status.INITIAL;
+  private long nodeId;
   private long slotNanos;
   private long maxSlotGapNanos;
   private long majorityDeadlineNanos;
@@ -57,6 +58,11 @@ final class StreamConsumer {
     this.output = output;
     this.notifier = notifier;
     this.terminator = terminator;
+  }
+
+  /** This member enters the first epoch that lists it in this node. */
+  synchronized void setNodeId(long newNodeId) {
+    nodeId = newNodeId;
   }
 
   /** The node published {@code record} no earlier than at {@code publishedNanos}. */
@@ -87,7 +93,20 @@ final class StreamConsumer {
     output.flushSlots();
   }
 
-  synchronized boolean hasEntered() {
+  /** Returns null while this member is not in the group. */
+  synchronized @Nullable GroupState findState() {
+    return departure == null ? state : null;
+  }
+
+  synchronized boolean isArchiving() {
+    return isArchiving;
+  }
+
+  synchronized boolean isStateDurable() {
+    return gate == null || gate.isStateDurable();
+  }
+
+  boolean hasEntered() {
     return gate != null;
   }
 
@@ -95,7 +114,7 @@ final class StreamConsumer {
     return hasMajority;
   }
 
-  synchronized ArchivePosition getExecutedPosition() {
+  ArchivePosition getExecutedPosition() {
     return executedPosition;
   }
 
@@ -112,6 +131,14 @@ final class StreamConsumer {
   }
 
   private void enter(EpochStart start) {
+    if (start
+        .state()
+        .membership()
+        .findNode(nodeId)
+        .filter(it -> it.contains(self.id()))
+        .isEmpty()) {
+      return;
+    }
     gate = new DurabilityGate(self, output, start);
     executedPosition = gate.getPosition();
     slotNanos = clock.getAsLong();
@@ -124,8 +151,7 @@ final class StreamConsumer {
   private void onExecuted(StreamRecord.Executed executed, long publishedNanos) {
     StreamRecord.StateChange change = executed.change().orElse(null);
     if (gate == null) {
-      if (change instanceof StreamRecord.NextEpoch(EpochStart start)
-          && start.state().membership().contains(self)) {
+      if (change instanceof StreamRecord.NextEpoch(EpochStart start)) {
         enter(start);
       }
       return;

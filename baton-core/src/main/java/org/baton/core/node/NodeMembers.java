@@ -2,6 +2,7 @@ package org.baton.core.node;
 
 import java.util.List;
 import java.util.Optional;
+import org.baton.core.log.Position;
 import org.baton.spi.Service;
 
 /** What the node side observes of this node's own members. */
@@ -23,17 +24,30 @@ public interface NodeMembers {
   /** Returns the existing reports of {@link #listMemberIds}. */
   List<MemberReport> listReports();
 
-  /** Returns the time since a member's last heartbeat, which is 0 for the delegate. */
+  /**
+   * Returns the time since a member's last heartbeat, which is 0 for the delegate and {@link
+   * Long#MAX_VALUE} after an exit.
+   */
   long getSilenceNanos(long memberId);
 
   /** Tells whether a member is known to have terminated or crashed. */
   boolean hasExited(long memberId);
 
-  /** Returns the last slot that no member of this node needs any more. */
+  /**
+   * Returns the last slot that the delegate has consumed. Followers pin their blocks in the log.
+   */
   long getConsumedSlot();
+
+  /** Tells whether the delegate is known to be this node's only voter in {@code epoch}. */
+  boolean isDelegateSoleVoter(long epoch);
+
+  /** Asks the voters to acknowledge a slot that this node holds, until it is decided. */
+  void requestAcknowledgements(Position slot);
 
   /** The notifications. */
   interface Events {
     void onRequest(long memberId, NodeRequest request);
+
+    default void onAcknowledged(Position slot, int voterCount) {}
   }
 }

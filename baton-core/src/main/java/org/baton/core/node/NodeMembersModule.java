@@ -1,30 +1,85 @@
 package org.baton.core.node;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.baton.core.block.SealedRun;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.Group;
 import org.baton.core.log.GroupLog;
+import org.baton.core.log.Position;
+import org.baton.core.memory.MemberSlot;
 import org.baton.core.state.Command;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 
-/** Receives the reports and the requests of this node's members. */
+/** Receives the reports, requests, runs and acknowledgements of this node's members. */
 final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Events {
-  private final long nodeId;
+  /** Another member of this node, with its last report. */
+  private static final class FollowerEntry {
+    final MemberSlot slot;
+    final ReportCodec codec = new ReportCodec();
+    Optional<MemberReport> report = Optional.empty();
+    long reportVersion;
+
+    FollowerEntry(MemberSlot slot) {
+      this.slot = slot;
+    }
+
+    Optional<MemberReport> readReport() {
+      long version = slot.getReportVersion();
+      byte[] bytes = version == reportVersion ? null : slot.readReport();
+      if (bytes != null) {
+        reportVersion = version;
+        report = Optional.of(codec.decode(slot.getMemberId(), bytes));
+      }
+      return report;
+    }
+  }
+
   private final DelegatePort delegate;
+  private final NodeLog nodeLog;
+  private final ByteBufAllocator allocator;
   private final GroupLog log;
   private final NodeMembers.Events events;
+  private final AcknowledgementCounter acknowledgements;
+  private final Map<Long, FollowerEntry> followers = new LinkedHashMap<>();
   private List<Long> memberIds = List.of();
+  private long soleVoterEpoch;
 
-  NodeMembersModule(ModuleContext context, LocalMember local, DelegatePort delegate) {
-    this.nodeId = local.self().id();
+  NodeMembersModule(
+      ModuleContext context, LocalMember local, DelegatePort delegate, NodeLog nodeLog) {
     this.delegate = delegate;
+    this.nodeLog = nodeLog;
+    this.allocator = local.platform().getNetwork().getAllocator();
     this.log = context.require(GroupLog.SERVICE);
     this.events = context.getNotifier(NodeMembers.SERVICE);
+    this.acknowledgements = new AcknowledgementCounter(context, nodeLog, events);
     context.subscribe(Group.SERVICE, this);
     context.provide(NodeMembers.SERVICE, this);
+  }
+
+  /** Reads what the followers have written. {@code runHandler} takes ownership of each run. */
+  void pollFollowers(Consumer<SealedRun> runHandler) {
+    acknowledgements.countAcknowledgements();
+    followers.forEach(
+        (memberId, follower) -> {
+          ByteBuf message;
+          while ((message = nodeLog.getWriter().pollMessage(follower.slot, allocator)) != null) {
+            RingMessages.dispatch(
+                memberId, message, runHandler, request -> acceptRequest(memberId, request));
+          }
+        });
   }
 
   void acceptRequest(long memberId, NodeRequest request) {
@@ -38,9 +93,28 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
     }
   }
 
+  /** A member attaches before it applies, so one without a slot has exited. */
   @Override
   public void onEpoch(EpochStart start) {
-    memberIds = start.state().membership().findNode(nodeId).orElseThrow().listMemberIds();
+    Membership membership = start.state().membership();
+    Node node = membership.findNode(nodeLog.getMemory().getNodeId()).orElseThrow();
+    memberIds = node.listMemberIds();
+    Set<Long> followerIds = new HashSet<>(memberIds);
+    followerIds.remove(getDelegateId());
+    followers.keySet().retainAll(followerIds);
+    for (MemberSlot slot : nodeLog.getMemory().listMembers()) {
+      if (followerIds.contains(slot.getMemberId())) {
+        followers.computeIfAbsent(slot.getMemberId(), _ -> new FollowerEntry(slot));
+      }
+    }
+    List<MemberSlot> votingFollowers =
+        node.voterIds().stream()
+            .flatMap(id -> Stream.ofNullable(followers.get(id)))
+            .map(it -> it.slot)
+            .toList();
+    acknowledgements.enterEpoch(
+        membership, votingFollowers, node.voterIds().contains(getDelegateId()));
+    soleVoterEpoch = node.voterIds().equals(List.of(getDelegateId())) ? membership.epoch() : 0;
   }
 
   @Override
@@ -60,7 +134,9 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
 
   @Override
   public Optional<MemberReport> findReport(long memberId) {
-    return memberId == getDelegateId() ? Optional.of(getDelegateReport()) : Optional.empty();
+    return memberId == getDelegateId()
+        ? Optional.of(getDelegateReport())
+        : Optional.ofNullable(followers.get(memberId)).flatMap(FollowerEntry::readReport);
   }
 
   @Override
@@ -70,16 +146,30 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
 
   @Override
   public long getSilenceNanos(long memberId) {
-    return 0;
+    if (memberId == getDelegateId()) {
+      return 0;
+    }
+    FollowerEntry follower = followers.get(memberId);
+    return follower == null ? Long.MAX_VALUE : follower.slot.getSilenceNanos();
   }
 
   @Override
   public boolean hasExited(long memberId) {
-    return memberId != getDelegateId();
+    return getSilenceNanos(memberId) == Long.MAX_VALUE;
   }
 
   @Override
   public long getConsumedSlot() {
     return getDelegateReport().consumedSlot();
+  }
+
+  @Override
+  public boolean isDelegateSoleVoter(long epoch) {
+    return epoch == soleVoterEpoch;
+  }
+
+  @Override
+  public void requestAcknowledgements(Position slot) {
+    acknowledgements.addRequest(slot);
   }
 }

@@ -10,7 +10,6 @@ import org.baton.core.ProtocolStack;
 import org.baton.core.archive.DurabilityModule;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.block.Lanes;
-import org.baton.core.block.SealedRun;
 import org.baton.core.delivery.DeliveryModule;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.Group;
@@ -40,6 +39,7 @@ import org.baton.core.view.ViewModule;
  */
 public final class NodeStack {
   private final ProtocolStack stack;
+  private final NodeLog log;
   private final NodeMembersModule members;
   private final StreamPublisher stream;
   private final BlockStoreModule store;
@@ -50,7 +50,8 @@ public final class NodeStack {
   private final ReplacementModule replacement;
 
   /** {@code local} has the node as its {@code self}. */
-  public NodeStack(LocalMember local, DelegatePort delegate, HandlerGuard guard) {
+  public NodeStack(LocalMember local, DelegatePort delegate, NodeLog log, HandlerGuard guard) {
+    this.log = log;
     Network network = local.platform().getNetwork();
     stack = new ProtocolStack(local, network, guard);
     ServiceStack services = stack.getServices();
@@ -63,9 +64,9 @@ public final class NodeStack {
             FixedModule.NODE_MEMBERS,
             context -> {
               context.subscribe(Group.SERVICE, new StandbyLinks(network));
-              return new NodeMembersModule(context, local, delegate);
+              return new NodeMembersModule(context, local, delegate, log);
             });
-    stream = stack.install(FixedModule.STREAM, context -> new StreamPublisher(context, local));
+    stream = stack.install(FixedModule.STREAM, context -> new StreamPublisher(context, local, log));
     stack.install(FixedModule.NODE_LIBRARY, delegate.library()::createProxy);
     store =
         stack.install(
@@ -86,6 +87,7 @@ public final class NodeStack {
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
     stack.install(FixedModule.DURABILITY, DurabilityModule::new);
     stack.install(FixedModule.FLOW, context -> new FlowModule(context, local));
+    store.setStoreListener(log::addBlock);
     services.start();
   }
 
@@ -94,9 +96,15 @@ public final class NodeStack {
     delivery.enter(start);
   }
 
-  /** Runs the stack until it is idle, and returns the records that it has published. */
+  /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
   public List<StreamRecord> runOnce() {
+    log.beginTurn();
+    if (log.getWriter().pollSignal()) {
+      stack.advanceClock();
+      members.pollFollowers(outbox::addRun);
+    }
     stack.runOnce();
+    log.appendBlocks(store);
     return stream.takeRecords();
   }
 
@@ -121,12 +129,6 @@ public final class NodeStack {
   public void onSendQueued() {
     stack.advanceClock();
     outbox.scheduleSend();
-  }
-
-  /** Takes ownership of a follower's run. */
-  public void addRun(SealedRun run) {
-    stack.advanceClock();
-    outbox.addRun(run);
   }
 
   /** Returns the reason for a refusal. Only the leader acts on the request. */

@@ -17,6 +17,14 @@ public interface OwnNode {
   /** Enters the group as the creator of a node. */
   void enter(EpochStart start);
 
+  /**
+   * Prepares an applicant for its admission to a node: it creates the node if {@code nodeId} is its
+   * own id, and otherwise attaches to it. 0 detaches it.
+   */
+  void selectNode(long nodeId);
+
+  NodeChoice getChoice();
+
   void submit(NodeRequest request);
 
   boolean hasMajority();
@@ -34,6 +42,8 @@ public interface OwnNode {
 
   /** The notifications. */
   interface Events {
+    default void onChoiceChanged() {}
+
     /**
      * This member entered an epoch: its first, or the successor of one that just ended. {@link
      * #onState} follows.

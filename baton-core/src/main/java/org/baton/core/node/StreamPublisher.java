@@ -9,13 +9,18 @@ import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Timer;
 
 /** Collects the records for the node's members, and adds the node's status. */
 final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events {
   private final Archives archives;
+  private final NodeLog log;
+  private final StreamEncoder encoder;
+  private final Timer statusTimer;
   private final Flow flow;
   private final Counters.Counter checkpointCount;
   private final Counters.Counter throttledCheckpointCount;
@@ -26,8 +31,12 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
 
   private boolean throttled;
   private boolean isStatusDue;
+  private boolean hasEntered;
 
-  StreamPublisher(ModuleContext context, LocalMember local) {
+  StreamPublisher(ModuleContext context, LocalMember local, NodeLog log) {
+    this.log = log;
+    this.encoder = new StreamEncoder(log);
+    this.statusTimer = new Timer(context, () -> isStatusDue = true);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.checkpointCount = local.counters().register("checkpoints");
@@ -47,6 +56,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
 
   @Override
   public void onState(GroupState state, Roster roster) {
+    hasEntered = true;
     isStatusDue = true;
   }
 
@@ -58,14 +68,20 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
     isStatusDue = true;
   }
 
-  /** Called when the stack is idle. */
+  /** Also appends the records to the node's log. Called when the stack is idle. */
   List<StreamRecord> takeRecords() {
     if (isStatusDue) {
       isStatusDue = false;
+      log.truncate();
       records.add(new StreamRecord.Status(throttled, archives.describeMembers()));
     }
     records.addAll(closingRecords);
     closingRecords.clear();
+    if (log.isEnabled() && hasEntered) {
+      records.forEach(encoder::append);
+      // An applicant gives up on a node that publishes nothing.
+      statusTimer.scheduleIfIdle(TimingConfig.DEFAULT.getGracePeriodNanos());
+    }
     List<StreamRecord> taken = List.copyOf(records);
     records.clear();
     return taken;

@@ -8,11 +8,15 @@ import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
+import org.baton.spi.codec.Codec;
 
 /** What a node tells its members, who all receive the same records in the same order. */
 public sealed interface StreamRecord {
-  /** The node has entered the group. Only its creator receives this. */
-  record Entered(EpochStart start) implements StreamRecord {}
+  /** A record that is rare enough for the generic {@link Codec}. */
+  sealed interface Notice extends StreamRecord {}
+
+  /** The node has entered the group, with its creator. */
+  record Entered(EpochStart start) implements Notice {}
 
   record Executed(ExecutedSlot slot, Optional<StateChange> change) implements StreamRecord {}
 
@@ -24,10 +28,10 @@ public sealed interface StreamRecord {
   record Durable(long slotIndex, long snapshotTurnId) implements StreamRecord {}
 
   /** A majority has run so recently that members may take new sends for {@code validNanos}. */
-  record Majority(long validNanos) implements StreamRecord {}
+  record Majority(long validNanos) implements Notice {}
 
   /** For operators. */
-  record Status(boolean throttled, List<ArchiveMember> archiveMembers) implements StreamRecord {
+  record Status(boolean throttled, List<ArchiveMember> archiveMembers) implements Notice {
     public static final Status INITIAL = new Status(false, List.of());
   }
 
@@ -36,7 +40,7 @@ public sealed interface StreamRecord {
    *
    * @param reason why the members without a removal are evicted
    */
-  record Closed(List<Removal> removals, String reason) implements StreamRecord {}
+  record Closed(List<Removal> removals, String reason) implements Notice {}
 
   /** The effect of a slot's commands. */
   sealed interface StateChange {

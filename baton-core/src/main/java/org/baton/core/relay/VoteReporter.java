@@ -58,7 +58,7 @@ final class VoteReporter {
   void onVotes() {
     if (isQuorumUnreported()) {
       reportVotes();
-    } else if (voters.size() > 1 && areVotesNeeded()) {
+    } else if (areVotesNeeded()) {
       timer.scheduleIfIdle(delayNanos);
     }
   }

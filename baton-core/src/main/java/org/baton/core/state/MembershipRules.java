@@ -53,13 +53,15 @@ final class MembershipRules {
     known.addAll(learners);
     departures.forEach(departure -> known.add(departure.member()));
     for (Joiner joiner : change.admitted()) {
-      if (voters.size() + learners.size() < Membership.MAX_MEMBERS
+      if (learners.contains(joiner.member())) {
+        nodes.moveLearner(joiner);
+      } else if (voters.size() + learners.size() < Membership.MAX_MEMBERS
           && known.add(joiner.member())
           && nodes.tryAdmit(joiner)) {
         learners.add(joiner.member());
       }
     }
-    if (voters.equals(current.voters()) && learners.equals(current.learners())) {
+    if (nodes.build().equals(current.nodes())) {
       return current;
     }
     int forgottenCount = Math.max(departures.size() - Membership.MAX_DEPARTURES, 0);

@@ -47,22 +47,35 @@ final class NodeEditor {
 
   /** Returns false if the joiner's node has ended, whose id must never return. */
   boolean tryAdmit(Joiner joiner) {
-    Node node = nodes.get(joiner.nodeId());
-    if (joiner.createsNode() != (node == null)) {
+    if (!hasNodeFor(joiner)) {
       return false;
     }
+    Node node = nodes.get(joiner.nodeId());
     if (node == null) {
       addNode(Node.create(joiner.member()));
     } else {
       nodes.put(node.id(), node.addLearner(joiner.member().id()));
+      nodeIdsByMember.put(joiner.member().id(), node.id());
     }
     return true;
+  }
+
+  void moveLearner(Joiner joiner) {
+    long memberId = joiner.member().id();
+    if (getNodeOf(memberId).id() != joiner.nodeId() && hasNodeFor(joiner)) {
+      removeMember(memberId);
+      tryAdmit(joiner);
+    }
   }
 
   List<Node> build() {
     return Stream.concat(votingNodes.stream(), learningNodes.stream())
         .map(node -> requireNonNull(nodes.get(node.id())))
         .toList();
+  }
+
+  private boolean hasNodeFor(Joiner joiner) {
+    return joiner.createsNode() != nodes.containsKey(joiner.nodeId());
   }
 
   private void addNode(Node node) {

@@ -29,7 +29,7 @@ class ReplicaTest {
           new Roster(VOTERS.getFirst(), VOTERS, List.of(), new Roles(VOTERS, List.of())),
           createStub(Clock.class, () -> nowNanos),
           createStub(Lanes.class, () -> true),
-          createStub(Replica.Observer.class, () -> null));
+          createStub(Replica.Observer.class, () -> 1));
 
   @Test
   void voteOfAnEarlierRoundCompletesNoQuorum() {

@@ -1,0 +1,271 @@
+package org.baton.core.member;
+
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.baton.core.block.SealedRun;
+import org.baton.core.memory.LogReader;
+import org.baton.core.memory.NodeMemory;
+import org.baton.core.node.MemberReport;
+import org.baton.core.node.NodeRequest;
+import org.baton.core.node.RecordTypes;
+import org.baton.core.node.ReportCodec;
+import org.baton.core.node.RingMessages;
+import org.baton.core.node.StreamDecoder;
+import org.baton.core.platform.Platform;
+import org.baton.core.timing.TimingConfig;
+
+/**
+ * A member's reading and writing of its node's memory, on the node thread.
+ *
+ * <p>Hundreds of followers may share a machine, and a wake-up of the protocol thread costs more
+ * than a slot's messages. That thread therefore gets only the records for which modules must run.
+ *
+ * <p>A delegate has a suspended follower, which keeps its position and its report current.
+ */
+final class Follower {
+  private static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+
+  /** The node published it no earlier than at {@code publishedNanos}. */
+  private record RawRecord(int type, ByteBuffer body, long publishedNanos) {}
+
+  /** No slot from {@code slotIndex} on refers to a record before {@code position}. */
+  private record Floor(long slotIndex, long position) {}
+
+  private final Platform platform;
+  private final NodeMemory memory;
+  private final StreamConsumer consumer;
+  private final MemberPort port;
+  private final Runnable onLogLost;
+
+  // Guarded by reader.
+  private final LogReader reader;
+  private volatile long readPosition;
+  private volatile boolean suspended;
+
+  // Guarded by this object, which either thread may hold for as long as modules run.
+  private final StreamDecoder decoder;
+
+  // Confined to the node thread.
+  private final RunForwarder forwarder;
+  private final ReportCodec reportCodec = new ReportCodec();
+  private MemberReport.Details reportedDetails = MemberReport.Details.INITIAL;
+  private long idleNanos;
+
+  private final Queue<RawRecord> rawRecords = new ConcurrentLinkedQueue<>();
+  private final Queue<Floor> floors = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isHandedOver = new AtomicBoolean();
+  private final AtomicBoolean needsSignal = new AtomicBoolean();
+  private volatile long fetchedNanos;
+
+  private volatile boolean hasReadStream;
+
+  /**
+   * {@code onLogLost} runs on the protocol thread if the log has moved on, or if it ends before
+   * this member's admission.
+   */
+  Follower(
+      Platform platform,
+      NodeMemory memory,
+      LogReader reader,
+      StreamConsumer consumer,
+      MemberPort port,
+      Runnable onLogLost) {
+    this.platform = platform;
+    this.memory = memory;
+    this.consumer = consumer;
+    this.port = port;
+    this.onLogLost = onLogLost;
+    this.reader = reader;
+    this.readPosition = reader.getEnd();
+    this.decoder = new StreamDecoder(this::readRecord, platform.getNetwork().getAllocator());
+    this.fetchedNanos = platform.nanoTime();
+
+    this.forwarder = new RunForwarder(port.sendQueue(), this::offerRun, fetchedNanos);
+  }
+
+  /** Tells whether a delegate has published to this member, which therefore misses no admission. */
+  boolean hasReadStream() {
+    return hasReadStream;
+  }
+
+  /** Runs on the node thread, and returns the time until it must run again. */
+  long poll() {
+    long term = memory.getState().term();
+    long previousNanos = fetchedNanos;
+    long previousEnd = readPosition;
+    boolean isIntact = fetchRecords();
+    idleNanos =
+        readPosition > previousEnd
+            ? 0
+            : idleNanos + Math.min(fetchedNanos - previousNanos, POLL_INTERVAL_NANOS);
+    long timeoutNanos = POLL_INTERVAL_NANOS;
+    if (!suspended) {
+      if (!isIntact
+          || (idleNanos > TimingConfig.DEFAULT.getMaxHealthySilenceNanos()
+              && !consumer.hasEntered())) {
+        platform.getProtocolExecutor().execute(onLogLost);
+      }
+      if (!isHandedOver.get()) {
+        consumeOnNodeThread();
+      }
+      timeoutNanos =
+          Math.min(
+              timeoutNanos,
+              forwarder.forwardRuns(
+                  term, consumer.getExecutedPosition().lastIndex(), fetchedNanos));
+    }
+    publishReport();
+    if (needsSignal.getAndSet(false)) {
+      memory.signalDelegate();
+    }
+    return timeoutNanos;
+  }
+
+  /** Applies the records that the node thread has handed over. {@link #endHandover} follows. */
+  synchronized void consumeOnProtocolThread() {
+    for (RawRecord record = rawRecords.poll(); record != null; record = rawRecords.poll()) {
+      consumeRecord(record);
+    }
+  }
+
+  /** The protocol thread has published the results of the records that it has applied. */
+  void endHandover() {
+    if (isHandedOver.getAndSet(false) && !rawRecords.isEmpty()) {
+      memory.wakeNodeThread();
+    }
+  }
+
+  /** Thread-safe. */
+  void submit(NodeRequest request) {
+    if (request instanceof NodeRequest.ReportChanged) {
+      memory.wakeNodeThread();
+    } else {
+      RingMessages.offerRequest(memory, request);
+      memory.signalDelegate();
+    }
+  }
+
+  /** Thread-safe. */
+  void onSendQueued() {
+    if (!forwarder.isPollScheduled()) {
+      memory.wakeNodeThread();
+    }
+  }
+
+  /** While it is suspended, the follower reads only as far as {@link #skipRecords} says. */
+  void setSuspended(boolean value) {
+    synchronized (reader) {
+      suspended = value;
+    }
+  }
+
+  /** As the delegate, this member has applied the records before {@code position} itself. */
+  void skipRecords(long position, long floorPosition) {
+    synchronized (reader) {
+      if (position > readPosition && reader.refresh()) {
+        readPosition = position;
+        memory.acknowledge(position);
+        floors.add(new Floor(consumer.getExecutedPosition().slotIndex() + 1, floorPosition));
+      }
+    }
+  }
+
+  /**
+   * Queues the new records of the stream, and acknowledges them. Returns false if some are lost.
+   */
+  boolean fetchRecords() {
+    synchronized (reader) {
+      long previousNanos = fetchedNanos;
+      fetchedNanos = platform.nanoTime();
+      if (suspended) {
+        return true;
+      }
+      if (!reader.refresh()) {
+        return false;
+      }
+      for (; readPosition < reader.getEnd(); readPosition = reader.getNextPosition(readPosition)) {
+        int type = reader.getType(readPosition);
+        if (type == RecordTypes.ACKNOWLEDGEMENT_REQUEST) {
+          needsSignal.set(true);
+        } else if (RecordTypes.isStream(type)) {
+          rawRecords.add(new RawRecord(type, reader.read(readPosition), previousNanos));
+        }
+      }
+      memory.acknowledge(readPosition);
+      return true;
+    }
+  }
+
+  /** Ends the validity of every slot. Thread-safe. */
+  synchronized void close() {
+    synchronized (reader) {
+      rawRecords.clear();
+      reader.close();
+    }
+  }
+
+  private synchronized void consumeOnNodeThread() {
+    boolean wasStateDurable = consumer.isStateDurable();
+    consumer.beginBatch();
+    RawRecord record;
+    while ((record = rawRecords.peek()) != null
+        && hasReadStream
+        && record.type() != RecordTypes.EXECUTED_WITH_STATE
+        && !consumer.isArchiving()) {
+      consumeRecord(rawRecords.remove());
+    }
+    consumer.endBatch();
+    if (record != null || consumer.isStateDurable() != wasStateDurable) {
+      isHandedOver.set(true);
+      platform.getProtocolExecutor().execute(() -> {});
+    }
+  }
+
+  private void consumeRecord(RawRecord record) {
+    hasReadStream = true;
+    ByteBuffer body = record.body();
+    long publishedNanos = record.publishedNanos();
+    switch (record.type()) {
+      case RecordTypes.DURABLE ->
+          consumer.accept(StreamDecoder.decodeDurable(body), publishedNanos);
+      case RecordTypes.NOTICE -> consumer.accept(StreamDecoder.decodeNotice(body), publishedNanos);
+      default -> {
+        var executed = decoder.decodeSlot(body, consumer.findState(), consumer.isArchiving());
+        consumer.accept(executed, publishedNanos);
+        floors.add(
+            new Floor(
+                consumer.hasEntered() ? executed.slot().getSlotIndex() : 0,
+                StreamDecoder.peekFloorPosition(body)));
+      }
+    }
+  }
+
+  /** Also releases the records that the application has consumed. */
+  private void publishReport() {
+    MemberReport report = port.report().get();
+    while (!floors.isEmpty() && floors.element().slotIndex() <= report.consumedSlot() + 1) {
+      reader.release(floors.remove().position());
+    }
+    memory.publishReport(reportCodec.encode(report));
+    if (!report.details().equals(reportedDetails)) {
+      reportedDetails = report.details();
+      if (!suspended) {
+        RingMessages.offerRequest(memory, new NodeRequest.ReportChanged());
+        needsSignal.set(true);
+      }
+    }
+  }
+
+  private boolean offerRun(SealedRun run) {
+    needsSignal.set(true);
+    return RingMessages.offerRun(memory, run);
+  }
+
+  private ByteBuffer readRecord(long position) {
+    synchronized (reader) {
+      return reader.read(position);
+    }
+  }
+}

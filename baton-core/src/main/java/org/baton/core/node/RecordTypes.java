@@ -1,0 +1,24 @@
+package org.baton.core.node;
+
+/** The types of the records in a node's log. A follower skips those that it does not need. */
+public final class RecordTypes {
+  /** A block, decompressed. */
+  public static final int BLOCK = 1;
+
+  /** Has no content. The delegate awaits each voter's acknowledgement. */
+  public static final int ACKNOWLEDGEMENT_REQUEST = 2;
+
+  // The stream. See StreamEncoder.
+  public static final int EXECUTED = 3;
+  public static final int DURABLE = 4;
+  public static final int NOTICE = 5;
+
+  /** An executed slot of which every member's modules are notified. */
+  public static final int EXECUTED_WITH_STATE = 6;
+
+  private RecordTypes() {}
+
+  public static boolean isStream(int type) {
+    return type >= EXECUTED && type <= EXECUTED_WITH_STATE;
+  }
+}
