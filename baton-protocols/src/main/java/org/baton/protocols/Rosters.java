@@ -1,7 +1,7 @@
 package org.baton.protocols;
 
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.spi.Roster;
 
@@ -10,17 +10,6 @@ public final class Rosters {
   private static final int LARGE_VOTER_COUNT = 36;
 
   private Rosters() {}
-
-  /**
-   * Splits the members into rows of {@code width} consecutive ranks. A departure changes two ranks,
-   * so it changes at most two rows of voters.
-   */
-  public static List<List<Peer>> splitIntoRows(Roster roster, int width) {
-    List<Peer> members = roster.getMembers();
-    return IntStream.range(0, Math.ceilDiv(members.size(), width))
-        .mapToObj(row -> members.subList(row * width, Math.min((row + 1) * width, members.size())))
-        .toList();
-  }
 
   /** Tells whether the group is large enough to spare members with other duties from relaying. */
   public static boolean canSpareRelays(Roster roster) {
@@ -38,6 +27,14 @@ public final class Rosters {
         .filter(candidate -> !isBusy(roster, candidate))
         .findFirst()
         .orElse(candidates.getFirst());
+  }
+
+  /** Returns the eligible members in the order of their positions. */
+  public static List<Peer> listEligible(Roster roster) {
+    return roster.getVoters().stream()
+        .filter(roster::isEligible)
+        .sorted(Comparator.comparingInt(roster::getPosition))
+        .toList();
   }
 
   /** Returns {@code members} without the member that has {@code excludedId}. */

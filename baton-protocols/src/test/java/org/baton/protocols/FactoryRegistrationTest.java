@@ -25,7 +25,8 @@ class FactoryRegistrationTest {
     assertThat(names)
         .containsEntry(ModuleKind.FAILURE_DETECTOR, List.of("heartbeat", "phi-accrual", "swim"))
         .containsEntry(
-            ModuleKind.RELIABLE_MULTICAST, List.of("host-shared", "grid", "striped-tree", "direct"))
+            ModuleKind.RELIABLE_MULTICAST,
+            List.of("host-shared", "grid", "striped-tree", "mesh", "direct"))
         .containsEntry(
             ModuleKind.TOTAL_ORDER,
             List.of("sequencer", "rotating-sequencer", "multi-paxos", "timestamp-merge"));

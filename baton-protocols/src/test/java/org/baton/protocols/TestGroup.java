@@ -14,7 +14,8 @@ import org.baton.api.Roles;
 import org.baton.spi.Roster;
 
 /** The members of a group, from which a test derives each member's roster. */
-public record TestGroup(List<Peer> voters, List<Peer> learners, Roles roles) {
+public record TestGroup(
+    List<Peer> voters, List<Peer> learners, Roles roles, List<Long> idsByPosition) {
   /**
    * Creates a group on eight hosts, the first of which shares no memory. The first three eligible
    * voters are the coordinators.
@@ -33,7 +34,10 @@ public record TestGroup(List<Peer> voters, List<Peer> learners, Roles roles) {
     List<Peer> coordinators =
         voters.stream().filter(voter -> !demoted.contains(voter)).limit(3).toList();
     return new TestGroup(
-        voters, members.subList(voterCount, members.size()), new Roles(coordinators, demoted));
+        voters,
+        members.subList(voterCount, members.size()),
+        new Roles(coordinators, demoted),
+        members.stream().map(Peer::id).toList());
   }
 
   public static TestGroup create(int voterCount) {
@@ -55,21 +59,21 @@ public record TestGroup(List<Peer> voters, List<Peer> learners, Roles roles) {
   }
 
   public Roster createRoster(Peer self) {
-    return new Roster(self, voters, learners, roles);
+    return new Roster(self, voters, learners, roles).withPositions(idsByPosition);
   }
 
   public TestGroup demote(Peer member) {
     List<Peer> demoted =
         Stream.concat(roles.demoted().stream(), Stream.of(member)).distinct().toList();
-    return new TestGroup(voters, learners, new Roles(roles.coordinators(), demoted));
+    return new TestGroup(voters, learners, new Roles(roles.coordinators(), demoted), idsByPosition);
   }
 
-  /** Removes a voter that has no role. The last voter takes its rank, as in the stack. */
+  /** Removes a voter that has no role. Its position stays vacant, as in a large group. */
   public TestGroup removeVoter(int rank) {
     List<Peer> remaining = new ArrayList<>(voters);
     remaining.set(rank, remaining.getLast());
     remaining.removeLast();
-    return new TestGroup(remaining, learners, roles);
+    return new TestGroup(remaining, learners, roles, idsByPosition);
   }
 
   @Override

@@ -1,11 +1,15 @@
 package org.baton.spi;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -15,14 +19,15 @@ import org.jspecify.annotations.Nullable;
  * The static membership of one module instance. Apart from {@link #getSelf}, it is equal on all
  * members, so they can derive one overlay from it without communicating.
  *
- * <p>A multicast instance is replaced when the members or their roles change. The others are
- * replaced only when the members change: an order instance is told of new roles, and a failure
- * detector must not depend on them.
+ * <p>An instance is replaced when the members change. Multicast and order instances are told of new
+ * roles, and a failure detector must not depend on them.
  *
  * <p>Each member of a roster is a <b>node</b>: the members of the group that share one host's
  * memory, and run one instance of each module between them.
  */
 public final class Roster {
+  private static final int MAX_FULLY_CONNECTED_COUNT = 64;
+
   private final Peer self;
   private final List<Peer> members;
   private final int voterCount;
@@ -30,7 +35,9 @@ public final class Roster {
   private final int totalWeight;
   private final Roles roles;
   private final List<Peer> archiveMembers;
-  private final Map<Long, Integer> ranks = new HashMap<>();
+  private final Map<Long, Integer> ranks;
+  private final int[] positionsByRank;
+  private final @Nullable Peer[] membersByPosition;
   private final BitSet eligibleRanks = new BitSet();
 
   public Roster(Peer self, List<Peer> voters, List<Peer> learners, Roles roles) {
@@ -57,11 +64,49 @@ public final class Roster {
     this.members = Stream.concat(voters.stream(), learners.stream()).toList();
     this.voterCount = voters.size();
     this.roles = roles;
+    this.ranks = HashMap.newHashMap(members.size());
     for (int rank = 0; rank < members.size(); rank++) {
       ranks.put(members.get(rank).id(), rank);
     }
+    this.positionsByRank = IntStream.range(0, members.size()).toArray();
+    this.membersByPosition = members.toArray(Peer[]::new);
+    markEligibleRanks();
+  }
+
+  private Roster(
+      Roster source, Roles roles, List<Peer> archiveMembers, @Nullable Peer[] membersByPosition) {
+    this.self = source.self;
+    this.members = source.members;
+    this.voterCount = source.voterCount;
+    this.voterWeights = source.voterWeights;
+    this.totalWeight = source.totalWeight;
+    this.ranks = source.ranks;
+    this.roles = roles;
+    this.archiveMembers = archiveMembers;
+    this.membersByPosition = membersByPosition;
+    this.positionsByRank = new int[members.size()];
+    for (int position = 0; position < membersByPosition.length; position++) {
+      if (membersByPosition[position] instanceof Peer member) {
+        positionsByRank[getRank(member.id())] = position;
+      }
+    }
+    markEligibleRanks();
+  }
+
+  private void markEligibleRanks() {
     eligibleRanks.set(0, voterCount);
     roles.demoted().forEach(demoted -> eligibleRanks.clear(getRank(demoted.id())));
+  }
+
+  /** Returns the same members with other roles. */
+  public Roster withRoles(Roles newRoles, List<Peer> newArchiveMembers) {
+    return new Roster(this, newRoles, newArchiveMembers, membersByPosition);
+  }
+
+  /** {@code memberIds} has each member's id at its {@link #getPosition}, and 0 at vacant ones. */
+  public Roster withPositions(List<Long> memberIds) {
+    return new Roster(
+        this, roles, archiveMembers, memberIds.stream().map(this::findMember).toArray(Peer[]::new));
   }
 
   public Peer getSelf() {
@@ -90,6 +135,43 @@ public final class Roster {
   public @Nullable Peer findMember(long memberId) {
     int rank = getRank(memberId);
     return rank < 0 ? null : members.get(rank);
+  }
+
+  /**
+   * Returns a member's position in overlays. Unlike a rank, it does not change when another member
+   * of a large group leaves: that one's position stays vacant for a joiner. Members move only if
+   * the group is {@link #isFullyConnected}, or to keep eight of nine positions occupied.
+   */
+  public int getPosition(Peer member) {
+    return positionsByRank[getRank(member.id())];
+  }
+
+  /** Returns the number of positions, including the vacant ones. */
+  public int getPositionCount() {
+    return membersByPosition.length;
+  }
+
+  /** Returns the member at {@code position}, or null if that is vacant or beyond the last. */
+  public @Nullable Peer findMemberAt(int position) {
+    return position < membersByPosition.length ? membersByPosition[position] : null;
+  }
+
+  /** Splits the members into rows of {@code width} consecutive positions. A row may be empty. */
+  public List<List<Peer>> splitIntoRows(int width) {
+    return Arrays.stream(membersByPosition)
+        .map(Optional::ofNullable)
+        .gather(Gatherers.windowFixed(width))
+        .map(row -> row.stream().flatMap(Optional::stream).toList())
+        .toList();
+  }
+
+  /** Tells whether the group is so small that the stack keeps all pairs of members connected. */
+  public boolean isFullyConnected() {
+    return isFullyConnected(members.size());
+  }
+
+  public static boolean isFullyConnected(int memberCount) {
+    return memberCount <= MAX_FULLY_CONNECTED_COUNT;
   }
 
   public boolean isVoter(long memberId) {
@@ -129,9 +211,14 @@ public final class Roster {
     return roles.leader();
   }
 
-  /** Returns up to three eligible members, leader first, that have warm links to every member. */
+  /** Returns the leader and up to two standbys. */
   public List<Peer> getCoordinators() {
     return roles.coordinators();
+  }
+
+  /** Returns the voters that are not eligible. */
+  public List<Peer> getDemotedMembers() {
+    return roles.demoted();
   }
 
   /** Returns the members that write every block to disk, and so have less time to relay. */

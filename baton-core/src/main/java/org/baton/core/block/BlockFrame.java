@@ -1,12 +1,14 @@
 package org.baton.core.block;
 
+import org.baton.spi.service.BlockRoute;
+
 /** The header of a bulk frame whose body is a {@link Block}. */
 sealed interface BlockFrame {
   /** A sender's run, for the lane of the receiver. */
   record Append() implements BlockFrame {}
 
   /** A block on a multicast module's route, with the name of the module's listener. */
-  record Push(long moduleId, int listenerIndex, int route) implements BlockFrame {}
+  record Push(long moduleId, int listenerIndex, BlockRoute route) implements BlockFrame {}
 
   /** A block that was to be shared, but did not fit into shared memory. */
   record Unshared() implements BlockFrame {}

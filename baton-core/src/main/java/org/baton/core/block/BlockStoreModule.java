@@ -10,12 +10,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.baton.api.Peer;
+import org.baton.core.leaf.Leaves;
+import org.baton.core.repair.BlockRepair;
 import org.baton.core.system.BulkChannel;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
+import org.baton.core.system.Links;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
@@ -23,6 +29,7 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.BlockId;
+import org.baton.spi.service.BlockRoute;
 import org.baton.spi.service.BlockStore;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
@@ -38,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes {
 
+  private static final int MAX_ROUTE_RANKS = 8192;
   private static final long TRIAL_POLL_NANOS = MILLISECONDS.toNanos(50);
 
   private final ModuleContext context;
@@ -52,12 +60,17 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final SharedBlocks shared;
   private final Timer trialPollTimer;
   private final BlockRepair repair;
-  private final RepairLimiter repairLimiter = new RepairLimiter();
+  private final Links links;
   private final boolean isLive;
   private final Counters.Counter repairedBlocks;
+  private final Counters.Counter duplicateBlocks;
   private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
   private final Set<Lane> lanesWithUnorderedBlocks = new LinkedHashSet<>();
   private Consumer<BlockId> storeListener = _ -> {};
+
+  /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
+  private Set<Long> adoptedWriterIds = Set.of();
+
   private long receivedCount;
   private long pushedCount;
   private long storedBytes;
@@ -86,9 +99,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.shared =
         new SharedBlocks(context, local, channel.getModuleId(), this::onFound, announcements);
     this.trialPollTimer = new Timer(context, this::pollAllLanes);
-    this.repair = new BlockRepair(context, shared::getRepairDelayFactor, this::onRepairRequest);
+    this.repair = new BlockRepair(context, this::onRepairRequest);
+    this.links = context.require(Links.SERVICE);
     this.isLive = isLive;
     this.repairedBlocks = local.counters().register("blocks_repaired");
+    this.duplicateBlocks = local.counters().register("blocks_duplicated");
+    context.subscribe(Leaves.SERVICE, this::onRoutingRoster);
     context.provide(BlockStore.SERVICE, this);
     context.provide(Lanes.SERVICE, this);
   }
@@ -114,11 +130,36 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   @Override
   public void forward(BlockId id, List<Peer> destinations, int route, Listener<Relay> listener) {
+    forward(id, destinations, BlockRoute.ofIndex(route), listener);
+  }
+
+  @Override
+  public void forward(
+      BlockId id, List<Peer> destinations, BlockRoute route, Listener<Relay> listener) {
+    if (route.roles().getRankCount() > MAX_ROUTE_RANKS) {
+      throw new ContractViolation("a route has more than " + MAX_ROUTE_RANKS + " ranks");
+    }
     Lane.Entry entry = findEntry(id);
     if (entry != null) {
-      BlockFrame header = new BlockFrame.Push(listener.moduleId(), listener.index(), route);
-      channel.send(destinations, header, entry.block.getBytes());
+      var push = new BlockFrame.Push(listener.moduleId(), listener.index(), route);
+      entry.recordRoute(push);
+      sendBlock(destinations, push, entry);
     }
+  }
+
+  @Override
+  public Optional<BlockRoute> findRoute(BlockId id, Listener<Relay> listener) {
+    return Optional.ofNullable(findEntry(id))
+        .map(entry -> entry.latest)
+        .filter(
+            push ->
+                push.moduleId() == listener.moduleId() && push.listenerIndex() == listener.index())
+        .map(BlockFrame.Push::route);
+  }
+
+  @Override
+  public void keepConnected(List<Peer> peers) {
+    links.keepConnected(isLive ? Links.Purpose.BLOCKS : Links.Purpose.TRIAL_BLOCKS, peers);
   }
 
   @Override
@@ -148,13 +189,13 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (roster.isVoter(self.id())) {
       writer.open();
     }
+    repair.updateRoster(roster);
     updateRoster(roster);
   }
 
   @Override
   public void updateRoster(Roster roster) {
-    repair.updateRoster(roster);
-    repairLimiter.updateRoster(roster);
+
     shared.updateRoster(roster);
     announcer.updateRoster(roster);
     if (isLive) {
@@ -178,7 +219,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   @Override
   public void requestOverdueBlocks(Peer source) {
-    repair.requestOverdueBlocks(source);
+    repair.requestFailedLanes(source);
   }
 
   @Override
@@ -227,6 +268,18 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
+  public long getHeldPosition(long writerId) {
+    Lane lane = lanes.get(writerId);
+    return lane == null ? 0 : lane.getHeldPosition();
+  }
+
+  @Override
+  public long getParentId(long writerId) {
+    Lane lane = lanes.get(writerId);
+    return lane == null ? 0 : lane.getParentId();
+  }
+
+  @Override
   public Cut getHeldCut() {
     List<BlockId> lastBlocks = new ArrayList<>();
     for (Lane lane : lanesWithUnorderedBlocks) {
@@ -268,6 +321,29 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     List.copyOf(lanes.values()).forEach(lane -> closeLane(lane, 0));
   }
 
+  /** A majority holds the ordered blocks, so a node that lacks one gets it from a neighbor. */
+  private void onRoutingRoster(Roster roster, List<Peer> newLeaves) {
+    multicast.updateRoles(roster);
+    if (!isLive) {
+      return;
+    }
+    repair.updateRoster(roster);
+    adoptedWriterIds =
+        roster.getLeader().equals(self)
+            ? roster.getDemotedMembers().stream().map(Peer::id).collect(Collectors.toSet())
+            : Set.of();
+    if (newLeaves.isEmpty() || !roster.isEligible(self)) {
+      return;
+    }
+    for (Lane lane : lanesWithUnorderedBlocks) {
+      long writerId = lane.getWriterId();
+      if (writerId == self.id() || adoptedWriterIds.contains(writerId)) {
+        LongStream.rangeClosed(lane.getOrderedPosition() + 1, lane.getHeldPosition())
+            .forEach(sequence -> multicast.reroute(new BlockId(writerId, sequence)));
+      }
+    }
+  }
+
   private void onFrame(Peer source, BlockFrame header, ByteBuf body) {
     switch (header) {
       case BlockFrame.Append _ -> writer.append(Block.parse(body));
@@ -284,28 +360,45 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       return;
     }
     Lane.Entry entry = lane.find(id.sequence());
-    if (lane.isMissing(id.sequence())) {
-      long heldPosition = lane.getHeldPosition();
-      entry = storeFrame(lane, body, source);
-      if (lane.getHeldPosition() > heldPosition) {
-        repair.recordPushProgress(lane);
+    boolean isNew = lane.isMissing(id.sequence());
+    if (isNew) {
+      entry = storeFrame(lane, body);
+      if (id.sequence() <= lane.getHeldPosition()) {
+        lane.recordSource(source.id());
       }
-    } else if (entry == null || entry.pushed) {
-      return;
-    } else if (id.writerId() != self.id()) {
-      repair.recordLatePush();
+    } else {
+      duplicateBlocks.increment();
     }
-    entry.pushed = true;
-    pushedCount++;
-    Listener<Relay> listener = new Listener<>(push.moduleId(), push.listenerIndex());
-    context.getReplier(BlockStore.SERVICE, listener).onBlock(id, push.route(), source);
+    if (entry == null || entry.received == null) {
+      pushedCount++;
+      boolean wasPulled = !isNew && id.writerId() != self.id() && push.route().attempt() == 0;
+      repair.recordPush(source, lane, id.sequence(), wasPulled);
+      watchGap(lane, source.id());
+    }
+    if (entry != null
+        && (entry.received == null || push.route().attempt() > entry.received.route().attempt())) {
+      entry.received = push;
+      entry.recordRoute(push);
+      Listener<Relay> listener = new Listener<>(push.moduleId(), push.listenerIndex());
+      context.getReplier(BlockStore.SERVICE, listener).onBlock(id, push.route().index(), source);
+    }
+    if (isNew) {
+      rerouteIfAdopted(id);
+    }
+  }
+
+  private void rerouteIfAdopted(BlockId id) {
+    if (adoptedWriterIds.contains(id.writerId())) {
+      multicast.reroute(id);
+    }
   }
 
   private void onUnshared(Peer source, ByteBuf body) {
     BlockId id = Block.peekId(body);
     Lane lane = lanes.get(id.writerId());
     if (lane != null && lane.isMissing(id.sequence())) {
-      storeFrame(lane, body, source);
+      storeFrame(lane, body);
+      watchGap(lane, source.id());
       pushedCount++;
     }
   }
@@ -314,7 +407,10 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     store(lane, block);
     receivedCount++;
     pushedCount += routed ? 1 : 0;
-    repair.recordPushProgress(lane);
+    repair.recordPush(self, lane, block.getId().sequence(), false);
+    if (lane.getHeldPosition() == lane.getKnownPosition()) {
+      watchGap(lane, 0);
+    }
   }
 
   /** No slot names the blocks of a trial, so its readers have to search for them. */
@@ -329,25 +425,33 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (lane == null) {
       return;
     }
-    if (lane.isMissing(id.sequence())) {
-      shared.shareRepaired(storeFrame(lane, body, source).block);
+    boolean isNew = lane.isMissing(id.sequence());
+    if (isNew) {
+      shared.shareRepaired(storeFrame(lane, body).block);
       repairedBlocks.increment();
+      watchGap(lane, source.id());
+      rerouteIfAdopted(id);
+    } else {
+      duplicateBlocks.increment();
     }
-    repair.recordRepair(source, lane, id.sequence());
+    repair.recordAnswer(source, lane, id.sequence(), !isNew);
   }
 
   private void onRepairRequest(Peer source, BlockRepair.Request request) {
-    boolean answered = false;
+
     for (long sequence : request.sequences()) {
       Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
-      if (entry != null && repairLimiter.tryRecordCopy(source, entry.block, clock.getNanos())) {
-        channel.send(List.of(source), new BlockFrame.Repair(), entry.block.getBytes());
-        answered = true;
+      if (entry != null
+          && !entry.copies.mayBeInTransit(source, clock.getNanos())
+          && repair.tryReserveAnswer(source, entry.block.getByteCount())) {
+        sendBlock(List.of(source), new BlockFrame.Repair(), entry);
       }
     }
-    if (!answered) {
-      repair.sendNoBlocks(source);
-    }
+  }
+
+  private void sendBlock(List<Peer> destinations, BlockFrame header, Lane.Entry entry) {
+    entry.copies.recordCopy(destinations, clock.getNanos());
+    channel.send(destinations, header, entry.block.getBytes());
   }
 
   private void onWritten(Block block) {
@@ -356,18 +460,17 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     announcer.recordWritten(block.getId().sequence());
   }
 
-  private Lane.Entry storeFrame(Lane lane, ByteBuf body, Peer source) {
+  private Lane.Entry storeFrame(Lane lane, ByteBuf body) {
     Lane.Entry entry = store(lane, Block.parse(body));
     receivedCount++;
     shared.fill(lane);
-    watchGap(lane, source.id());
     return entry;
   }
 
   private Lane.Entry store(Lane lane, Block block) {
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
 
-    repairLimiter.recordStored(block);
+    repair.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();
     storeListener.accept(block.getId());
@@ -380,7 +483,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private void watchGap(Lane lane, long holderId) {
     if (isLive) {
-      repair.watch(lane, holderId);
+      repair.watchLane(lane, holderId);
     }
   }
 

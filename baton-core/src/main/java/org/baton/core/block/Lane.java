@@ -4,19 +4,34 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.List;
+import org.baton.core.repair.RepairableLane;
+import org.baton.core.repair.SentCopies;
 import org.jspecify.annotations.Nullable;
 
 /** This member's blocks of one writer. Positions satisfy ordered &le; held &le; known. */
-final class Lane {
+final class Lane implements RepairableLane {
   /** A block, and what has happened to it here. */
   static final class Entry {
     final Block block;
     final long storedNanos;
-    boolean pushed;
+    final SentCopies copies;
+
+    /** The header with which a route last delivered the block. */
+    BlockFrame.@Nullable Push received;
+
+    /** The header with the highest attempt that was received or sent. */
+    BlockFrame.@Nullable Push latest;
 
     Entry(Block block, long storedNanos) {
       this.block = block;
+      this.copies = new SentCopies(block.getByteCount());
       this.storedNanos = storedNanos;
+    }
+
+    void recordRoute(BlockFrame.Push push) {
+      if (latest == null || push.route().attempt() >= latest.route().attempt()) {
+        latest = push;
+      }
     }
   }
 
@@ -24,7 +39,10 @@ final class Lane {
   private final LongObjectHashMap<Entry> entries = new LongObjectHashMap<>();
   private long orderedPosition;
   private long heldPosition;
+  private long receivedPosition;
   private long knownPosition;
+  private long lastSourceId;
+  private long parentId;
   private boolean closed;
 
   Lane(long writerId, long orderedPosition) {
@@ -34,7 +52,8 @@ final class Lane {
     this.knownPosition = orderedPosition;
   }
 
-  long getWriterId() {
+  @Override
+  public long getWriterId() {
     return writerId;
   }
 
@@ -42,13 +61,29 @@ final class Lane {
     return orderedPosition;
   }
 
-  /** Returns the end of the prefix without gaps. */
-  long getHeldPosition() {
+  @Override
+  public long getHeldPosition() {
     return heldPosition;
   }
 
-  /** Returns the last block that is known to exist. */
-  long getKnownPosition() {
+  @Override
+  public long getReceivedPosition() {
+    return receivedPosition;
+  }
+
+  @Override
+  public long getParentId() {
+    return parentId;
+  }
+
+  /** A push from {@code sourceId} extended the held prefix. */
+  void recordSource(long sourceId) {
+    parentId = sourceId == lastSourceId ? sourceId : 0;
+    lastSourceId = sourceId;
+  }
+
+  @Override
+  public long getKnownPosition() {
     return knownPosition;
   }
 
@@ -56,7 +91,8 @@ final class Lane {
     return entries.get(sequence);
   }
 
-  boolean isMissing(long sequence) {
+  @Override
+  public boolean isMissing(long sequence) {
     return !closed && sequence > heldPosition && !entries.containsKey(sequence);
   }
 
@@ -64,6 +100,7 @@ final class Lane {
   boolean store(Entry entry) {
     long sequence = entry.block.getId().sequence();
     entries.put(sequence, entry);
+    receivedPosition = Math.max(receivedPosition, sequence);
     learn(sequence);
     long previousPosition = heldPosition;
     while (entries.containsKey(heldPosition + 1)) {

@@ -1,10 +1,10 @@
 package org.baton.core.block;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.system.BatchPacer;
+import org.baton.core.timing.Backoff;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.BlockId;
@@ -17,8 +17,7 @@ import org.baton.spi.service.Timer;
  * member learns of a missing block from the slot that orders it, but a proposer cannot.
  */
 final class LaneAnnouncer {
-  private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(8);
-  private static final int MAX_BACKOFF_SHIFT = 5;
+  private static final long MIN_TIMEOUT_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
 
   private final long selfId;
   private final Channel<Cut> channel;
@@ -27,7 +26,7 @@ final class LaneAnnouncer {
 
   private List<Peer> coordinators = List.of();
   private long writtenPosition;
-  private int backoffShift;
+  private int attemptCount;
 
   LaneAnnouncer(ModuleContext context, long selfId, Channel<Cut> channel, BatchPacer pacer) {
     this.selfId = selfId;
@@ -46,7 +45,7 @@ final class LaneAnnouncer {
   }
 
   void recordOrdered(long sequence) {
-    backoffShift = 0;
+    attemptCount = 0;
     if (sequence < writtenPosition) {
       timer.schedule(getTimeoutNanos());
     } else {
@@ -56,11 +55,14 @@ final class LaneAnnouncer {
 
   private void announceLane() {
     channel.send(coordinators, new Cut(List.of(new BlockId(selfId, writtenPosition))));
-    backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
+    attemptCount++;
     timer.schedule(getTimeoutNanos());
   }
 
   private long getTimeoutNanos() {
-    return (MIN_TIMEOUT_NANOS + 2 * pacer.getLatencyNanos()) << backoffShift;
+    return Backoff.computeDelayNanos(
+        MIN_TIMEOUT_NANOS + 2 * pacer.getLatencyNanos(),
+        TimingConfig.DEFAULT.getStallTimeoutNanos(),
+        attemptCount);
   }
 }

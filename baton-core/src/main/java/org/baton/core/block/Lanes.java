@@ -41,6 +41,12 @@ public interface Lanes {
   /** Returns the last ordered block of a lane, or 0 if there is no such lane. */
   long getOrderedPosition(long writerId);
 
+  /** Returns the end of a lane's prefix without gaps, or 0 if there is no such lane. */
+  long getHeldPosition(long writerId);
+
+  /** Returns the node from which this node gets the blocks of a lane, or 0 if that varies. */
+  long getParentId(long writerId);
+
   /** Returns the held blocks that are not yet ordered. */
   Cut getHeldCut();
 

@@ -53,7 +53,7 @@ final class SharedBlocks {
 
   private List<Peer> readers = List.of();
   private List<Peer> coordinators = List.of();
-  private int hostRank;
+
   private long lastActivityNanos = Long.MIN_VALUE / 2;
   private long pollNanos = MIN_POLL_NANOS;
 
@@ -85,7 +85,7 @@ final class SharedBlocks {
           roster.getMembers().stream()
               .filter(member -> member.sharedMemoryId() == self.sharedMemoryId())
               .toList();
-      hostRank = hostMembers.indexOf(self);
+
       readers = hostMembers.stream().filter(member -> !member.equals(self)).toList();
       coordinators = readers.stream().filter(roster.getCoordinators()::contains).toList();
     }
@@ -113,11 +113,6 @@ final class SharedBlocks {
     if (isActive()) {
       share(block, repairedNamespace);
     }
-  }
-
-  /** Returns how many timeouts pass before a repair, so that a few members repair for the host. */
-  int getRepairDelayFactor() {
-    return isActive() ? Integer.SIZE - Integer.numberOfLeadingZeros(hostRank / 2 + 1) : 1;
   }
 
   /** Reads the blocks that {@code lane} is known to lack, now or when they are shared. */

@@ -1,26 +1,28 @@
 package org.baton.core.log;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.baton.api.Peer;
-import org.baton.core.system.AdaptiveTimeout;
+import org.baton.core.repair.Pull;
+import org.baton.core.repair.PullScheduler;
+import org.baton.core.repair.RepairTimeout;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
-import org.baton.core.system.RepairSources;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
-import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** Pulls slots and decisions when this member's log stops advancing. */
 final class LogRepair {
   /** Checkpoints arrive every 100 ms, so a longer silence is a loss even in an idle group. */
-  private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  private static final long IDLE_TIMEOUT_NANOS = TimingConfig.DEFAULT.getStallTimeoutNanos();
+
+  /** A slot, its votes and its decision each travel about as long as a block does. */
+  private static final int DELAYS_PER_DECISION = 3;
 
   /**
    * Asks for the slots of {@code epoch} from {@code firstIndex} on, for a log that ends at {@code
@@ -28,46 +30,52 @@ final class LogRepair {
    */
   record Request(long epoch, long firstIndex, Position last) {}
 
-  private final RepairSources sources;
+  private final Clock clock;
   private final Supplier<Replica> replica;
   private final Channel<Request> channel;
-  private final Timer timer;
-  private final AdaptiveTimeout timeout;
+  private final RepairTimeout timeout;
+  private final PullScheduler scheduler;
+  private final Pull pull = new Pull(this::catchUpFrom);
   private final Counters.Counter requests;
   private boolean expectingDecision;
-  private @Nullable Peer holder;
+  private long waitStartNanos;
   private @Nullable Peer catchUpSource;
-  private int attempt;
 
   LogRepair(
       ModuleContext context,
       LocalMember local,
       Supplier<Replica> replica,
       BiConsumer<Peer, Request> requestHandler) {
-    this.sources = new RepairSources(context, true);
+    this.clock = context.require(Clock.SERVICE);
     this.replica = replica;
     this.channel = new Channel<>(context, ChannelIds.LOG_REPAIR, Request.class, requestHandler);
-    this.timer = new Timer(context, this::onTimeout);
-    this.timeout = new AdaptiveTimeout(context.require(Clock.SERVICE), 25, 150, 250);
+    this.timeout = new RepairTimeout(clock);
+    this.scheduler = new PullScheduler(context, this::getTimeoutNanos);
     this.requests = local.counters().register("log_repair_requests");
   }
 
   void updateRoster(Roster roster) {
-    sources.updateRoster(roster);
-    timeout.setMemberCount(roster.getMembers().size());
-    timer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
+    scheduler.updateRoster(roster);
+    timeout.setNodeCount(roster.getMembers().size());
+    pull.setOriginId(roster.getLeader().id());
+    if (!expectingDecision) {
+      startWait();
+    }
   }
 
   /** A decision arrived. {@code expectMore} tells whether slots or blocks remain undecided. */
   void recordProgress(boolean expectMore) {
-    attempt = 0;
+    if (expectingDecision) {
+      timeout.recordWait((clock.getNanos() - waitStartNanos) / DELAYS_PER_DECISION);
+    }
+    pull.resetAttempts();
     expectingDecision = expectMore;
-    timer.schedule(getDelayNanos());
+    startWait();
   }
 
   /** A request brought new slots. */
   void recordAnswer(Peer source) {
-    holder = source;
+    pull.setHolderId(source.id());
     catchUpSource = source;
   }
 
@@ -86,11 +94,11 @@ final class LogRepair {
   /** There is something to decide, which {@code newHolder} knows of. */
   void expectDecision(@Nullable Peer newHolder) {
     if (newHolder != null) {
-      holder = newHolder;
+      pull.setHolderId(newHolder.id());
     }
     if (!expectingDecision) {
       expectingDecision = true;
-      timer.schedule(getDelayNanos());
+      startWait();
     }
   }
 
@@ -100,17 +108,12 @@ final class LogRepair {
     channel.send(source, new Request(state.getEpoch(), firstIndex, state.getLog().getLast()));
   }
 
-  private void onTimeout() {
-    if (attempt > 0) {
-      timeout.recordSpuriousExpiry();
-    }
-    Replica state = replica.get();
-    Peer source = sources.select(attempt++, holder, state.getRoster().getLeader().id());
-    catchUpFrom(source);
-    timer.schedule(attempt < RepairSources.CYCLE_LENGTH ? timeout.getNanos() : IDLE_TIMEOUT_NANOS);
+  private void startWait() {
+    waitStartNanos = clock.getNanos();
+    scheduler.schedulePull(pull, expectingDecision ? getTimeoutNanos() : IDLE_TIMEOUT_NANOS);
   }
 
-  private long getDelayNanos() {
-    return expectingDecision ? timeout.getNanos() : IDLE_TIMEOUT_NANOS;
+  private long getTimeoutNanos() {
+    return DELAYS_PER_DECISION * timeout.getNanos();
   }
 }

@@ -22,6 +22,7 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
+import org.baton.spi.service.Cut;
 import org.baton.spi.service.Round;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,16 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   @Override
   public long getDecidedIndex() {
     return getReplica().getLog().getDecidedIndex();
+  }
+
+  @Override
+  public long getHeldIndex() {
+    return getReplica().getLog().getHeldIndex();
+  }
+
+  @Override
+  public Cut getCut(long slotIndex) {
+    return requireNonNull(getReplica().getLog().find(slotIndex)).getCut();
   }
 
   @Override

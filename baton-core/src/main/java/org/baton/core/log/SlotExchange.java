@@ -3,6 +3,7 @@ package org.baton.core.log;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.spi.Service;
+import org.baton.spi.service.Cut;
 
 /**
  * The side of the replicated log that moves slots, votes and decisions between members.
@@ -29,6 +30,12 @@ public interface SlotExchange {
   long getLastIndex();
 
   long getDecidedIndex();
+
+  /** Returns the last slot up to which this node holds all blocks. */
+  long getHeldIndex();
+
+  /** Returns the cut of a slot that is in the log and not executed. */
+  Cut getCut(long slotIndex);
 
   /** Returns the last slot for which {@code voter} is known to have voted in this round, or 0. */
   long getVote(Peer voter);

@@ -63,7 +63,7 @@ public final class NodeStack {
         stack.install(
             FixedModule.NODE_MEMBERS,
             context -> {
-              context.subscribe(Group.SERVICE, new StandbyLinks(network));
+              context.subscribe(Group.SERVICE, new StandbyLinks(context, network));
               return new NodeMembersModule(context, local, delegate, log);
             });
     stream = stack.install(FixedModule.STREAM, context -> new StreamPublisher(context, local, log));

@@ -1,34 +1,57 @@
 package org.baton.core.node;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.delivery.Group;
 import org.baton.core.platform.Network;
 import org.baton.core.state.GroupState;
-import org.baton.core.system.RepairSources;
+import org.baton.core.system.Links;
+import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Opens links in advance, so that no swap, repair or failover waits for a TLS handshake. A small
- * group opens all of them.
+ * Passes the union of the requested {@link Links} to the network. A small group opens all links.
  */
-record StandbyLinks(Network network) implements Group.Events {
-  private static final int MAX_MEMBER_COUNT = 48;
+final class StandbyLinks implements Links, Group.Events {
+  private final Network network;
+  private final Timer timer;
+  private final Map<Purpose, List<Peer>> peersByPurpose = new EnumMap<>(Purpose.class);
+  private @Nullable Roster roster;
 
-  /** The first ranks are the coordinators, the writers, and the successors of both. */
-  private static final int HUB_COUNT = 12;
+  StandbyLinks(ModuleContext context, Network network) {
+    this.network = network;
+    this.timer = new Timer(context, this::updateNetwork);
+    context.provide(Links.SERVICE, this);
+  }
 
   @Override
-  public void onState(GroupState state, Roster roster) {
-    List<Peer> members = roster.getMembers();
-    if (members.size() <= MAX_MEMBER_COUNT || roster.getRank(roster.getSelf().id()) < HUB_COUNT) {
-      network.setStandbyPeers(members);
-      return;
+  public void onState(GroupState state, Roster newRoster) {
+    roster = newRoster;
+    timer.scheduleIfIdle(0);
+  }
+
+  @Override
+  public void keepConnected(Purpose purpose, List<Peer> peers) {
+    if (!peers.equals(peersByPurpose.put(purpose, peers))) {
+      timer.scheduleIfIdle(0);
     }
-    Stream<Peer> neighbors =
-        Stream.concat(
-            RepairSources.listNeighbors(roster, 1), RepairSources.listNeighbors(roster, -1));
-    network.setStandbyPeers(Stream.concat(neighbors, members.stream().limit(HUB_COUNT)).toList());
+  }
+
+  private void updateNetwork() {
+    if (roster instanceof Roster current) {
+      network.setStandbyPeers(
+          current.isFullyConnected()
+              ? current.getMembers()
+              : peersByPurpose.values().stream()
+                  .flatMap(List::stream)
+                  .distinct()
+                  .flatMap(peer -> Stream.ofNullable(current.findMember(peer.id())))
+                  .toList());
+    }
   }
 }

@@ -27,13 +27,14 @@ public record LogSettings(
   /** Throws {@link IllegalArgumentException} for an invalid value. */
   public static LogSettings read(Parameters parameters, Roster roster) {
     int memberCount = roster.getMembers().size();
-    // Every slot costs the proposer a few messages per member, or per relay in a large group.
-    int defaultIntervalMicros = Math.min(100 * memberCount, 3000 + 8 * memberCount);
+    // Every slot costs a wake-up of each member of each node.
+    int weight = Math.max(roster.getTotalWeight(), memberCount);
+    int defaultIntervalMicros = Math.min(100 * weight, 3000 + 8 * weight);
     return new LogSettings(
         parameters.getInt("window", memberCount < MIN_MEMBERS_FOR_SINGLE_SLOT ? 2 : 1, 1, 16),
         MICROSECONDS.toNanos(parameters.getInt("interval_us", defaultIntervalMicros, 0, 100_000)),
-        parameters.getInt("group_size", 16, 2, 64),
-        MILLISECONDS.toNanos(parameters.getInt("relay_timeout_ms", 15, 1, 1000)));
+        parameters.getInt("group_size", RelayGroups.DEFAULT_GROUP_SIZE, 2, 64),
+        MILLISECONDS.toNanos(parameters.getInt("relay_timeout_ms", 20, 1, 1000)));
   }
 
   /** A module of SPI 1 may give the same names its own ranges. */

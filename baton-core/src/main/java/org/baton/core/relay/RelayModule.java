@@ -2,21 +2,26 @@ package org.baton.core.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.block.Lanes;
 import org.baton.core.delivery.Group;
+import org.baton.core.leaf.Delay;
 import org.baton.core.log.SlotExchange;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
+import org.baton.core.system.Links;
 import org.baton.core.system.LocalMember;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,48 +29,56 @@ import org.jspecify.annotations.Nullable;
  * the relay returns its group's votes in one message (compare PigPaxos). The proposer names the
  * relays in each slot that it sends, so a change of roles needs no coordination.
  *
- * <p>The redundant path is the proposer's own link to every member: it serves a group directly for
- * as long as the relay is late. Any set of paused relays therefore costs one timeout.
+ * <p>Each parent on these routes reports its late children, from which the leader names the {@link
+ * Leaves}. A relay that becomes a leaf is replaced by the next node of its group.
  */
 public final class RelayModule implements ProtocolModule, SlotExchange.Events, Group.Events {
-  sealed interface Message {}
-
-  /** Asks a member that may have voted through a late relay to vote directly. */
-  record VoteRequest(long slotIndex) implements Message {}
-
-  /** A relay's sign of life for a slot that was decided without its vote. */
-  record Acknowledgement(long slotIndex) implements Message {}
+  /** A new relay repeats at most this many slots. Its group pulls any earlier ones. */
+  private static final int MAX_REPEATED_SLOTS = 32;
 
   private final Peer self;
   private final SlotExchange log;
+  private final Links links;
+  private final Channel<RelayMessage> channel;
+  private final RelayTimeout timeout;
   private final ProposalPacer pacer;
   private final VoteReporter voteReporter;
   private final DecisionSender decisionSender;
-  private final RelayMonitor relayMonitor;
-  private final Channel<Message> channel;
+  private final ProgressReporter progressReporter;
+  private final ChildMonitor childMonitor;
+  private final LeaderProbe leaderProbe;
+  private final LeafTracker leaves;
   private final Counters.Counter relayedSlots;
-
   private @Nullable Roster roster;
   private @Nullable LogSettings settings;
   private @Nullable RelayGroups groups;
-  private List<Peer> awaitedGroupVoters = List.of();
   private long lastProposedIndex;
-  private Peer relayedProposer;
-  private long lastRelayedIndex;
-  private long acknowledgedIndex;
+
+  /** The proposer of the last slot that this node sent on. */
+  private Peer proposer;
 
   public RelayModule(ModuleContext context, LocalMember local) {
     this.self = local.self();
-    this.relayedProposer = self;
+    this.proposer = self;
     this.log = context.require(SlotExchange.SERVICE);
+    this.links = context.require(Links.SERVICE);
+    this.channel = new Channel<>(context, ChannelIds.RELAY, RelayMessage.class, this::onMessage);
+    this.timeout = new RelayTimeout(context.require(Clock.SERVICE), local.config().batchInterval());
     this.pacer = new ProposalPacer(context, local.config().batchInterval());
     this.voteReporter = new VoteReporter(context, self);
     this.decisionSender = new DecisionSender(context);
-    this.relayMonitor = new RelayMonitor(context, this::getGroups, this::bypassRelays);
-    this.channel = new Channel<>(context, ChannelIds.RELAY, Message.class, this::onMessage);
+    this.progressReporter = new ProgressReporter(context, channel, voteReporter, timeout);
+    this.childMonitor =
+        new ChildMonitor(
+            context, timeout, delays -> channel.send(proposer, new RelayMessage.Delays(delays)));
+    this.leaderProbe = new LeaderProbe(context, channel, timeout);
+    this.leaves =
+        new LeafTracker(
+            context, local.counters(), leaderProbe, this::updateGroups, this::sendLeafList);
     this.relayedSlots = local.counters().register("slots_relayed");
     context.subscribe(SlotExchange.SERVICE, this);
     context.subscribe(Group.SERVICE, this);
+    context.subscribe(Lanes.SERVICE, this::onBlocksHeld);
   }
 
   @Override
@@ -77,13 +90,9 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     }
     roster = newRoster;
     settings = newSettings;
-    groups = new RelayGroups(newRoster, newSettings.groupSize());
-    // Demoted members are not awaited, but their votes are reported with the others.
-    awaitedGroupVoters =
-        Stream.concat(Stream.of(self), groups.getNeighbors().stream().filter(newRoster::isEligible))
-            .toList();
     pacer.configure(newSettings);
-    relayMonitor.configure(newSettings, newRoster);
+    timeout.configure(newSettings, newRoster);
+    leaves.updateRoster(newRoster);
   }
 
   @Override
@@ -93,22 +102,21 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onSlot(long slotIndex, Peer source, boolean isRelayRequested) {
+    timeout.recordSlot(slotIndex);
     if (source.equals(self)) {
+      proposer = self;
       lastProposedIndex = slotIndex;
-      log.sendSlot(slotIndex, listUnrelayedMembers(), false);
+      log.sendSlot(slotIndex, getGroups().getDirectMembers(), false);
       log.sendSlot(slotIndex, getGroups().getRelays(), true);
-      coverProposals();
-      relayMonitor.recordProposal(slotIndex);
+      trackSentSlot(slotIndex, getGroups().getProposerChildren(), getGroups().getRelays());
     } else if (isRelayRequested) {
-      relayedSlots.increment();
-      relayedProposer = source;
-      lastRelayedIndex = Math.max(lastRelayedIndex, slotIndex);
-      log.sendSlot(slotIndex, getGroups().getNeighbors(), false);
-      decisionSender.coverSlot(slotIndex, getGroups().getNeighbors());
-      voteReporter.expectVotes(slotIndex, awaitedGroupVoters, source);
-      acknowledgeIfUnreported();
+      relaySlots(slotIndex, slotIndex, source);
     } else {
       voteReporter.expectVotes(slotIndex, List.of(self), source);
+      progressReporter.recordSlot(slotIndex, source, false);
+      if (requireNonNull(roster).getCoordinators().contains(self)) {
+        leaderProbe.probeIfDue(source);
+      }
     }
   }
 
@@ -119,65 +127,111 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   @Override
   public void onDecided(long slotIndex) {
-    relayMonitor.recordDecision(slotIndex);
+    timeout.recordDecision(slotIndex);
+    childMonitor.recordDecision(slotIndex);
     pacer.proposeIfDue();
     decisionSender.onDecided();
-    acknowledgeIfUnreported();
+    progressReporter.scheduleReport();
   }
 
   @Override
   public void onRoundOpened() {
     lastProposedIndex = 0;
-    lastRelayedIndex = 0;
-    acknowledgedIndex = 0;
+    timeout.discardSample();
     voteReporter.reset();
-    relayMonitor.reset();
+    progressReporter.reset();
+    childMonitor.reset();
+    leaderProbe.reset();
     decisionSender.flushAndReset();
   }
 
-  private List<Peer> listUnrelayedMembers() {
-    return concat(getGroups().getDirectMembers(), relayMonitor.getBypassedMembers());
+  private void onBlocksHeld() {
+    progressReporter.scheduleReport();
+    leaderProbe.answerProbes();
   }
 
-  private void coverProposals() {
-    decisionSender.coverSlot(
-        lastProposedIndex, concat(listUnrelayedMembers(), getGroups().getRelays()));
-  }
-
-  private void bypassRelays(List<Peer> members, long firstSlotIndex) {
-    for (long slotIndex = firstSlotIndex; slotIndex <= lastProposedIndex; slotIndex++) {
-      log.sendSlot(slotIndex, members, false);
+  private void relaySlots(long firstIndex, long lastIndex, Peer source) {
+    proposer = source;
+    List<Peer> neighbors = getGroups().getNeighbors();
+    for (long slotIndex = firstIndex; slotIndex <= lastIndex; slotIndex++) {
+      relayedSlots.increment();
+      log.sendSlot(slotIndex, neighbors, false);
     }
-    if (log.getDecidedIndex() < lastProposedIndex) {
-      channel.send(members, new VoteRequest(lastProposedIndex));
-    }
-    coverProposals();
+    trackSentSlot(lastIndex, neighbors, List.of());
+    // Leaves are not awaited, but their votes are reported with the others.
+    Stream<Peer> awaitedVoters = neighbors.stream().filter(leaves.getRoutingRoster()::isEligible);
+    voteReporter.expectVotes(
+        lastIndex, Stream.concat(Stream.of(self), awaitedVoters).toList(), source);
+    progressReporter.recordSlot(lastIndex, source, true);
   }
 
-  private void acknowledgeIfUnreported() {
-    long slotIndex = Math.min(lastRelayedIndex, log.getDecidedIndex());
-    if (slotIndex > Math.max(acknowledgedIndex, voteReporter.getReportedOwnIndex())) {
-      acknowledgedIndex = slotIndex;
-      channel.send(relayedProposer, new Acknowledgement(slotIndex));
+  private void trackSentSlot(long slotIndex, List<Peer> children, List<Peer> relays) {
+    decisionSender.coverSlot(slotIndex, children);
+    childMonitor.recordSlot(slotIndex, children, relays);
+  }
+
+  private void updateGroups(Roster routingRoster) {
+    List<Peer> formerRelays = new ArrayList<>(groups == null ? List.of() : groups.getRelays());
+    groups = new RelayGroups(routingRoster, requireNonNull(settings).groupSize());
+    links.keepConnected(Links.Purpose.SLOTS, groups.listStandbyPeers());
+    List<Peer> newRelays = new ArrayList<>(groups.getRelays());
+    newRelays.removeAll(formerRelays);
+    formerRelays.removeAll(groups.getRelays());
+    if (lastProposedIndex > 0 && !formerRelays.isEmpty()) {
+      long votedIndex = formerRelays.stream().mapToLong(log::getVote).min().orElseThrow();
+      repeatSlots(limitRepetition(votedIndex, lastProposedIndex), newRelays);
     }
   }
 
-  private void onMessage(Peer source, Message message) {
-    if (roster == null || !roster.isVoter(source.id())) {
+  /** Sends the slots that a former relay may not have passed on to its successor. */
+  private void repeatSlots(long firstIndex, List<Peer> newRelays) {
+    // The request covers the slots that a successor has already, and that it would ignore.
+    channel.send(newRelays, new RelayMessage.RelayRequest(firstIndex));
+    for (long slotIndex = firstIndex; slotIndex <= lastProposedIndex; slotIndex++) {
+      log.sendSlot(slotIndex, newRelays, true);
+    }
+    trackSentSlot(lastProposedIndex, getGroups().getProposerChildren(), getGroups().getRelays());
+  }
+
+  private static long limitRepetition(long firstIndex, long lastIndex) {
+    return Math.max(firstIndex, lastIndex - MAX_REPEATED_SLOTS + 1);
+  }
+
+  private void sendLeafList(List<Long> leafIds) {
+    channel.send(
+        getGroups().getDirectMembers(), new RelayMessage.LeafList(self.id(), leafIds, false));
+    channel.send(getGroups().getRelays(), new RelayMessage.LeafList(self.id(), leafIds, true));
+  }
+
+  private void onMessage(Peer source, RelayMessage message) {
+    if (roster == null || roster.getRank(source.id()) < 0) {
       return;
     }
     switch (message) {
-      case VoteRequest(long slotIndex) ->
+      case RelayMessage.VoteRequest(long slotIndex) ->
           voteReporter.expectVotes(Math.min(slotIndex, log.getLastIndex()), List.of(self), source);
-      case Acknowledgement(long slotIndex) -> relayMonitor.recordAcknowledgement(source, slotIndex);
+      case RelayMessage.RelayRequest(long firstIndex) -> {
+        long lastIndex = log.getLastIndex();
+        relaySlots(limitRepetition(firstIndex, lastIndex), lastIndex, source);
+        channel.send(getGroups().getNeighbors(), new RelayMessage.VoteRequest(lastIndex));
+      }
+      case RelayMessage.LeafList list -> {
+        leaves.onLeafList(list);
+        if (list.isRelayRequested()) {
+          channel.send(
+              getGroups().getNeighbors(),
+              new RelayMessage.LeafList(list.leaderId(), list.leafIds(), false));
+        }
+      }
+      case RelayMessage.Progress progress -> childMonitor.recordProgress(source, progress);
+      case RelayMessage.Delays(List<Delay> delays) -> leaves.recordDelays(delays, timeout);
+      case RelayMessage.Probe probe -> leaderProbe.onProbe(source, probe);
+      case RelayMessage.ProbeAnswer answer -> leaderProbe.onAnswer(answer);
+      case RelayMessage.ProbeOverdue overdue -> leaderProbe.onOverdue(source, overdue);
     }
   }
 
   private RelayGroups getGroups() {
-    return requireNonNull(groups, "this member has not entered an epoch");
-  }
-
-  private static List<Peer> concat(List<Peer> first, List<Peer> second) {
-    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
+    return requireNonNull(groups, "this node has not entered an epoch");
   }
 }

@@ -3,13 +3,13 @@ package org.baton.core.relay;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
 /**
- * How long a relay may stay silent before its fallback path is used. The timeout follows the usual
- * time from a slot to its decision. A fixed one would start every fallback on every slot of a group
- * that is merely slow, and that traffic would slow it further.
+ * How far a node may be behind the majority. The timeout follows the usual time from a slot to its
+ * decision, because the nodes of a loaded or distant group differ by more.
  */
 final class RelayTimeout {
   private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(1);
@@ -20,19 +20,33 @@ final class RelayTimeout {
   private static final long INITIAL_NANOS_PER_MEMBER = MICROSECONDS.toNanos(100);
 
   private final Clock clock;
+  private final long timerSlackNanos;
   private long minNanos;
   private long latencyNanos;
   private long sampledIndex;
   private long sampleStartNanos;
 
-  RelayTimeout(Clock clock) {
+  /** A timer of a node may expire one {@code batchInterval} late. */
+  RelayTimeout(Clock clock, Duration batchInterval) {
+    this.timerSlackNanos = batchInterval.toNanos();
     this.clock = clock;
   }
 
   void configure(LogSettings settings, Roster roster) {
-    minNanos = settings.minRelayTimeoutNanos();
+    if (minNanos == 0) {
+      latencyNanos = roster.getMembers().size() * INITIAL_NANOS_PER_MEMBER;
+    }
+    minNanos = settings.minRelayTimeoutNanos() + timerSlackNanos;
+  }
+
+  /** Returns the interval of reports and checks. */
+  long getResolutionNanos() {
+    return minNanos / 4;
+  }
+
+  /** Forgets a slot of an earlier round. */
+  void discardSample() {
     sampledIndex = 0;
-    latencyNanos = roster.getMembers().size() * INITIAL_NANOS_PER_MEMBER;
   }
 
   long getNanos() {
@@ -47,7 +61,7 @@ final class RelayTimeout {
     }
   }
 
-  /** A sample is limited to a few timeouts, so one stall does not delay the next fallback much. */
+  /** A sample is limited to a few timeouts, so one stall does not delay the next check much. */
   void recordDecision(long slotIndex) {
     if (sampledIndex != 0 && slotIndex >= sampledIndex) {
       sampledIndex = 0;

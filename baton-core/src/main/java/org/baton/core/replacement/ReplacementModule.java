@@ -125,7 +125,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     }
     running.reconcile(deployment, roster);
 
-    List<Command> commands = new ArrayList<>(running.listRestartRequests(deployment));
+    List<Command> commands = new ArrayList<>(running.listRestartRequests(deployment, roster));
     PendingSwap swap = deployment.pendingSwap().orElse(null);
     if (swap == null) {
       voter.reset();
@@ -137,7 +137,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     }
 
     submit(commands);
-    if (swap != null || running.hasStoppedModules()) {
+    if (swap != null || running.hasStoppedModules() || !commands.isEmpty()) {
       timer.scheduleIfIdle(POLL_INTERVAL_NANOS);
     }
   }

@@ -24,6 +24,7 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
 import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -40,6 +41,15 @@ final class RunningModules {
 
   private record Retiring(Installation installation, long slotIndex, long sinceNanos) {}
 
+  /** A multicast instance that must be replaced when the roles of {@code roster} change. */
+  private record FixedRoles(long instanceId, Roster roster) {
+    boolean isOutdated(Installation installation, Roster current) {
+      return installation.instanceId() == instanceId
+          && !(roster.getCoordinators().equals(current.getCoordinators())
+              && roster.getDemotedMembers().equals(current.getDemotedMembers()));
+    }
+  }
+
   private final Peer self;
   private final ServiceStack stack;
   private final Clock clock;
@@ -52,6 +62,7 @@ final class RunningModules {
   private final Map<ModuleKind, InstallationSupervisor> supervisors =
       new EnumMap<>(ModuleKind.class);
   private final ArrayDeque<Retiring> retiring = new ArrayDeque<>();
+  private @Nullable FixedRoles fixedRoles;
 
   RunningModules(
       FixedModuleContext context,
@@ -93,9 +104,13 @@ final class RunningModules {
     return stack.isDelayedByOthers(getSupervisor(installation).getTimeAccount());
   }
 
-  List<Command.RestartModule> listRestartRequests(Deployment deployment) {
+  List<Command.RestartModule> listRestartRequests(Deployment deployment, Roster roster) {
+    boolean isLeader = roster.getLeader().equals(self);
     return deployment.installations().stream()
-        .filter(it -> getSupervisor(it).needsNewInstance(it.instanceId()))
+        .filter(
+            it ->
+                getSupervisor(it).needsNewInstance(it.instanceId())
+                    || (isLeader && fixedRoles != null && fixedRoles.isOutdated(it, roster)))
         .map(it -> new Command.RestartModule(it.spec().kind(), it.instanceId()))
         .toList();
   }
@@ -142,7 +157,11 @@ final class RunningModules {
     stack.launch(
         new ModuleIdentity(installation.instanceId(), spec.name()),
         service,
-        SwappableServices.bindConstructor(factory, spec, roster),
+        SwappableServices.bindConstructor(
+            factory,
+            spec,
+            roster,
+            () -> fixedRoles = new FixedRoles(installation.instanceId(), roster)),
         SwappableServices.createSupervisor(kind, cause -> onModuleFault(spec, supervisor, cause)),
         supervisor.getTimeAccount());
     switchover.onProviderReplaced(kind);

@@ -7,6 +7,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.adapter.AdaptingContext;
+import org.baton.core.adapter.MulticastContext;
 import org.baton.core.relay.LogSettings;
 import org.baton.core.stack.Supervisor;
 import org.baton.spi.ContractViolation;
@@ -71,12 +72,22 @@ public final class SwappableServices {
   /** Returns the function that constructs an instance, and refuses parameters that it ignores. */
   public static Function<ModuleContext, ProtocolModule> bindConstructor(
       ModuleFactory factory, ModuleSpec spec, Roster roster) {
+    return bindConstructor(factory, spec, roster, () -> {});
+  }
+
+  /** {@code onFixedRoles} runs for a multicast instance that does not accept new roles. */
+  static Function<ModuleContext, ProtocolModule> bindConstructor(
+      ModuleFactory factory, ModuleSpec spec, Roster roster, Runnable onFixedRoles) {
     return context -> {
       Parameters parameters = new Parameters(spec.parameters());
       ProtocolModule module =
-          spec.kind() == ModuleKind.TOTAL_ORDER
-              ? createOrderModule(factory, context, roster, parameters)
-              : factory.create(context, roster, parameters);
+          switch (spec.kind()) {
+            case TOTAL_ORDER -> createOrderModule(factory, context, roster, parameters);
+            case RELIABLE_MULTICAST ->
+                factory.create(
+                    new MulticastContext(context, roster, onFixedRoles), roster, parameters);
+            case FAILURE_DETECTOR -> factory.create(context, roster, parameters);
+          };
       parameters.requireAllRead();
       return module;
     };

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.delivery.Group;
+import org.baton.core.leaf.Leaves;
 import org.baton.core.stack.FixedModuleContext;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
@@ -17,6 +18,7 @@ import org.baton.spi.service.Agreement;
 import org.baton.spi.service.BlockHeader;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.FailureDetector;
+import org.baton.spi.service.ReliableMulticast;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class Switchover implements Group.Events {
   private final List<BlockHeader> unreleasedBlocks = new ArrayList<>();
   private final Set<Peer> suspects = new LinkedHashSet<>();
+  private final ReliableMulticast multicast;
+  private @Nullable Roster routingRoster;
   private @Nullable Agreement order;
   private FailureDetector.@Nullable Events detectorEvents;
   private @Nullable Roster roster;
   private long orderInstanceId;
 
   Switchover(FixedModuleContext context) {
+    this.multicast = context.require(ReliableMulticast.SERVICE);
+    context.subscribe(Leaves.SERVICE, (updated, _) -> routingRoster = updated);
     context.subscribe(Group.SERVICE, this);
     context.interceptRequests(Agreement.SERVICE, this::interceptOrder);
     context.interceptNotifications(FailureDetector.SERVICE, this::interceptDetector);
@@ -44,6 +50,8 @@ final class Switchover implements Group.Events {
     } else if (kind == ModuleKind.FAILURE_DETECTOR) {
       suspects.forEach(requireNonNull(detectorEvents)::onTrust);
       suspects.clear();
+    } else if (routingRoster != null) {
+      multicast.updateRoles(routingRoster);
     }
   }
 

@@ -24,7 +24,6 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         new DeploymentEditor(current.deployment(), orderedIndex, swapEvents::add);
     DurabilityEditor views = new DurabilityEditor(current.durability());
     Membership membership = current.membership();
-    boolean recovered = false;
     boolean hasNewDelegate = false;
     for (Command command : commands) {
       switch (command) {
@@ -54,10 +53,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         }
         case Command.ChangeRoles change ->
             membership = MembershipRules.changeRoles(membership, change);
-        case Command.Recover recovery -> {
-          membership = MembershipRules.recover(membership, recovery);
-          recovered = true;
-        }
+        case Command.Recover recovery -> membership = MembershipRules.recover(membership, recovery);
         case Command.ReportMissedDeadline miss -> {
           if (editor.recordMissedDeadline(miss)) {
             membership = MembershipRules.demoteLeader(membership);
@@ -75,11 +71,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     if (hasNewParticipants) {
       editor.restart(ModuleKind.FAILURE_DETECTOR);
       editor.restart(ModuleKind.TOTAL_ORDER);
-    }
-    if (recovered || hasNewDelegate || !membership.hasSameRoster(current.membership())) {
       editor.restart(ModuleKind.RELIABLE_MULTICAST);
-    }
-    if (hasNewParticipants) {
       editor.restartTrial();
     }
     editor.advanceSwap(membership.voters());

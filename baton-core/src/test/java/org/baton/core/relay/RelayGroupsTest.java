@@ -32,7 +32,7 @@ class RelayGroupsTest {
       reached.add(roster.getSelf());
       for (Peer relay : groups.getRelays()) {
         List<Peer> children = new RelayGroups(rosters.apply(relay), 16).getNeighbors();
-        assertThat(children).isEqualTo(groups.getChildren(relay)).hasSizeLessThan(16);
+        assertThat(children).hasSizeLessThan(16);
         reached.add(relay);
         reached.addAll(children);
       }

@@ -1,10 +1,10 @@
 package org.baton.protocols.multicast;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -17,10 +17,10 @@ import org.baton.spi.Roster;
 import org.baton.spi.service.BlockId;
 
 /**
- * Relays over a square grid of ranks, with a different column for each block. A block goes from its
- * writer to the column's member in the writer's row, from there to the whole column, and from each
- * member of the column to its row. All members take turns. Those with other duties hand their turn
- * to the rest of the row, which adds a fourth hop.
+ * Relays over a square grid of positions, with a different column for each block. A block goes from
+ * its origin to the column's member in the origin's row, from there to the whole column, and from
+ * each member of the column to its row. All members take turns. Those with other duties hand their
+ * turn to the rest of the row, which adds a fourth hop.
  */
 public final class GridRoutes implements Routes {
   /** The width changes in steps, because each change replaces most links. */
@@ -29,50 +29,46 @@ public final class GridRoutes implements Routes {
   /** A route is a column and a turn. This many turns divide evenly among up to eight relays. */
   private static final int TURN_COUNT = 840;
 
+  private static final int COLUMNS_PER_SKIPPED_COLUMN = 8;
+
   /**
-   * @param entries the member at which each column enters: its own, or another one of the row
-   * @param relays the members that fan blocks out
-   * @param members those that the relays serve, starting with the row's own ranks
+   * @param eligible the members at which blocks enter
+   * @param relays those of them that fan blocks out
+   * @param members all that the relays serve
    */
-  private record Row(List<Peer> entries, List<Peer> relays, List<Peer> members) {
-    Peer getRelay(int column, int turn) {
-      Peer entry = entries.get(column);
-      boolean isOwnColumn = column < members.size() && members.get(column).equals(entry);
-      return isOwnColumn && relays.contains(entry) ? entry : relays.get(turn % relays.size());
-    }
-  }
+  private record Row(int index, List<Peer> eligible, List<Peer> relays, List<Peer> members) {}
 
   private final Roster roster;
+  private final Peer self;
   private final int width;
   private final List<Row> rows = new ArrayList<>();
 
-  /** The row that serves each range of {@code width} ranks. */
+  /** The row that serves each range of {@code width} positions. */
   private final List<Row> servingRows = new ArrayList<>();
 
   private final List<Peer> writers = new ArrayList<>();
   private final Row ownRow;
+  private final List<Integer> ownColumns;
 
   GridRoutes(Roster roster, int maxLaneCount) {
     this.roster = roster;
-    double side = Math.sqrt(roster.getVoters().size());
+    this.self = roster.getSelf();
+    double side = Math.sqrt(roster.getPositionCount());
     this.width = WIDTH_STEP * (int) Math.max(1, Math.round(side / WIDTH_STEP));
-    createRows(maxLaneCount);
-    long selfId = roster.getSelf().id();
-    this.ownRow = getRow(selfId);
-
-    int ownLane = writers.indexOf(roster.getSelf());
-    Collections.rotate(writers, -(ownLane >= 0 ? ownLane : roster.getRank(selfId)));
+    createRows();
+    chooseWriters(maxLaneCount);
+    this.ownRow = getRow(self);
+    this.ownColumns = listColumns(ownRow);
   }
 
-  /** A range of ranks without an eligible member joins another row. */
-  private void createRows(int maxLaneCount) {
-    List<List<Peer>> ranges = Rosters.splitIntoRows(roster, width);
-    chooseWriters(ranges, maxLaneCount);
+  /** A range of positions without an eligible member joins another row. */
+  private void createRows() {
+    List<List<Peer>> ranges = roster.splitIntoRows(width);
     Map<Integer, Row> rowsByRange = new HashMap<>();
     for (int index = 0; index < ranges.size(); index++) {
-      List<Peer> range = ranges.get(index);
-      if (range.stream().anyMatch(roster::isEligible)) {
-        rows.add(new Row(chooseEntries(range), chooseRelays(range), new ArrayList<>()));
+      List<Peer> eligible = ranges.get(index).stream().filter(roster::isEligible).toList();
+      if (!eligible.isEmpty()) {
+        rows.add(new Row(index, eligible, new ArrayList<>(eligible), new ArrayList<>()));
         rowsByRange.put(index, rows.getLast());
       }
     }
@@ -84,49 +80,31 @@ public final class GridRoutes implements Routes {
   }
 
   /** Takes one writer from each row in turn. */
-  private void chooseWriters(List<List<Peer>> ranges, int maxLaneCount) {
+  private void chooseWriters(int maxLaneCount) {
     int passCount = Rosters.canSpareRelays(roster) ? 2 : 1;
-    for (int index = 0;
-        index < passCount * ranges.size() && writers.size() < maxLaneCount;
-        index++) {
-      List<Peer> candidates =
-          ranges.get(index % ranges.size()).stream()
-              .filter(member -> roster.isEligible(member) && !writers.contains(member))
-              .toList();
+    for (int index = 0; index < passCount * rows.size() && writers.size() < maxLaneCount; index++) {
+      List<Peer> candidates = new ArrayList<>(rows.get(index % rows.size()).eligible());
+      candidates.removeAll(writers);
       if (!candidates.isEmpty()) {
         writers.add(Rosters.chooseWriter(roster, candidates));
       }
     }
-  }
-
-  private List<Peer> chooseEntries(List<Peer> range) {
-    List<Peer> eligible = range.stream().filter(roster::isEligible).toList();
-    List<Peer> entries = new ArrayList<>();
-    for (int column = 0; column < width; column++) {
-      boolean hasOwnEntry = column < range.size() && roster.isEligible(range.get(column));
-      entries.add(hasOwnEntry ? range.get(column) : eligible.get(column % eligible.size()));
+    if (Rosters.canSpareRelays(roster)) {
+      rows.forEach(this::spareBusyRelays);
     }
-    return entries;
   }
 
   /** Spares busy members and then writers, as long as three quarters of the row remain. */
-  private List<Peer> chooseRelays(List<Peer> range) {
-    List<Peer> relays = new ArrayList<>(range.stream().filter(roster::isEligible).toList());
-    if (Rosters.canSpareRelays(roster)) {
-      int spareCount = Math.max(relays.size() - Math.ceilDiv(3 * range.size(), 4), 0);
-      relays.removeAll(
-          Stream.of(roster.getCoordinators(), roster.getArchiveMembers(), writers)
-              .flatMap(List::stream)
-              .filter(relays::contains)
-              .distinct()
-              .limit(spareCount)
-              .toList());
-    }
-    return relays;
-  }
-
-  private Row getRow(long memberId) {
-    return servingRows.get(roster.getRank(memberId) / width);
+  private void spareBusyRelays(Row row) {
+    int minRelayCount = Math.ceilDiv(3 * Math.min(row.members().size(), width), 4);
+    row.relays()
+        .removeAll(
+            Stream.of(roster.getCoordinators(), roster.getArchiveMembers(), writers)
+                .flatMap(List::stream)
+                .filter(row.relays()::contains)
+                .distinct()
+                .limit(Math.max(row.relays().size() - minRelayCount, 0))
+                .toList());
   }
 
   @Override
@@ -136,32 +114,89 @@ public final class GridRoutes implements Routes {
 
   @Override
   public int chooseRoute(BlockId block) {
+    int columnCount = ownColumns.size();
     // The offset keeps lanes that advance at equal rates out of each other's columns.
-    return Math.floorMod(block.sequence() + block.writerId(), width * TURN_COUNT);
+    int step = Math.floorMod(block.sequence() + block.writerId(), columnCount * TURN_COUNT);
+    int column = ownColumns.get(step % columnCount);
+    return step / columnCount * width + column;
   }
 
   @Override
-  public List<Peer> getDestinations(BlockId block, int route) {
-    Peer self = roster.getSelf();
-    int column = route % width;
-    Peer entry = ownRow.entries().get(column);
-    // The offsets spread the concurrent blocks of all lanes and columns over the relays.
-    int turn = route / width + column * writers.size() + roster.getRank(block.writerId()) / width;
-    Peer relay = ownRow.getRelay(column, turn);
+  public List<Peer> getDestinations(Peer origin, int route) {
+    Row originRow = getRow(origin);
+    Peer entry = getEntry(ownRow, originRow, route);
+    Peer relay = getRelay(ownRow, originRow, route);
     List<Peer> destinations = new ArrayList<>();
     if (self.equals(entry)) {
-      if (getRow(block.writerId()).entries().get(column).equals(self)) {
-        rows.forEach(row -> destinations.add(row.entries().get(column)));
+      if (ownRow.index() == originRow.index()) {
+        rows.forEach(row -> destinations.add(getEntry(row, originRow, route)));
       }
       destinations.add(relay);
-    } else if (self.id() == block.writerId()) {
+    } else if (self.equals(origin)) {
       destinations.add(entry);
     }
     if (self.equals(relay)) {
       destinations.addAll(Rosters.exclude(ownRow.members(), entry.id()));
     }
-    destinations.removeIf(member -> member.equals(self) || member.id() == block.writerId());
+    destinations.removeIf(member -> member.equals(self) || member.equals(origin));
     return destinations;
+  }
+
+  @Override
+  public boolean isRelay(Peer member, Peer origin, int route) {
+    return member.equals(getEntry(getRow(member), getRow(origin), route))
+        || member.equals(getRelay(getRow(member), getRow(origin), route));
+  }
+
+  @Override
+  public Stream<Peer> streamNeighbors() {
+    List<Peer> neighbors = new ArrayList<>(ownRow.members());
+    for (Peer writer : writers) {
+      Row originRow = getRow(writer);
+      for (int column : listColumns(originRow)) {
+        Peer source = getEntry(originRow, originRow, column);
+        if (source.equals(self)) {
+          rows.forEach(row -> neighbors.add(getEntry(row, originRow, column)));
+        } else if (getEntry(ownRow, originRow, column).equals(self)) {
+          neighbors.add(source);
+        }
+      }
+    }
+    return neighbors.stream();
+  }
+
+  /**
+   * Returns the columns that the origins in {@code row} use. A substitute there needs a link to a
+   * whole column, so a few columns without an eligible member are skipped instead.
+   */
+  private List<Integer> listColumns(Row row) {
+    return width - row.eligible().size() <= width / COLUMNS_PER_SKIPPED_COLUMN
+        ? row.eligible().stream().map(member -> roster.getPosition(member) % width).toList()
+        : IntStream.range(0, width).boxed().toList();
+  }
+
+  private Row getRow(Peer member) {
+    return servingRows.get(roster.getPosition(member) / width);
+  }
+
+  /** Returns the column's member of {@code row}, or a substitute that differs for each origin. */
+  private Peer getEntry(Row row, Row originRow, int route) {
+    int column = route % width;
+    return roster.findMemberAt(row.index() * width + column) instanceof Peer member
+            && roster.isEligible(member)
+        ? member
+        : row.eligible().get((column + originRow.index()) % row.eligible().size());
+  }
+
+  private Peer getRelay(Row row, Row originRow, int route) {
+    int column = route % width;
+    if (roster.findMemberAt(row.index() * width + column) instanceof Peer member
+        && row.relays().contains(member)) {
+      return member;
+    }
+    // The offsets spread the concurrent blocks of all lanes and columns over the relays.
+    int turn = route / width + column * writers.size() + originRow.index();
+    return row.relays().get(turn % row.relays().size());
   }
 
   /** Creates the {@code grid} module. */
@@ -172,8 +207,9 @@ public final class GridRoutes implements Routes {
 
     @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
-      int maxLaneCount = RoutedMulticast.getMaxLaneCount(parameters);
-      return new RoutedMulticast(context, new GridRoutes(roster, maxLaneCount));
+      int maxLaneCount = Routes.readMaxLaneCount(parameters);
+      return new RoutedMulticast(
+          context, roster, it -> new GridRoutes(it, maxLaneCount), WriterSelector::new);
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.baton.protocols.multicast;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -36,6 +37,11 @@ final class Nodes {
         members.getVoters().stream()
             .filter(voter -> voter.sharedMemoryId() != 0 && members.isEligible(voter))
             .collect(Collectors.groupingBy(Peer::sharedMemoryId));
+    if (eligibleByHost.isEmpty()
+        || members.getMembers().stream().map(Peer::sharedMemoryId).distinct().count()
+            == members.getMembers().size()) {
+      return ofMembers(members);
+    }
     Map<Long, Peer> namesByHost = new HashMap<>();
     Map<Peer, List<Peer>> servers = new HashMap<>();
     eligibleByHost.forEach(
@@ -67,8 +73,19 @@ final class Nodes {
     return roster;
   }
 
-  /** Returns the member that receives and relays a lane for {@code node}. */
-  Peer getServer(Peer node, int laneIndex) {
+  /** Returns the tree of the members that serve the nodes of {@code tree}. */
+  StripeTree mapToServers(StripeTree tree, int laneIndex) {
+    Map<Peer, List<Peer>> childrenByParent = new LinkedHashMap<>();
+    tree.childrenByParent()
+        .forEach(
+            (parent, children) ->
+                childrenByParent.put(
+                    getServer(parent, laneIndex),
+                    children.stream().map(child -> getServer(child, laneIndex)).toList()));
+    return new StripeTree(getServer(tree.root(), laneIndex), childrenByParent);
+  }
+
+  private Peer getServer(Peer node, int laneIndex) {
     List<Peer> candidates = servers.get(node);
     return candidates == null ? node : candidates.get(laneIndex % candidates.size());
   }

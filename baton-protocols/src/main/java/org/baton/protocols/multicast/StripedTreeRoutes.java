@@ -1,9 +1,8 @@
 package org.baton.protocols.multicast;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -20,100 +19,102 @@ import org.baton.spi.service.BlockId;
  * relays one lane to about as many children as there are lanes, so it sends about what it receives.
  */
 public final class StripedTreeRoutes implements Routes {
-
-  private record Lane(Peer root, List<Peer> ownChildren) {}
-
   private final Peer self;
-  private final List<Lane> lanes = new ArrayList<>();
-  private final int preferredLane;
+  private final List<StripeTree> trees;
+  private final List<Peer> writers;
+  private final int ownTreeIndex;
 
-  StripedTreeRoutes(Roster members, Nodes nodes, int maxLaneCount) {
-    this.self = members.getSelf();
-    Roster roster = nodes.getRoster();
-    int width = getLaneCount(roster, maxLaneCount);
-    int laneCount = getLaneCount(members, maxLaneCount);
-    List<List<Peer>> columns = splitIntoColumns(roster.getVoters(), width);
-    Predicate<Peer> isRelay = createRelayFilter(roster);
-    List<List<Peer>> relays =
-        columns.stream().map(column -> column.stream().filter(isRelay).toList()).toList();
-    int maxRelayCount = relays.stream().mapToInt(List::size).max().orElseThrow();
+  StripedTreeRoutes(Roster roster, int maxLaneCount) {
+    this(roster, createTrees(roster, maxLaneCount));
+  }
 
-    int ownRank = members.getRank(self.id());
-    int ownLane = -1;
-    // Few nodes with many members have more lanes than columns.
-    for (int index = 0; index < laneCount; index++) {
-      int column = index % width;
-      // A column that lost most of its relays would overload the rest, so it has no lane.
-      if (2 * relays.get(column).size() >= maxRelayCount) {
+  private StripedTreeRoutes(Roster roster, List<StripeTree> trees) {
+    this.self = roster.getSelf();
+    this.trees = trees;
+    this.writers = trees.stream().map(StripeTree::root).toList();
+    this.ownTreeIndex = WriterSelector.getPreferredIndex(roster, writers, self);
+  }
 
-        StripeTree tree = new StripeTree(roster, width, columns.get(column), relays.get(column));
-        lanes.add(createLane(tree, nodes, index));
-        boolean writesOwnLane = ownLane >= 0 && lanes.get(ownLane).root().equals(self);
-        if (!writesOwnLane
-            && (index == ownRank % laneCount || lanes.getLast().root().equals(self))) {
-          ownLane = lanes.size() - 1;
-        }
-      }
+  private static List<StripeTree> createTrees(Roster roster, int maxLaneCount) {
+    List<Peer> relays = listRelays(roster);
+    return roster.isFullyConnected()
+        ? createBalancedTrees(roster, relays, chooseLaneCount(relays.size(), maxLaneCount))
+        : createColumnTrees(roster, relays, maxLaneCount);
+  }
+
+  private static List<Peer> listRelays(Roster roster) {
+    List<Peer> eligible = Rosters.listEligible(roster);
+    List<Peer> idle = eligible.stream().filter(it -> !Rosters.isBusy(roster, it)).toList();
+    return Rosters.canSpareRelays(roster) && idle.size() > roster.getVoters().size() / 4
+        ? idle
+        : Stream.concat(idle.stream(), eligible.stream()).distinct().toList();
+  }
+
+  /** The lane with the fewest relays limits the rate, so few relays may be left over. */
+  private static int chooseLaneCount(int relayCount, int maxLaneCount) {
+    int highestCount = Math.min(relayCount, maxLaneCount);
+    return IntStream.rangeClosed(Math.ceilDiv(highestCount, 2), highestCount)
+        .reduce(
+            (best, count) ->
+                relayCount % count <= relayCount % best + relayCount / 16 ? count : best)
+        .orElseThrow();
+  }
+
+  /** Where all links are open, a roster change may rebuild every tree for an even load. */
+  private static List<StripeTree> createBalancedTrees(
+      Roster roster, List<Peer> relays, int laneCount) {
+    List<List<Peer>> columns =
+        Stream.<List<Peer>>generate(ArrayList::new).limit(laneCount).toList();
+    for (int index = 0; index < relays.size(); index++) {
+      columns.get(index % laneCount).add(relays.get(index));
     }
-    this.preferredLane = ownLane >= 0 ? ownLane : ownRank / laneCount % lanes.size();
+    return columns.stream().map(column -> StripeTree.createBalanced(roster, column)).toList();
   }
 
-  private static int getLaneCount(Roster roster, int maxLaneCount) {
-    return Math.clamp(roster.getVoters().size() / 2, 1, maxLaneCount);
-  }
-
-  private Lane createLane(StripeTree tree, Nodes nodes, int index) {
-    Peer ownNode = nodes.getRoster().getSelf();
-    List<Peer> children =
-        nodes.getServer(ownNode, index).equals(self) ? tree.getChildren(ownNode) : List.of();
-    return new Lane(
-        nodes.getServer(tree.getRoot(), index),
-        children.stream().map(child -> nodes.getServer(child, index)).toList());
-  }
-
-  private static List<List<Peer>> splitIntoColumns(List<Peer> voters, int width) {
+  /** A column that lost most of its relays would overload the rest, so it has no lane. */
+  private static List<StripeTree> createColumnTrees(Roster roster, List<Peer> relays, int width) {
     List<List<Peer>> columns = Stream.<List<Peer>>generate(ArrayList::new).limit(width).toList();
-    for (int rank = 0; rank < voters.size(); rank++) {
-      columns.get(rank % width).add(voters.get(rank));
-    }
-    return columns;
-  }
-
-  private static Predicate<Peer> createRelayFilter(Roster roster) {
-    List<Peer> voters = roster.getVoters();
-    boolean sparesBusyMembers =
-        Rosters.canSpareRelays(roster)
-            && voters.stream()
-                    .filter(voter -> roster.isEligible(voter) && !Rosters.isBusy(roster, voter))
-                    .count()
-                > voters.size() / 4;
-    return member ->
-        roster.isEligible(member) && !(sparesBusyMembers && Rosters.isBusy(roster, member));
+    relays.forEach(relay -> columns.get(roster.getPosition(relay) % width).add(relay));
+    int maxRelayCount = columns.stream().mapToInt(List::size).max().orElseThrow();
+    return columns.stream()
+        .filter(column -> 2 * column.size() >= maxRelayCount)
+        .map(column -> new ColumnTreeBuilder(roster, width, column).build())
+        .toList();
   }
 
   @Override
   public List<Peer> getWriters() {
-    List<Peer> writers = new ArrayList<>(lanes.stream().map(Lane::root).toList());
-    Collections.rotate(writers, -preferredLane);
-    return writers.stream().distinct().toList();
+    return writers;
   }
 
   @Override
   public int chooseRoute(BlockId block) {
-    return preferredLane;
+    return ownTreeIndex;
   }
 
   @Override
-  public List<Peer> getDestinations(BlockId block, int route) {
-    Lane lane = lanes.get(route);
-    if (block.writerId() == lane.root().id()) {
-      return lane.ownChildren();
+  public List<Peer> getDestinations(Peer origin, int route) {
+    StripeTree tree = trees.get(route);
+    List<Peer> children = tree.getChildren(self);
+    if (origin.equals(tree.root())) {
+      return children;
     }
-    // Another instance chose this writer. It sends to the root, and is skipped on the way down.
-    if (block.writerId() == self.id()) {
-      return Stream.concat(Stream.of(lane.root()), lane.ownChildren().stream()).toList();
-    }
-    return Rosters.exclude(lane.ownChildren(), block.writerId());
+    // Any other origin sends to the root, and is skipped on the way down.
+    return origin.equals(self)
+        ? Stream.concat(Stream.of(tree.root()), children.stream()).toList()
+        : Rosters.exclude(children, origin.id());
+  }
+
+  @Override
+  public boolean isRelay(Peer member, Peer origin, int route) {
+    return !trees.get(route).getChildren(member).isEmpty();
+  }
+
+  @Override
+  public Stream<Peer> streamNeighbors() {
+    return trees.stream()
+        .flatMap(
+            tree -> Stream.concat(tree.findParent(self).stream(), tree.getChildren(self).stream()));
   }
 
   /** Creates the {@code striped-tree} module. */
@@ -124,9 +125,9 @@ public final class StripedTreeRoutes implements Routes {
 
     @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
-      int maxLaneCount = RoutedMulticast.getMaxLaneCount(parameters);
+      int maxLaneCount = Routes.readMaxLaneCount(parameters);
       return new RoutedMulticast(
-          context, new StripedTreeRoutes(roster, Nodes.ofMembers(roster), maxLaneCount));
+          context, roster, it -> new StripedTreeRoutes(it, maxLaneCount), WriterSelector::new);
     }
   }
 
@@ -136,11 +137,22 @@ public final class StripedTreeRoutes implements Routes {
       super(ModuleKind.RELIABLE_MULTICAST, "host-shared", MAX_GROUP_SIZE);
     }
 
+    static Routes createRoutes(Roster members, int maxLaneCount) {
+      Nodes nodes = Nodes.ofHosts(members);
+      List<StripeTree> trees = createTrees(nodes.getRoster(), maxLaneCount);
+      return new StripedTreeRoutes(
+          members,
+          IntStream.range(0, trees.size())
+              .mapToObj(index -> nodes.mapToServers(trees.get(index), index))
+              .toList());
+    }
+
     @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
-      int maxLaneCount = RoutedMulticast.getMaxLaneCount(parameters);
+      int maxLaneCount = Routes.readMaxLaneCount(parameters);
       return new RoutedMulticast(
-          context, new StripedTreeRoutes(roster, Nodes.ofHosts(roster), maxLaneCount), true);
+              context, roster, it -> createRoutes(it, maxLaneCount), WriterSelector::new)
+          .shareBlocks();
     }
   }
 }

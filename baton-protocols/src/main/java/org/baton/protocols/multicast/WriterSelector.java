@@ -1,55 +1,131 @@
 package org.baton.protocols.multicast;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
-import org.baton.protocols.Rosters;
+import org.baton.spi.Roster;
 
 /**
- * Spreads one sender's runs over as many writers as its rate needs. A sender below 2.6 MB/s uses
- * only its preferred writer, so it needs one link and its runs stay in order.
+ * Spreads one member's runs over the writers. A quiet member uses only its preferred writer, which
+ * keeps its runs in order. A busy one loads all writers equally, so that no lane saturates early.
  */
 final class WriterSelector {
-  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(50);
-  private static final long WINDOW_BYTES_PER_WRITER = 128 << 10;
+  /** What all members of a fully connected group together send to their preferred writers. */
+  private static final double UNBALANCED_BYTES_PER_SECOND = 20e6;
+
+  /** In a larger group each further writer costs a link, so a member fills one after the other. */
+  private static final double BYTES_PER_SECOND_PER_LINK = 2.6e6;
+
+  private static final double BURST_SECONDS = 0.05;
 
   /** Longer than it takes to demote a writer that has stopped. */
   private static final long AVOIDANCE_NANOS = SECONDS.toNanos(1);
 
-  private final List<Peer> allWriters;
-  private List<Peer> writers;
-  private long avoidanceEndNanos;
-  private long windowIndex;
-  private long windowBytes;
-  private long previousWindowBytes;
-  private int writerIndex;
+  /** A leaky bucket of the bytes that were sent to a writer. */
+  private static final class Bucket {
+    final Peer writer;
+    double byteCount;
+    long avoidanceEndNanos;
 
-  WriterSelector(List<Peer> writers) {
-    this.allWriters = writers;
-    this.writers = writers;
+    Bucket(Peer writer) {
+      this.writer = writer;
+    }
   }
 
+  private final List<Bucket> buckets;
+  private final double bytesPerSecond;
+  private final int preferredCount;
+  private long lastLeakNanos;
+
+  WriterSelector(Roster roster, List<Peer> writers) {
+    this(
+        roster,
+        writers,
+        roster.isFullyConnected()
+            ? UNBALANCED_BYTES_PER_SECOND / roster.getVoters().size()
+            : BYTES_PER_SECOND_PER_LINK);
+  }
+
+  private WriterSelector(Roster roster, List<Peer> writers, double bytesPerSecond) {
+    this.buckets = new ArrayList<>(writers.stream().map(Bucket::new).toList());
+    Collections.rotate(buckets, -getPreferredIndex(roster, writers, roster.getSelf()));
+    this.bytesPerSecond = bytesPerSecond;
+    this.preferredCount = roster.isFullyConnected() ? 1 : writers.size();
+  }
+
+  static WriterSelector withoutBalancing(Roster roster, List<Peer> writers) {
+    return new WriterSelector(roster, writers, Float.MAX_VALUE);
+  }
+
+  /** Returns this member's preferred writer, and the members that prefer this member. */
+  static Stream<Peer> streamNeighbors(Roster roster, List<Peer> writers) {
+    int ownIndex = getPreferredIndex(roster, writers, roster.getSelf());
+    return writers.contains(roster.getSelf())
+        ? roster.getMembers().stream()
+            .filter(member -> getPreferredIndex(roster, writers, member) == ownIndex)
+        : Stream.of(writers.get(ownIndex));
+  }
+
+  static int getPreferredIndex(Roster roster, List<Peer> writers, Peer sender) {
+    int ownIndex = writers.indexOf(sender);
+    return ownIndex >= 0 ? ownIndex : roster.getPosition(sender) % writers.size();
+  }
+
+  /** Avoids {@code writer} for a while. If all writers would be avoided, none is. */
   void avoidWriter(Peer writer, long nowNanos) {
-    List<Peer> others = Rosters.exclude(writers, writer.id());
-    writers = others.isEmpty() ? allWriters : others;
-    avoidanceEndNanos = nowNanos + AVOIDANCE_NANOS;
+    for (Bucket bucket : buckets) {
+      if (bucket.writer.equals(writer)) {
+        bucket.avoidanceEndNanos = nowNanos + AVOIDANCE_NANOS;
+      }
+    }
+    if (buckets.stream().allMatch(bucket -> bucket.avoidanceEndNanos > nowNanos)) {
+      buckets.forEach(bucket -> bucket.avoidanceEndNanos = 0);
+    }
   }
 
   Peer selectWriter(int byteCount, long nowNanos) {
-    if (nowNanos >= avoidanceEndNanos) {
-      writers = allWriters;
+    double leakedBytes = bytesPerSecond * (nowNanos - lastLeakNanos) / SECONDS.toNanos(1);
+    lastLeakNanos = nowNanos;
+    for (Bucket bucket : buckets) {
+      bucket.byteCount = Math.max(bucket.byteCount - leakedBytes, 0);
     }
-    long currentIndex = nowNanos / WINDOW_NANOS;
-    if (currentIndex != windowIndex) {
-      previousWindowBytes = currentIndex == windowIndex + 1 ? windowBytes : 0;
-      windowBytes = 0;
-      windowIndex = currentIndex;
+    Bucket selected = selectBucket(nowNanos);
+    // Only the differences between full buckets matter, so an overload leaves no lasting debt.
+    double overflowBytes = Math.max(selected.byteCount - getBurstBytes(), 0);
+    for (Bucket bucket : buckets) {
+      bucket.byteCount = Math.max(bucket.byteCount - overflowBytes, 0);
     }
-    long neededCount = 1 + Math.max(windowBytes, previousWindowBytes) / WINDOW_BYTES_PER_WRITER;
-    windowBytes += byteCount;
-    writerIndex = (writerIndex + 1) % (int) Math.min(neededCount, writers.size());
-    return writers.get(writerIndex);
+    selected.byteCount += byteCount;
+    return selected.writer;
+  }
+
+  /** Returns the first preferred bucket with room, or else the emptiest and least recently used. */
+  private Bucket selectBucket(long nowNanos) {
+    int emptiestIndex = -1;
+    for (int index = 0; index < buckets.size(); index++) {
+      Bucket bucket = buckets.get(index);
+      if (bucket.avoidanceEndNanos > nowNanos) {
+        continue;
+      }
+      if (index < preferredCount && bucket.byteCount < getBurstBytes() / 2) {
+        return bucket;
+      }
+      if (emptiestIndex < 0 || bucket.byteCount < buckets.get(emptiestIndex).byteCount) {
+        emptiestIndex = index;
+      }
+    }
+    Bucket emptiest = buckets.get(emptiestIndex);
+    if (emptiestIndex >= preferredCount) {
+      buckets.add(buckets.remove(emptiestIndex));
+    }
+    return emptiest;
+  }
+
+  private double getBurstBytes() {
+    return bytesPerSecond * BURST_SECONDS;
   }
 }

@@ -47,7 +47,7 @@ final class Overlay {
     for (int index = 0; index < hops.size(); index++) {
       Hop hop = hops.get(index);
       if (reached.add(hop.destination())) {
-        for (Peer next : getRoutes(hop.destination()).getDestinations(block, route)) {
+        for (Peer next : getRoutes(hop.destination()).getDestinations(writer, route)) {
           hops.add(new Hop(hop.destination(), next, hop.depth() + 1));
         }
       }
@@ -82,9 +82,17 @@ final class Overlay {
         / (BLOCKS_PER_WRITER * getWriters().size());
   }
 
-  long countNewLinks(Overlay previous) {
-    Set<Set<Peer>> previousLinks = previous.getLinks();
-    return getLinks().stream().filter(link -> !previousLinks.contains(link)).count();
+  /** Returns the most links that any member has here but not in {@code previous}. */
+  long getMaxNewLinkCount(Overlay previous) {
+    return routes.keySet().stream()
+        .mapToLong(
+            member -> {
+              Set<Peer> neighbors = new HashSet<>(getRoutes(member).streamNeighbors().toList());
+              previous.getRoutes(member).streamNeighbors().forEach(neighbors::remove);
+              return neighbors.size();
+            })
+        .max()
+        .orElseThrow();
   }
 
   private static long getMaxCount(Stream<Peer> members) {

@@ -2,6 +2,7 @@ package org.baton.protocols.multicast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import org.baton.protocols.Rosters;
 import org.baton.protocols.TestGroup;
 import org.baton.protocols.multicast.Overlay.Hop;
 import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,10 +29,10 @@ class RoutesTest {
         group,
         roster ->
             switch (name) {
-              case "striped-tree" -> new StripedTreeRoutes(roster, Nodes.ofMembers(roster), 8);
-              case "host-shared" -> new StripedTreeRoutes(roster, Nodes.ofHosts(roster), 8);
+              case "striped-tree" -> new StripedTreeRoutes(roster, 8);
+              case "host-shared" -> StripedTreeRoutes.HostSharedFactory.createRoutes(roster, 8);
               case "grid" -> new GridRoutes(roster, 8);
-              default -> new DirectRoutes(roster);
+              default -> new MeshRoutes(roster);
             });
   }
 
@@ -41,7 +43,7 @@ class RoutesTest {
 
   @Provide
   Arbitrary<String> names() {
-    return Arbitraries.of("striped-tree", "grid", "direct");
+    return Arbitraries.of("striped-tree", "grid", "mesh");
   }
 
   @Property(tries = 150)
@@ -61,6 +63,11 @@ class RoutesTest {
                   .toList());
       assertThat(hops)
           .allMatch(hop -> hop.source().equals(writer) || roster.isEligible(hop.source()));
+      Routes routes = overlay.getRoutes(writer);
+      int route = routes.chooseRoute(new BlockId(writer.id(), sequence));
+      assertThat(hops)
+          .allMatch(
+              hop -> hop.source().equals(writer) || routes.isRelay(hop.source(), writer, route));
     }
   }
 
@@ -102,17 +109,30 @@ class RoutesTest {
   }
 
   @Property(tries = 50)
-  void writersAreEligibleAndPreferThemselves(@ForAll("groups") TestGroup group) {
+  void writersAreEligible(@ForAll("groups") TestGroup group) {
     Roster roster = group.createRoster(group.roles().leader());
-    for (String name : List.of("striped-tree", "host-shared", "grid")) {
+    for (String name : List.of("striped-tree", "host-shared", "grid", "mesh")) {
       Overlay overlay = createOverlay(name, group);
 
       assertThat(overlay.getWriters())
           .isNotEmpty()
           .doesNotHaveDuplicates()
-          .allMatch(roster::isEligible)
-          .allMatch(writer -> overlay.getRoutes(writer).getWriters().getFirst().equals(writer));
+          .allMatch(roster::isEligible);
     }
+  }
+
+  @Property(tries = 30)
+  void bothEndsOfEachLinkDeclareIt(
+      @ForAll("names") String name, @ForAll("groups") TestGroup group) {
+    Overlay overlay = createOverlay(name, group);
+    Set<List<Peer>> declared = new HashSet<>();
+    for (Peer member : group.getMembers()) {
+      overlay.getRoutes(member).streamNeighbors().forEach(it -> declared.add(List.of(member, it)));
+    }
+
+    assertThat(declared).allMatch(link -> declared.contains(link.reversed()));
+    assertThat(overlay.getWriters().stream().flatMap(it -> overlay.traceBlock(it, 1).stream()))
+        .allMatch(hop -> declared.contains(List.of(hop.source(), hop.destination())));
   }
 
   @ParameterizedTest
@@ -154,13 +174,17 @@ class RoutesTest {
 
   @Property(tries = 12)
   void demotionOrDepartureReplacesFewLinks(
-      @ForAll("names") String name, @ForAll @IntRange(min = 3, max = 399) int rank) {
+      @ForAll boolean isGrid, @ForAll @IntRange(min = 3, max = 399) int rank) {
+    String name = isGrid ? "grid" : "striped-tree";
+    // The successor of an upper relay of a tree can get all of that one's children.
+    int maxNewLinkCount = !isGrid && rank < 400 / 4 ? 12 : 4;
     TestGroup group = TestGroup.create(400);
     Overlay overlay = createOverlay(name, group);
 
     for (TestGroup changed :
         List.of(group.demote(group.voters().get(rank)), group.removeVoter(rank))) {
-      assertThat(createOverlay(name, changed).countNewLinks(overlay)).isLessThan(120);
+      assertThat(createOverlay(name, changed).getMaxNewLinkCount(overlay))
+          .isLessThanOrEqualTo(maxNewLinkCount);
     }
   }
 }

@@ -10,10 +10,20 @@ import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.protocols.TestGroup;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {8, 400})
 class WriterSelectorTest {
-  private final List<Peer> writers = TestGroup.create(8).voters();
-  private final WriterSelector selector = new WriterSelector(writers);
+  private final List<Peer> writers;
+  private final WriterSelector selector;
+
+  WriterSelectorTest(int voterCount) {
+    TestGroup group = TestGroup.create(voterCount);
+    writers = group.voters().subList(0, 8);
+    selector = new WriterSelector(group.createRoster(writers.get(5)), writers);
+  }
 
   /** Sends one run each millisecond for one second, and counts the runs of each writer. */
   private Map<Peer, Long> sendRuns(int startSecond, int runBytes) {
@@ -26,7 +36,7 @@ class WriterSelectorTest {
 
   @Test
   void lightSenderUsesOneWriter() {
-    assertThat(sendRuns(0, 2_000)).containsOnlyKeys(writers.getFirst());
+    assertThat(sendRuns(0, 2_000)).containsOnlyKeys(writers.get(5));
   }
 
   @Test
@@ -34,6 +44,14 @@ class WriterSelectorTest {
     assertThat(sendRuns(0, 120_000).values())
         .hasSize(8)
         .allMatch(count -> count > 115 && count < 135);
-    assertThat(sendRuns(2, 2_000)).containsOnlyKeys(writers.getFirst());
+    assertThat(sendRuns(2, 2_000)).containsOnlyKeys(writers.get(5));
+  }
+
+  @Test
+  void overdueWriterIsAvoidedForOneSecond() {
+    selector.avoidWriter(writers.get(5), 0);
+
+    assertThat(sendRuns(0, 2_000)).doesNotContainKey(writers.get(5));
+    assertThat(sendRuns(1, 2_000)).containsOnlyKeys(writers.get(5));
   }
 }

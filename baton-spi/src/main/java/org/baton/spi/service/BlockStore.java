@@ -1,6 +1,7 @@
 package org.baton.spi.service;
 
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.spi.Listener;
 import org.baton.spi.Service;
@@ -23,6 +24,21 @@ public interface BlockStore {
    * @param route any value that the destinations need, such as the index of a tree
    */
   void forward(BlockId block, List<Peer> destinations, int route, Listener<Relay> listener);
+
+  /**
+   * Sends a block with its whole route, which each destination reads with {@link #findRoute}. A
+   * destination replies again whenever the block arrives with a higher {@link BlockRoute#attempt}.
+   */
+  void forward(BlockId block, List<Peer> destinations, BlockRoute route, Listener<Relay> listener);
+
+  /** Returns the last route of a held block, if that route belongs to {@code listener}. */
+  Optional<BlockRoute> findRoute(BlockId block, Listener<Relay> listener);
+
+  /**
+   * Keeps {@code peers} connected, so that no block waits for a handshake. Each of them must name
+   * this member too. The call replaces the previous one.
+   */
+  void keepConnected(List<Peer> peers);
 
   /**
    * Gives a block that this member holds to the other members with its {@link Peer#sharedMemoryId},

@@ -1,5 +1,6 @@
 package org.baton.spi.service;
 
+import org.baton.spi.Roster;
 import org.baton.spi.Service;
 
 /**
@@ -21,4 +22,20 @@ public interface ReliableMulticast {
    * may have to do this, because another instance may have chosen it as the writer.
    */
   void disseminate(BlockId block);
+
+  /**
+   * The roles changed, and the members did not. In {@code roster} a <i>leaf</i>, which is a member
+   * that is slow at the moment, counts as demoted. Members get this call at different times, so a
+   * block must carry its {@link BlockRoute}.
+   *
+   * <p>An instance that does not override this method is replaced whenever the group orders new
+   * roles, and is never told of leaves.
+   */
+  default void updateRoles(Roster roster) {}
+
+  /**
+   * Starts a new route for an unordered block, if its last route depends on a member that is no
+   * longer eligible. The block's writer gets this call, or the leader if that writer is a leaf.
+   */
+  default void reroute(BlockId block) {}
 }

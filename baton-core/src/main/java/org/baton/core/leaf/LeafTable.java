@@ -1,0 +1,123 @@
+package org.baton.core.leaf;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.baton.core.timing.Backoff;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.Roster;
+
+/** The leader's choice of leaves. */
+public final class LeafTable {
+  /** The other nodes take over the upload of the leaves, so one voter in this many can be one. */
+  private static final int VOTERS_PER_LEAF = 3;
+
+  /** In an overload some parent is always the bottleneck, so that evidence has a smaller budget. */
+  private static final int VOTERS_PER_SLOW_PARENT = 10;
+
+  private static final long MIN_DURATION_NANOS = 2 * TimingConfig.DEFAULT.toleratedPauseNanos();
+
+  private static final class Entry {
+    /** A node that keeps up only as a leaf would otherwise delay the group at each expiry. */
+    final Backoff backoff = new Backoff(8 * MIN_DURATION_NANOS);
+
+    long lastLateNanos = Long.MIN_VALUE / 2;
+    long durationNanos;
+  }
+
+  private record Accusation(long parentId, long expiryNanos) {}
+
+  private final Map<Long, Entry> entries = new HashMap<>();
+  private final Map<Long, Accusation> accusationsByChild = new HashMap<>();
+  private final Set<Long> leafIds = new LinkedHashSet<>();
+
+  public List<Long> listLeafIds() {
+    return List.copyOf(leafIds);
+  }
+
+  /** Continues with the leaves of the previous leader. */
+  public void inheritLeaves(List<Long> inheritedIds, long nowNanos) {
+    leafIds.clear();
+    inheritedIds.forEach(nodeId -> addLeaf(nodeId, nowNanos));
+  }
+
+  /** Each delay counts as current for {@code validityNanos}. */
+  public void recordDelays(List<Delay> delays, Roster roster, long nowNanos, long validityNanos) {
+    accusationsByChild.values().removeIf(accusation -> accusation.expiryNanos() < nowNanos);
+    for (Delay delay : delays) {
+      if (delay.causeId() != delay.nodeId()) {
+        accusationsByChild.put(
+            delay.nodeId(), new Accusation(delay.causeId(), nowNanos + validityNanos));
+      }
+    }
+    int maxLeafCount = roster.getVoters().size() / VOTERS_PER_LEAF;
+    int parentBudget =
+        Math.min(maxLeafCount, Math.ceilDiv(roster.getVoters().size(), VOTERS_PER_SLOW_PARENT));
+    for (Delay delay : delays) {
+      long causeId = delay.causeId();
+      if (!canBeLeaf(causeId, roster)) {
+        continue;
+      }
+      if (causeId != delay.nodeId()) {
+        if (leafIds.size() < parentBudget && isSlowParent(causeId)) {
+          addLeaf(causeId, nowNanos);
+        }
+      } else if (leafIds.contains(causeId)
+          || leafIds.size() < maxLeafCount
+          || tryRemoveLeafOnTimeSince(nowNanos - 2 * validityNanos)) {
+        addLeaf(causeId, nowNanos);
+      }
+    }
+  }
+
+  /** Also removes the leaves that have departed, or now lead. */
+  public void removeExpiredLeaves(Roster roster, long nowNanos) {
+    entries.keySet().removeIf(nodeId -> !canBeLeaf(nodeId, roster));
+    leafIds.removeIf(
+        nodeId ->
+            !(entries.get(nodeId) instanceof Entry entry
+                && nowNanos - entry.lastLateNanos < entry.durationNanos));
+  }
+
+  private static boolean canBeLeaf(long nodeId, Roster roster) {
+    return roster.isVoter(nodeId) && nodeId != roster.getLeader().id();
+  }
+
+  /** A parent that waits for a slow parent of its own is excused. */
+  private boolean isSlowParent(long nodeId) {
+    Accusation own = accusationsByChild.get(nodeId);
+    return hasSeveralAccusers(nodeId)
+        && (own == null
+            || !(leafIds.contains(own.parentId()) || hasSeveralAccusers(own.parentId())));
+  }
+
+  private boolean hasSeveralAccusers(long nodeId) {
+    return accusationsByChild.values().stream().filter(it -> it.parentId() == nodeId).count() > 1;
+  }
+
+  private boolean tryRemoveLeafOnTimeSince(long sinceNanos) {
+    ToLongFunction<Long> getLastLateNanos = id -> requireNonNull(entries.get(id)).lastLateNanos;
+    return leafIds.stream()
+        .min(Comparator.comparingLong(getLastLateNanos))
+        .filter(nodeId -> getLastLateNanos.applyAsLong(nodeId) < sinceNanos)
+        .map(leafIds::remove)
+        .orElse(false);
+  }
+
+  private void addLeaf(long nodeId, long nowNanos) {
+    Entry entry = entries.computeIfAbsent(nodeId, _ -> new Entry());
+    if (leafIds.add(nodeId)) {
+      if (nowNanos - entry.lastLateNanos > entry.durationNanos + MIN_DURATION_NANOS) {
+        entry.backoff.reset();
+      }
+      entry.durationNanos = entry.backoff.recordAttempt(MIN_DURATION_NANOS);
+    }
+    entry.lastLateNanos = nowNanos;
+  }
+}
