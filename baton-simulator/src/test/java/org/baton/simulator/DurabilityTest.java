@@ -22,6 +22,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -217,6 +218,21 @@ final class DurabilityTest {
             assertAccepts(cluster, sender);
           }
           assertRestartKeepsDeliveries(cluster);
+        });
+  }
+
+  @Test
+  void slotsThatEachFillMostOfTheDiskAreArchivedOneAtATime() {
+    runScript(
+        withFrequentSnapshots(3),
+        cluster -> {
+          cluster.listActive().forEach(it -> cluster.getDirectories().limitCapacity(it, 400_000));
+          SimulatedMember sender = cluster.listActive().getFirst();
+          for (int count = 0; count < 3; count++) {
+            long sequence = sender.send(new SeededRandom(count).nextBytes(250_000));
+            awaitCondition(cluster, () -> sender.getAcceptedSequence() >= sequence, TIMEOUT);
+          }
+          assertThat(cluster.sumCounter("archive_snapshots")).isLessThan(30);
         });
   }
 

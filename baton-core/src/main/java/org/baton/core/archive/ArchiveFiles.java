@@ -95,6 +95,7 @@ final class ArchiveFiles {
       entries.forEach(PendingEntry::close);
     }
     ArchivePosition end = writer.sync();
+    writer.endFullSegment();
     if (batch.retainedHashes().isPresent()) {
       catalog.deleteJarsExcept(batch.retainedHashes().get());
     }

@@ -50,6 +50,8 @@ final class ArchiveSession {
   private ArchiveFiles.@Nullable PendingSnapshot pendingSnapshot;
   private @Nullable String failure;
   private @Nullable ArchivePosition syncedPosition;
+  private ArchivePosition durablePosition = ArchivePosition.ORIGIN;
+  private ArchivePosition snapshotPosition = ArchivePosition.ORIGIN;
   private int unsyncedJarCount;
   private long backlogBytes;
   private long bytesUntilSnapshot;
@@ -115,16 +117,25 @@ final class ArchiveSession {
     }
   }
 
+  /** A snapshot can make only the entries up to {@code position} obsolete. */
+  void setDurablePosition(ArchivePosition position) {
+    durablePosition =
+        syncedPosition != null && position.isAfter(syncedPosition) ? syncedPosition : position;
+  }
+
   boolean isSnapshotDue() {
     return !takingSnapshot
         && clock.getNanos() >= nextSnapshotNanos
-        && (!hasSnapshot || bytesUntilSnapshot <= 0 || (isFull() && reserve.hasLaterEntries()));
+        && (!hasSnapshot
+            || bytesUntilSnapshot <= 0
+            || (isFull() && durablePosition.isAfter(snapshotPosition)));
   }
 
   /** {@link #writeSnapshot} or {@link #abortSnapshot} follows. */
   void beginSnapshot() {
     takingSnapshot = true;
     bytesUntilSnapshot = local.config().snapshotIntervalBytes();
+    snapshotPosition = durablePosition;
     reserve.beginSnapshot();
   }
 
@@ -229,14 +240,18 @@ final class ArchiveSession {
   private boolean isFull() {
     return files != null
         && !entries.isEmpty()
-        && entries.element().byteCount() > reserve.getAvailableBytes(files.getUsableBytes());
+        && entries.element().byteCount() > getAvailableBytes(files);
+  }
+
+  private long getAvailableBytes(ArchiveFiles open) {
+    return reserve.getAvailableBytes(open.getUsableBytes(), entries.element().byteCount());
   }
 
   private void startCommit(ArchiveFiles open) {
     if (entryQueue.isBusy() || (jars.isEmpty() && (entries.isEmpty() || isFull()))) {
       return;
     }
-    long availableBytes = reserve.getAvailableBytes(open.getUsableBytes());
+    long availableBytes = entries.isEmpty() ? 0 : getAvailableBytes(open);
     List<PendingEntry> batchEntries = new ArrayList<>();
     long byteCount = 0;
     while (!entries.isEmpty() && byteCount + entries.element().byteCount() <= availableBytes) {

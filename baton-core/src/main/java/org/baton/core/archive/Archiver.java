@@ -119,6 +119,7 @@ final class Archiver {
     highestReportedSlot = Math.max(highestReportedSlot, synced.slotIndex());
     reserve.setRecordedMemberCount(gate.getState().membership().voters().size());
     addMissingJars(session);
+    session.setDurablePosition(gate.getArchivedPosition());
     snapshots.reconcile(session, gate, durability);
     session.startTasks();
     reporter.report(

@@ -14,13 +14,12 @@ final class SpaceReserve {
   private long coveredEntryBytes;
 
   /** Returns how many bytes of entries may be appended to a disk with {@code usableBytes}. */
-  long getAvailableBytes(long usableBytes) {
-    return (usableBytes - recordBytes - lastSnapshotBytes - laterEntryBytes) / 2;
-  }
-
-  /** Tells whether a snapshot would make any entry obsolete. */
-  boolean hasLaterEntries() {
-    return laterEntryBytes > 0;
+  long getAvailableBytes(long usableBytes, long firstEntryBytes) {
+    long spareBytes = usableBytes - recordBytes - lastSnapshotBytes - laterEntryBytes;
+    // No snapshot would free anything, so waiting cannot help the first entry.
+    return laterEntryBytes == 0
+        ? Math.max(spareBytes / 2, Math.min(spareBytes, firstEntryBytes))
+        : spareBytes / 2;
   }
 
   void setRecordedMemberCount(int memberCount) {

@@ -39,11 +39,9 @@ public final class ArchiveWriter implements Closeable {
     if (!position.isAfter(end) || position.lastIndex() < end.lastIndex()) {
       throw new IllegalArgumentException(position + " does not follow " + end);
     }
+    endFullSegment();
     guard.runWrite(
         () -> {
-          if (segment.getSize() >= segmentBytes && end.isAfter(segmentStart)) {
-            startNextSegment();
-          }
           ByteBuffer table = segmentBlocks.queueBlocks(segment, position, blocks);
           segment.appendRecord(RecordKind.DATA, position, table, payload);
           end = position;
@@ -54,6 +52,13 @@ public final class ArchiveWriter implements Closeable {
   public ArchivePosition sync() throws IOException {
     guard.runWrite(this::syncSegment);
     return syncedEnd;
+  }
+
+  /** Starts the next segment if this one is full. Only then can a snapshot make it obsolete. */
+  public void endFullSegment() throws IOException {
+    if (segment.getSize() >= segmentBytes && end.isAfter(segmentStart)) {
+      guard.runWrite(this::startNextSegment);
+    }
   }
 
   private void syncSegment() throws IOException {

@@ -7,16 +7,15 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.baton.core.archive.storage.RecordHeader.RecordKind;
 import org.baton.core.archive.storage.RecordReader.FileRecord;
-import org.baton.core.platform.Disk;
 
 /**
  * Copies a segment or a snapshot into an archive of another directory. The stream holds the file's
- * format version and its verified records, because their checksums depend on the file's name. The
- * copy has the same offsets, and appears only when it is complete and durable.
+ * format version and its verified content, because the checksums depend on the file's name. The
+ * copy appears only when it is complete and durable.
  */
 public final class FileCopy {
   private FileCopy() {}
@@ -25,29 +24,52 @@ public final class FileCopy {
       throws IOException {
     try (RecordReader reader =
         RecordReader.open(archive.getDisk(), archive.getSnapshotName(position))) {
-      exportRecords(reader, position, record -> record.kind() == RecordKind.END, output);
+      DataOutputStream data = new DataOutputStream(output);
+      writePosition(data, position);
+      data.writeInt(reader.getFormatVersion());
+      FileRecord record;
+      do {
+        record = reader.readRecord();
+        if (record == null) {
+          throw reader.createInvalidRecordError();
+        }
+        data.write(record.kind().ordinal());
+        writeBytes(data, record.payload());
+      } while (record.kind() != RecordKind.END);
     }
   }
 
-  /** Exports the segment with the first entry after {@code position}, at most up to {@code end}. */
+  /** Exports the entries after {@code position}, up to the end of their segment or {@code end}. */
   public static void exportSegment(
       Archive archive, ArchivePosition position, ArchivePosition end, OutputStream output)
       throws IOException {
-    List<ArchivePosition> segments = archive.listSegments();
-    int nextIndex = (int) segments.stream().takeWhile(start -> !start.isAfter(position)).count();
-    if (nextIndex == 0) {
-      throw new IOException("archive " + archive.getName() + " has no segment at " + position);
-    }
-    ArchivePosition start = segments.get(nextIndex - 1);
     ArchivePosition last =
-        segments.stream().skip(nextIndex).findFirst().filter(end::isAfter).orElse(end);
-    try (RecordReader reader = archive.openSegment(start)) {
-      exportRecords(
-          reader,
-          start,
-          record -> record.kind() == RecordKind.DATA && record.position().equals(last),
-          output);
+        archive.listSegments().stream()
+            .filter(start -> start.isAfter(position))
+            .findFirst()
+            .filter(end::isAfter)
+            .orElse(end);
+    DataOutputStream data = new DataOutputStream(output);
+    try (ArchiveReader reader = archive.readAfterSlot(position.slotIndex())) {
+      do {
+        ArchiveReader.Entry entry = reader.readNext();
+        if (entry == null) {
+          throw new IOException("archive " + archive.getName() + " ends before " + last);
+        }
+        if (data.size() == 0) {
+          writePosition(data, entry.previous());
+          data.writeInt(entry.formatVersion());
+        }
+        data.writeBoolean(true);
+        writePosition(data, entry.position());
+        data.writeInt(entry.blocks().size());
+        for (ByteBuffer block : entry.blocks()) {
+          writeBytes(data, block);
+        }
+        writeBytes(data, entry.payload());
+      } while (last.isAfter(reader.getPosition()));
     }
+    data.writeBoolean(false);
   }
 
   /** Also creates the empty segment that follows the snapshot. */
@@ -55,45 +77,47 @@ public final class FileCopy {
     DataInputStream data = new DataInputStream(input);
     ArchivePosition position = readPosition(data);
     archive.createSegment(position).close();
-    importRecords(data, archive.getDisk(), archive.getSnapshotName(position), position);
+    try (RecordWriter writer =
+        RecordWriter.create(
+            archive.getDisk(), archive.getSnapshotName(position), position, data.readInt())) {
+      for (int kind = data.read(); kind >= 0; kind = data.read()) {
+        writer.appendRecord(RecordKind.values()[kind], position, readBytes(data));
+      }
+      writer.publish();
+    }
   }
 
   public static void importSegment(InputStream input, Archive archive) throws IOException {
     DataInputStream data = new DataInputStream(input);
     ArchivePosition start = readPosition(data);
-    importRecords(data, archive.getDisk(), archive.getSegmentName(start), start);
-  }
-
-  private static void exportRecords(
-      RecordReader reader, ArchivePosition start, Predicate<FileRecord> isLast, OutputStream output)
-      throws IOException {
-    DataOutputStream data = new DataOutputStream(output);
-    writePosition(data, start);
-    data.writeInt(reader.getFormatVersion());
-    FileRecord record;
-    do {
-      record = reader.readRecord();
-      if (record == null) {
-        throw reader.createInvalidRecordError();
-      }
-      data.write(record.kind().ordinal());
-      writePosition(data, record.position());
-      data.writeInt(record.payload().remaining());
-      Channels.newChannel(data).write(record.payload());
-    } while (!isLast.test(record));
-  }
-
-  private static void importRecords(
-      DataInputStream data, Disk disk, String fileName, ArchivePosition start) throws IOException {
-    try (RecordWriter writer = RecordWriter.create(disk, fileName, start, data.readInt())) {
-      for (int kind = data.read(); kind >= 0; kind = data.read()) {
+    int version = data.readInt();
+    try (RecordWriter writer =
+        RecordWriter.create(archive.getDisk(), archive.getSegmentName(start), start, version)) {
+      while (data.readBoolean()) {
         ArchivePosition position = readPosition(data);
-        byte[] payload = new byte[data.readInt()];
-        data.readFully(payload);
-        writer.appendRecord(RecordKind.values()[kind], position, ByteBuffer.wrap(payload));
+        List<ByteBuffer> blocks = new ArrayList<>();
+        for (int remaining = data.readInt(); remaining > 0; remaining--) {
+          blocks.add(readBytes(data));
+        }
+        ByteBuffer table =
+            version == 2
+                ? ByteBuffer.allocate(0)
+                : SegmentBlocks.queueCopies(writer, position, blocks);
+        writer.appendRecord(RecordKind.DATA, position, table, readBytes(data));
       }
       writer.publish();
     }
+  }
+
+  private static void writeBytes(DataOutputStream data, ByteBuffer bytes) throws IOException {
+    data.writeInt(bytes.remaining());
+    Channels.newChannel(data).write(bytes.duplicate());
+  }
+
+  private static ByteBuffer readBytes(DataInputStream data) throws IOException {
+    byte[] bytes = new byte[data.readInt()];
+    data.readFully(bytes);
+    return ByteBuffer.wrap(bytes);
   }
 
   private static void writePosition(DataOutputStream data, ArchivePosition position)

@@ -40,6 +40,17 @@ final class SegmentBlocks {
     return table.flip();
   }
 
+  /** Like {@link #queueBlocks}, for blocks that no later entry refers to. */
+  static ByteBuffer queueCopies(
+      RecordWriter segment, ArchivePosition position, List<ByteBuffer> blocks) throws IOException {
+    BlockId unusedId = new BlockId(0, 0);
+    return new SegmentBlocks()
+        .queueBlocks(
+            segment,
+            position,
+            blocks.stream().map(bytes -> new EntryBlock(unusedId, 1, 1, () -> bytes)).toList());
+  }
+
   /**
    * Consumes the table at the start of {@code payload}, and returns its blocks.
    *
