@@ -316,13 +316,28 @@ public final class Timeline {
         .filter(slow -> slow.contains(timeNanos))
         .map(
             slow ->
-                viewsByTime.subMap(timeNanos, true, slow.endNanos() + VIEW_DELIVERY_NANOS, true))
+                viewsByTime.subMap(
+                    timeNanos,
+                    true,
+                    findResumeTime(member, slow.endNanos()) + VIEW_DELIVERY_NANOS,
+                    true))
         .flatMap(queued -> queued.values().stream())
         .filter(view -> view.installer().equals(member))
         .filter(view -> mayBeDecidedBy(view, timeNanos))
         .mapToLong(GroupView::id)
         .max()
         .orElse(0);
+  }
+
+  /**
+   * Returns the end of the pause of {@code member} that contains {@code timeNanos}, or that time.
+   */
+  private static long findResumeTime(Incarnation member, long timeNanos) {
+    return member.getPauses().stream()
+        .filter(pause -> pause.contains(timeNanos))
+        .mapToLong(TimeSpan::endNanos)
+        .max()
+        .orElse(timeNanos);
   }
 
   private boolean mayBeDecidedBy(GroupView view, long timeNanos) {

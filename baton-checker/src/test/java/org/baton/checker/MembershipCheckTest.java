@@ -179,6 +179,21 @@ class MembershipCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void pauseAfterABlockedCallbackKeepsTheViewQueued() {
+    startPairWithBlockedMember();
+    leaveAndStopPeer();
+    List<Sent> pending = acceptSendsOfBlockedMember();
+    group.logFault(Fault.Kind.PAUSE, 0);
+    group.advance(100);
+    group.logFault(Fault.Kind.SLOW_CONSUMER_END, 0);
+    group.advance(2000);
+    group.logFault(Fault.Kind.RESUME, 0);
+    group.installView(group.active);
+    group.deliverAndAccept(pending);
+    assertNoViolation();
+  }
+
+  @Test
   void blockedMinorityMustNotCommitAView() {
     startPairWithBlockedMember();
     group.kill(1);
