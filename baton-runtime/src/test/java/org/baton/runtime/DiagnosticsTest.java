@@ -31,7 +31,7 @@ class DiagnosticsTest extends GroupTestBase {
     CompletableFuture<Void> release = new CompletableFuture<>();
     List<RecordingApplication> blocked =
         group.startMembers(
-            2,
+            3,
             () ->
                 new RecordingApplication() {
                   @Override

@@ -13,10 +13,10 @@ import org.baton.core.state.Command.Credit;
 /** Turns the voters' reports into credits. Every node follows the pace, because any may lead. */
 final class CreditController {
   /** In an overload, a sender queues what its share carries in this time. */
-  private static final long MAX_QUEUE_DELAY_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_QUEUE_DELAY_NANOS = SECONDS.toNanos(3);
 
   /** After this many target delays with a filled window, the window shows the capacity. */
-  private static final int SETTLING_DELAY_COUNT = 3;
+  private static final int SETTLING_DELAY_COUNT = 2;
 
   private record Demand(long cost, boolean isWaiting, long reportNanos) {}
 
@@ -37,6 +37,10 @@ final class CreditController {
 
   void setAwaitedVoters(Set<Long> memberIds) {
     pace.setAwaitedVoters(memberIds);
+  }
+
+  void setRetentionBytes(long retentionBytes) {
+    window.setRetentionBytes(retentionBytes);
   }
 
   void recordExecuted(long firstIndex, long lastIndex, long byteCount, long nowNanos) {

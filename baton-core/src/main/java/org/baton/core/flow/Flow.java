@@ -19,9 +19,14 @@ public interface Flow {
    * Takes a voter's status, on a coordinator.
    *
    * @param consumedSlot its executed slot, if its application has consumed all durable ones
+   * @param retentionBytes the limit of its node
    */
   void recordProgress(
-      long memberId, long consumedSlot, long consumedIndex, long snapshotDelayNanos);
+      long memberId,
+      long consumedSlot,
+      long consumedIndex,
+      long snapshotDelayNanos,
+      long retentionBytes);
 
   /** On the leader, returns the voters that lag too far to stay in the group. */
   List<Removal> listLagRemovals();

@@ -9,6 +9,7 @@ import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
+import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.GroupLog;
 import org.baton.core.log.SlotExchange;
 import org.baton.core.node.NodeMembers;
@@ -39,11 +40,12 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private final Clock clock;
   private final GroupLog log;
   private final Lanes lanes;
+  private final PeerLiveness liveness;
   private final Archives archives;
   private final ReportExchange exchange;
   private final Timer timer;
   private final TargetDelay targetDelay;
-  private final LagPolicy lagPolicy;
+  private final LagPolicy lagPolicy = new LagPolicy();
   private final CreditController controller = new CreditController();
 
   private Peer leader;
@@ -65,11 +67,12 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     this.clock = context.require(Clock.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.exchange = new ReportExchange(context, this::onReportsReceived);
     this.timer = new Timer(context, this::runControlLoop);
     this.targetDelay = new TargetDelay(local.config().batchInterval());
-    this.lagPolicy = new LagPolicy(local.config().retentionBytes());
+
     context.subscribe(Group.SERVICE, this);
     context.subscribe(SlotExchange.SERVICE, this);
     context.provide(Flow.SERVICE, this);
@@ -82,9 +85,18 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
 
   @Override
   public void recordProgress(
-      long memberId, long consumedSlot, long consumedIndex, long snapshotDelayNanos) {
+      long memberId,
+      long consumedSlot,
+      long consumedIndex,
+      long snapshotDelayNanos,
+      long retentionBytes) {
     lagPolicy.recordProgress(
-        memberId, consumedSlot, consumedIndex, snapshotDelayNanos, clock.getNanos());
+        memberId,
+        consumedSlot,
+        consumedIndex,
+        snapshotDelayNanos,
+        retentionBytes,
+        clock.getNanos());
   }
 
   @Override
@@ -169,6 +181,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     lagRemovals = assessment.removals();
     if (isLeader()) {
       controller.setAwaitedVoters(assessment.awaitedIds());
+      controller.setRetentionBytes(lagPolicy.getRetentionBytes());
       scheduleRun(false);
     }
   }
@@ -206,7 +219,9 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private void submitCredit(List<FlowReport> own, List<FlowReport> received, long nowNanos) {
     own.forEach(report -> controller.recordReport(report, nowNanos));
     received.forEach(report -> controller.recordReport(report, nowNanos));
-    Credit next = controller.computeCredit(targetDelay.computeNanos(0), nowNanos);
+    Credit next =
+        controller.computeCredit(
+            targetDelay.computeNanos(liveness.getMinRoundTripNanos()), nowNanos);
     if (!own.isEmpty() || !received.isEmpty() || !next.equals(credit)) {
       log.submit(next);
     }

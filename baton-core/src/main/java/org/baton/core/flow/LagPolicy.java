@@ -13,18 +13,20 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.state.Removal;
+import org.baton.core.timing.TimingConfig;
 
 /**
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
  * is about to need messages that are no longer retained.
  */
 final class LagPolicy {
-  private static final long MAX_STALL_NANOS = SECONDS.toNanos(10);
+  private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
   private static final long CAUGHT_UP_LAG_NANOS = 3 * TargetDelay.MIN_NANOS;
   private static final long RETENTION_NANOS = SECONDS.toNanos(60);
 
   /** More than a tolerated pause and the following catch-up leave behind. */
-  private static final long MIN_EVICTION_LAG_NANOS = SECONDS.toNanos(3);
+  private static final long MIN_EVICTION_LAG_NANOS =
+      2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
 
   /** Senders wait at {@code retentionBytes}, so an eviction starts earlier. */
   private static final double EVICTION_BYTES_FRACTION = 0.75;
@@ -39,6 +41,7 @@ final class LagPolicy {
     long consumedSlot;
     long consumedIndex;
     long snapshotDelayNanos;
+    long retentionBytes;
     long reportNanos;
     long advanceNanos;
 
@@ -46,17 +49,13 @@ final class LagPolicy {
     long caughtUpNanos;
   }
 
-  private final long retentionBytes;
   private final TreeMap<Long, Sample> samples = new TreeMap<>();
   private final Map<Long, Progress> voters = new LinkedHashMap<>();
   private int voterCount;
+  private long retentionBytes = Long.MAX_VALUE;
 
   /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
   private long groupLagNanos;
-
-  LagPolicy(long retentionBytes) {
-    this.retentionBytes = retentionBytes;
-  }
 
   void setVoters(List<Peer> members) {
     voterCount = members.size();
@@ -80,6 +79,7 @@ final class LagPolicy {
       long consumedSlot,
       long consumedIndex,
       long snapshotDelayNanos,
+      long retentionBytes,
       long nowNanos) {
     Progress voter = voters.computeIfAbsent(memberId, _ -> new Progress());
     if (consumedSlot > voter.consumedSlot
@@ -90,7 +90,13 @@ final class LagPolicy {
     voter.consumedSlot = consumedSlot;
     voter.consumedIndex = consumedIndex;
     voter.snapshotDelayNanos = snapshotDelayNanos;
+    voter.retentionBytes = retentionBytes;
     voter.reportNanos = nowNanos;
+  }
+
+  /** Returns the lowest limit among the voters, as of the last assessment. */
+  long getRetentionBytes() {
+    return retentionBytes;
   }
 
   Flow.Lag getLag(long slotIndex, long asOfNanos) {
@@ -108,6 +114,8 @@ final class LagPolicy {
    */
   Assessment assessVoters(boolean isOverloaded, long nowNanos) {
     voters.values().removeIf(voter -> nowNanos - voter.reportNanos > MIN_EVICTION_LAG_NANOS);
+    retentionBytes =
+        voters.values().stream().mapToLong(it -> it.retentionBytes).min().orElse(Long.MAX_VALUE);
     List<Removal> removals = new ArrayList<>();
     Set<Long> awaitedIds = new HashSet<>();
     int laggardCount = 0;

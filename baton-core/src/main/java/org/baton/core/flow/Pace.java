@@ -1,7 +1,5 @@
 package org.baton.core.flow;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
+import org.baton.core.timing.TimingConfig;
 
 /**
  * The index that the group has consumed: the lowest among the voters, without those that consume
@@ -16,7 +15,7 @@ import org.baton.api.Peer;
  */
 final class Pace {
   /** A voter is skipped when it has reported no progress for this long. */
-  static final long INACTIVITY_NANOS = MILLISECONDS.toNanos(100);
+  static final long INACTIVITY_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   private static final int VOTERS_PER_SKIPPED_VOTER = 10;
 

@@ -26,10 +26,16 @@ final class Window {
   private double recentCost;
 
   private double peakCost;
+  private long maxCost = Long.MAX_VALUE;
   private long updateNanos;
 
   void setVoterCount(int voterCount) {
     idleCost = (double) Math.max(MIN_COST, voterCount * MIN_COST_PER_VOTER);
+  }
+
+  /** Every node holds the whole window, and leaves the rest of its memory to laggards. */
+  void setRetentionBytes(long retentionBytes) {
+    maxCost = retentionBytes / 2;
   }
 
   void recordExecuted(long firstIndex, long lastIndex, long byteCount, long nowNanos) {
@@ -57,7 +63,7 @@ final class Window {
   }
 
   long getCost() {
-    return (long) Math.max(peakCost, floorCost);
+    return Math.min((long) Math.max(peakCost, floorCost), maxCost);
   }
 
   /** Returns the cost of the executed messages beyond the pace. */

@@ -26,7 +26,7 @@ public final class HealthInspector {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
   private final Peer self;
-  private final long retentionBytes;
+
   private final Clock clock;
   private final Archives archives;
   private final Flow flow;
@@ -39,7 +39,7 @@ public final class HealthInspector {
 
   HealthInspector(ModuleContext context, LocalMember local, Statuses statuses) {
     this.self = local.self();
-    this.retentionBytes = local.config().retentionBytes();
+
     this.clock = context.require(Clock.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
@@ -97,7 +97,7 @@ public final class HealthInspector {
         && member.getConsumedSlot() < member.nodeStatus().executedSlot()) {
       return Optional.of(MemberHealth.ThrottleCause.LAG);
     }
-    if (member.nodeStatus().retainedBytes() > retentionBytes) {
+    if (member.nodeStatus().retainedBytes() > member.nodeStatus().retentionBytes()) {
       return Optional.of(MemberHealth.ThrottleCause.RETENTION);
     }
     return flow.isWaitingForArchives()

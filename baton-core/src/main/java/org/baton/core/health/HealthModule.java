@@ -41,7 +41,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEALTH, HealthMessage.class, this::onMessage);
     this.statuses = new StatusTable(context);
-    this.reporter = new StatusReporter(context, channel);
+    this.reporter = new StatusReporter(context, channel, local.config().retentionBytes());
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     context.subscribe(Group.SERVICE, this);
@@ -97,7 +97,8 @@ public final class HealthModule implements ProtocolModule, Group.Events {
             report.memberId(),
             statuses.findLastReport(report.memberId()).orElseThrow().getConsumedSlot(),
             report.consumedIndex(),
-            report.snapshotDelayNanos());
+            report.snapshotDelayNanos(),
+            status.retentionBytes());
       }
     }
     inspector.recordSuspicions(node, status);

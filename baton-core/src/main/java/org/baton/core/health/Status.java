@@ -28,6 +28,7 @@ public record Status(
     long durableSlot,
     long writtenPosition,
     long retainedBytes,
+    long retentionBytes,
     boolean runsCurrentModules,
     boolean multicastFailing,
     List<ModuleFault> moduleFaults,

@@ -35,6 +35,7 @@ final class StatusReporter implements FailureDetector.Events {
   private static final int MAX_SUSPECT_IDS = 64;
 
   private final NodeMembers members;
+  private final long retentionBytes;
   private final Clock clock;
   private final Group group;
   private final GroupLog log;
@@ -54,7 +55,9 @@ final class StatusReporter implements FailureDetector.Events {
   private long multicastInstallationId;
   private long lastNewsNanos;
 
-  StatusReporter(ModuleContext context, RelayedChannel<HealthMessage> channel) {
+  StatusReporter(
+      ModuleContext context, RelayedChannel<HealthMessage> channel, long retentionBytes) {
+    this.retentionBytes = retentionBytes;
     this.members = context.require(NodeMembers.SERVICE);
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
@@ -148,6 +151,7 @@ final class StatusReporter implements FailureDetector.Events {
         archives.getDurablePoint().position().slotIndex(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
+        retentionBytes,
         replacement.isRunningCurrentModules(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         replacement.listFaults(),

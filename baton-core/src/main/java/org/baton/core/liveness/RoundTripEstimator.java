@@ -1,21 +1,24 @@
 package org.baton.core.liveness;
 
+import java.util.Arrays;
+
 /** Smooths round trip samples as TCP does (RFC 6298), and tracks their minimum. */
 final class RoundTripEstimator {
-  /** The minimum follows a lasting increase within about this many samples. */
-  private static final int MIN_SAMPLE_COUNT = 256;
+  /** The minimum follows a lasting increase within this many samples. */
+  private static final int MIN_SAMPLE_COUNT = 20;
 
   private long meanNanos;
   private long deviationNanos;
+  private final long[] recentNanos = new long[MIN_SAMPLE_COUNT];
+  private int nextIndex;
   private long minNanos;
 
   void recordSample(long sampleNanos) {
     deviationNanos += (Math.abs(sampleNanos - meanNanos) - deviationNanos) / 4;
     meanNanos += (sampleNanos - meanNanos) / 8;
-    minNanos =
-        minNanos == 0
-            ? sampleNanos
-            : Math.min(sampleNanos, minNanos + (sampleNanos - minNanos) / MIN_SAMPLE_COUNT);
+    recentNanos[nextIndex] = sampleNanos;
+    nextIndex = (nextIndex + 1) % MIN_SAMPLE_COUNT;
+    minNanos = Arrays.stream(recentNanos).min().orElseThrow();
   }
 
   long getEstimateNanos() {

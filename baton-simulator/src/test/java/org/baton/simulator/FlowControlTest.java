@@ -1,0 +1,153 @@
+package org.baton.simulator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.NetworkConditions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The window in whole groups. All times are virtual. */
+final class FlowControlTest {
+  private static final Duration FOREVER = Duration.ofHours(1);
+
+  private static ClusterSettings createSettings(int memberCount) {
+    return ClusterSettings.of(memberCount).withBuffers(32 << 20, 1 << 30);
+  }
+
+  /** Offers {@code countPerMilli} messages every millisecond, and ignores refusals. */
+  private static void scheduleLoad(
+      Cluster cluster, SimulatedMember sender, int countPerMilli, int payloadBytes, int seconds) {
+    cluster.forbidEvictions();
+    cluster.getWorkload().stop();
+    for (int millis = 0; millis < 1000 * seconds; millis++) {
+      cluster.schedule(
+          MILLISECONDS.toNanos(millis),
+          () -> {
+            for (int count = 0; count < countPerMilli; count++) {
+              sender.send(new byte[payloadBytes]);
+            }
+          });
+    }
+  }
+
+  private static long countDeliveries(Cluster cluster, SimulatedMember member, int seconds) {
+    long startIndex = member.getApplication().getLastIndex();
+    cluster.runFor(Duration.ofSeconds(seconds));
+    return member.getApplication().getLastIndex() - startIndex;
+  }
+
+  private static Duration takeMaxLatency(SimulatedMember member) {
+    return Duration.ofNanos(member.getApplication().takeMaxLatencyNanos());
+  }
+
+  @Test
+  void tinyMessagesAtTenTimesTheCapacityNeitherQueueLongNorDelayAQuietSender() {
+    Scripts.assertPasses(
+        1,
+        createSettings(5),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          members.forEach(
+              it -> cluster.getFaults().slowConsumer(it, Duration.ofNanos(500_000), FOREVER));
+          SimulatedMember quiet = members.getLast();
+          long[] maxQuietNanos = {0};
+          quiet
+              .getApplication()
+              .setMessageObserver(
+                  message -> {
+                    if (message.sender().equals(quiet.getSelf())) {
+                      long sentNanos = message.payload().getLong(message.payload().position());
+                      maxQuietNanos[0] =
+                          Math.max(maxQuietNanos[0], cluster.getWorld().getNanos() - sentNanos);
+                    }
+                  });
+          members.subList(0, 2).forEach(it -> scheduleLoad(cluster, it, 10, 8, 12));
+          cluster.runFor(Duration.ofSeconds(3));
+
+          long startIndex = quiet.getApplication().getLastIndex();
+          for (int count = 0; count < 450; count++) {
+            assertThat(quiet.send(new byte[8])).isPositive();
+            cluster.runFor(Duration.ofMillis(20));
+          }
+
+          assertThat(quiet.getApplication().getLastIndex() - startIndex)
+              .as("deliveries, of a capacity of 18,000")
+              .isGreaterThan(17_000);
+          assertThat(Duration.ofNanos(maxQuietNanos[0]))
+              .isBetween(Duration.ofMillis(1), Duration.ofMillis(300));
+          assertThat(takeMaxLatency(quiet)).isLessThan(Duration.ofSeconds(6));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 20, 2", "9, 3, 1"})
+  void slowTenthOrOneSlowHostDelaysNobody(int memberCount, int hostCount, int slowHostCount) {
+    Scripts.assertPasses(
+        1,
+        createSettings(memberCount).withHostCount(hostCount),
+        cluster -> {
+          SimulatedMember sender = cluster.getMembers().getFirst();
+          cluster.getMembers().stream()
+              .filter(it -> it.getIndex() % hostCount >= hostCount - slowHostCount)
+              .forEach(
+                  it ->
+                      cluster
+                          .getFaults()
+                          .slowConsumer(it, Duration.ofMillis(3), Duration.ofSeconds(4)));
+          scheduleLoad(cluster, sender, 1, 100, 4);
+
+          assertThat(countDeliveries(cluster, sender, 4)).isGreaterThan(3950);
+          assertThat(takeMaxLatency(sender)).isLessThan(Duration.ofMillis(50));
+        });
+  }
+
+  /** The three members need as long again to catch up, and count toward the pace meanwhile. */
+  @Test
+  void membersThatResumeFarBehindDoNotStopTheSenders() {
+    Scripts.assertPasses(
+        1,
+        createSettings(9),
+        cluster -> {
+          SimulatedMember sender = Scripts.getLeader(cluster);
+          for (SimulatedMember member : Scripts.listOrdinary(cluster).subList(0, 3)) {
+            cluster.getFaults().slowConsumer(member, Duration.ofNanos(500_000), FOREVER);
+            cluster.getFaults().blockConsumer(member, Duration.ofSeconds(3));
+          }
+          scheduleLoad(cluster, sender, 1, 100, 7);
+
+          assertThat(countDeliveries(cluster, sender, 7)).isGreaterThan(6950);
+          assertThat(takeMaxLatency(sender)).isLessThan(Duration.ofMillis(50));
+        });
+  }
+
+  /** The load is 8 MB/s, which the smallest window carries only with a latency below 130 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 50})
+  void windowFollowsAHigherNetworkDelay(int delayMillis) {
+    Scripts.assertPasses(
+        1,
+        createSettings(5).withArchive(new ClusterSettings.Archive(3, 8 << 20)),
+        cluster -> {
+          SimulatedMember sender = Scripts.listOrdinary(cluster).getLast();
+          scheduleLoad(cluster, sender, 1, 8000, 16);
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(
+                  new NetworkConditions(
+                      MILLISECONDS.toNanos(delayMillis), 0, 1_000_000_000, 0, 0, 0, true));
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(countDeliveries(cluster, sender, 4)).isGreaterThan(3800);
+        });
+  }
+}
