@@ -27,13 +27,15 @@ public enum FixedModule {
   STREAM(18),
   NODE_MEMBERS(19),
   NODE_LIBRARY(20),
+
   OWN_NODE(21),
   ADMISSION(22),
   PREPARATION(23),
   FLOW(24),
   LIVENESS(25),
   HEALTH(26),
-  FAILOVER(27);
+  FAILOVER(27),
+  DELEGATE_ANNOUNCER(31);
 
   private final long id;
 

@@ -315,6 +315,28 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     return entry == null ? null : entry.block;
   }
 
+  /** Fills a new store with a predecessor's blocks, and continues this node's lane after them. */
+  public void restore(Roster roster, Map<Long, Long> lanePositions, List<Block> blocks) {
+    enterEpoch(roster, lanePositions);
+    for (Block block : blocks) {
+      // Every block of a former voter counts as ordered.
+      Lane lane =
+          lanes.computeIfAbsent(block.getId().writerId(), id -> new Lane(id, Long.MAX_VALUE));
+      if (lane.getWriterId() == self.id() && lane.isMissing(block.getId().sequence())) {
+        onWritten(block);
+      } else {
+        store(lane, block);
+      }
+    }
+    for (Lane lane : List.copyOf(lanes.values())) {
+      if (!roster.isVoter(lane.getWriterId())) {
+        closeLane(lane, Long.MAX_VALUE);
+      } else if (lane.getWriterId() == self.id()) {
+        writer.continueAfter(lane.getHeldPosition());
+      }
+    }
+  }
+
   /** Frees every block. The store must receive no further calls. */
   public void close() {
     writer.discardPendingRuns();

@@ -49,6 +49,11 @@ final class LaneWriter {
     return writtenPosition;
   }
 
+  /** A predecessor has written the blocks up to {@code position}. */
+  void continueAfter(long position) {
+    writtenPosition = position;
+  }
+
   /** This member has become a voter. Senders may have learned that first. */
   void open() {
     open = true;

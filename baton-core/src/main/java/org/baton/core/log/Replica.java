@@ -23,6 +23,9 @@ final class Replica {
   /** A slot that takes longer may be decided by the votes of members that have since stopped. */
   private static final long MAX_VOTING_NANOS = SECONDS.toNanos(1);
 
+  /** The time of a predecessor's events, which every timeout treats as long past. */
+  private static final long UNKNOWN_NANOS = Long.MIN_VALUE / 4;
+
   /** Learns of each change, synchronously. */
   interface Observer {
     void onAppended(Slot slot);
@@ -77,6 +80,33 @@ final class Replica {
     highestDecision = boundary;
     executed = boundary;
     votable = boundary;
+  }
+
+  SavedReplica save() {
+    return new SavedReplica(
+        getPromisedRound(),
+        firstProposerId,
+        log.getBase(),
+        executed,
+        log.getDecidedIndex(),
+        log.getLastIndex());
+  }
+
+  /** Initializes a new replica at {@code saved.base()}. It has yet to see a running majority. */
+  void restore(SavedReplica saved, List<Slot> slots) {
+    log.restore(slots, saved.executed().index(), saved.decidedIndex());
+    promise(saved.promisedRound());
+    firstProposerId = saved.firstProposerId();
+    executed = saved.executed();
+    highestDecision = log.getDecided();
+    highestDecisionNanos = UNKNOWN_NANOS;
+    lastMajorityNanos = UNKNOWN_NANOS;
+    for (Slot slot : slots) {
+      log.recordAppendTime(slot.index(), UNKNOWN_NANOS);
+      if (slot.index() > executed.index()) {
+        observer.onAppended(slot);
+      }
+    }
   }
 
   void markExecuted(Position position, Roster newRoster) {

@@ -227,6 +227,37 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         responsibleId == self.id() && !state.ownsPromisedRound());
   }
 
+  public SavedReplica saveReplica() {
+    return getReplica().save();
+  }
+
+  /** See {@link SlotLog#takeUnsavedSlots}. */
+  public List<Slot> takeUnsavedSlots(boolean includesSaved) {
+    return getReplica().getLog().takeUnsavedSlots(includesSaved);
+  }
+
+  /** Continues a predecessor's log. {@link #resume} follows once all modules know the state. */
+  public void restore(SavedReplica saved, List<Slot> slots, Roster roster) {
+    long epoch = saved.promisedRound().epoch();
+    replica = new Replica(saved.base(), epoch, roster, clock, lanes, new ReplicaObserver());
+    replica.restore(saved, slots);
+    election.enterEpoch(roster);
+    repair.updateRoster(roster);
+  }
+
+  /** Repeats the last proposal or vote, which may not have been sent, and pulls what was missed. */
+  public void resume() {
+    Replica state = getReplica();
+    Peer proposer = state.getExpectedProposer();
+    if (getLastIndex() > getDecidedIndex()) {
+      exchangeEvents.onSlot(getLastIndex(), proposer, false);
+    }
+    if (!proposer.equals(self)) {
+      repair.catchUpFrom(proposer);
+    }
+    onBlocksHeld();
+  }
+
   private void onMessage(Peer source, LogMessage message) {
     Replica state = replica;
     if (state == null || message.getEpoch() > state.getEpoch()) {

@@ -2,9 +2,12 @@ package org.baton.core.member;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.memory.InProcessNode;
@@ -15,6 +18,7 @@ import org.baton.core.node.NodeRequest;
 import org.baton.core.node.NodeStack;
 import org.baton.core.node.OwnNode;
 import org.baton.core.platform.Platform;
+import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ final class Attachment {
   private final Lifecycle lifecycle;
   private final Runnable onChoiceChanged;
   private final Runnable sendTask;
+  private final FollowerLinks links;
   private final List<Long> unusableNodeIds = new ArrayList<>();
   private @Nullable NodeMemory memory;
   private volatile @Nullable Follower follower;
@@ -56,6 +61,7 @@ final class Attachment {
     this.port = port;
     this.lifecycle = lifecycle;
     this.onChoiceChanged = onChoiceChanged;
+    this.links = new FollowerLinks(local, consumer);
     this.sendTask =
         () -> lifecycle.runGuarded(() -> delegation.findNode().ifPresent(NodeStack::onSendQueued));
   }
@@ -107,6 +113,17 @@ final class Attachment {
     }
   }
 
+  /** Takes a frame for the node side. */
+  void onFrame(Peer source, ByteBuf frame) {
+    delegation.endTermIfDeposed();
+    Follower current = follower;
+    if (delegation.isDelegate()) {
+      delegation.findNode().orElseThrow().onFrame(source, frame);
+    } else if (current != null) {
+      links.redirectSender(source, frame, current);
+    }
+  }
+
   /** The send queue has a run again. Thread-safe. */
   void onSendQueued() {
     Follower current = follower;
@@ -124,6 +141,7 @@ final class Attachment {
       current.consumeOnProtocolThread();
     }
     delegation.runOnce();
+    links.updateStandbyLinks(delegation.isDelegate());
     if (announcedNodeId != selectedNodeId && getChoice().nodeId() != 0) {
       announcedNodeId = selectedNodeId;
       onChoiceChanged.run();
@@ -183,17 +201,25 @@ final class Attachment {
       enterIfCreated();
     }
     if (current != null) {
-      opened.setNodeThreadTask(() -> runNodeThread(opened, current));
+      LongConsumer takeOver =
+          term ->
+              lifecycle.executeOnProtocolThread(() -> delegation.takeOver(opened, current, term));
+      var succession = new Succession(opened, local.self().id(), takeOver);
+      opened.setNodeThreadTask(() -> runNodeThread(opened, current, succession));
     }
   }
 
-  private long runNodeThread(NodeMemory attached, Follower current) {
+  private long runNodeThread(NodeMemory attached, Follower current, Succession succession) {
     try {
       if (delegation.isDelegate() && attached.isDelegateSignalled()) {
         platform.getProtocolExecutor().execute(() -> {});
       }
       if (lifecycle.getTermination() == null) {
-        return current.poll();
+        long timeoutNanos = current.poll();
+        Node node = consumer.findNode();
+        return node == null
+            ? timeoutNanos
+            : Math.min(timeoutNanos, succession.poll(node, platform.nanoTime()));
       }
     } catch (Throwable failure) {
       lifecycle.fail(failure);

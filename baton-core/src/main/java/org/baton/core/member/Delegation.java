@@ -1,9 +1,12 @@
 package org.baton.core.member;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.node.DelegatePort;
 import org.baton.core.node.NodeLog;
@@ -11,19 +14,30 @@ import org.baton.core.node.NodeStack;
 import org.baton.core.node.StreamRecord;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.state.Node;
+import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * Runs the node side while this member is its node's delegate. Only the protocol thread uses it.
  */
 final class Delegation {
+  private static final Logger LOG = PlainTextLogger.getLogger(Delegation.class);
+
   private record Term(NodeLog log, NodeStack node, Optional<Follower> follower) {}
+
+  /** Owns the blocks of the slots up to {@code lastSlot} that this member has yet to consume. */
+  private record FormerTerm(NodeStack node, long lastSlot) {}
 
   private final LocalMember local;
   private final StreamConsumer consumer;
   private final MemberPort port;
   private final HandlerGuard guard;
+  private final Counters.Counter takeoverCount;
+  private final ArrayDeque<FormerTerm> formerTerms = new ArrayDeque<>();
   private volatile @Nullable Term term;
 
   Delegation(LocalMember local, StreamConsumer consumer, MemberPort port, HandlerGuard guard) {
@@ -31,16 +45,39 @@ final class Delegation {
     this.consumer = consumer;
     this.port = port;
     this.guard = guard;
+    this.takeoverCount = local.counters().register("takeovers");
   }
 
   /** Starts the first term of a new node. A private node has no {@code follower}. */
   void createNode(NodeMemory memory, Optional<Follower> follower) {
-    follower.ifPresent(it -> it.setSuspended(true));
-    NodeLog log = new NodeLog(memory, requireNonNull(memory.tryTakeOver(0)));
-    var delegate =
-        new DelegatePort(local.self().id(), port.report(), port.sendQueue(), port.library().get());
-    LocalMember node = local.withSelf(Node.createPeer(memory.getNodeId(), local.self()));
-    term = new Term(log, new NodeStack(node, delegate, log, guard), follower);
+    follower.ifPresent(Follower::suspend);
+    startTerm(memory, requireNonNull(memory.tryTakeOver(0)), follower);
+  }
+
+  /** Deposes the holder of {@code expectedTerm}, unless that term has ended. */
+  void takeOver(NodeMemory memory, Follower follower, long expectedTerm) {
+    long startNanos = local.platform().nanoTime();
+    boolean isEligible = term == null && follower.fetchRecords();
+    LogWriter writer = isEligible ? memory.tryTakeOver(expectedTerm) : null;
+    if (writer == null) {
+      return;
+    }
+    if (!follower.suspend()) {
+      writer.resign();
+      writer.close();
+      return;
+    }
+    // Each member now repeats its runs, because the predecessor's outbox is lost.
+    writer.wakeFollowers();
+    port.sendQueue().repeatUnacceptedRuns();
+    startTerm(memory, writer, Optional.of(follower)).recover();
+    takeoverCount.increment();
+    long elapsedMillis = NANOSECONDS.toMillis(local.platform().nanoTime() - startNanos);
+    LOG.info(
+        "{} took over its node in {} ms, for term {}",
+        local.self(),
+        elapsedMillis,
+        expectedTerm + 1);
   }
 
   /** Thread-safe. */
@@ -52,8 +89,13 @@ final class Delegation {
     return Optional.ofNullable(term).map(Term::node);
   }
 
-  /** Runs one turn of the node side, commits it, and then passes its records to this member. */
+  /** Runs one turn of the node side. Its frames and records leave only after its commit. */
   void runOnce() {
+    endTermIfDeposed();
+    while (!formerTerms.isEmpty()
+        && formerTerms.element().lastSlot() <= port.report().get().consumedSlot()) {
+      formerTerms.remove().node().releaseBlocks();
+    }
     Term current = term;
     if (current == null) {
       return;
@@ -62,29 +104,58 @@ final class Delegation {
     List<StreamRecord> records = current.node().runOnce();
     NodeLog log = current.log();
     if (!log.commit()) {
-      throw new IllegalStateException(
-          "another member has taken over: " + log.getMemory().getState());
+      endTerm(current);
+      return;
     }
+    current.node().flushFrames();
     records.forEach(record -> consumer.accept(record, startNanos));
     if (log.isEnabled()) {
       current
           .follower()
           .orElseThrow()
-          .skipRecords(log.getWriter().getEnd(), log.getFloorPosition());
+          .skipRecords(log.getWriter().getEnd(), log.getFloorPosition(), startNanos);
+    }
+  }
+
+  /** Only saves the work of a turn, whose commit would fail. */
+  void endTermIfDeposed() {
+    Term current = term;
+    if (current != null && current.log().isEnabled() && current.log().getWriter().isDeposed()) {
+      endTerm(current);
     }
   }
 
   long getSleepNanos() {
     Term current = term;
-    return current == null ? Long.MAX_VALUE : current.node().getSleepNanos();
+    if (current != null) {
+      return current.node().getSleepNanos();
+    }
+    return formerTerms.isEmpty()
+        ? Long.MAX_VALUE
+        : TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
   }
 
   /** Releases all blocks. The application must no longer be reading a slot. */
   void close() {
-    Term current = term;
-    if (current != null) {
-      current.node().close();
-      current.log().getWriter().close();
-    }
+    Optional.ofNullable(term).ifPresent(this::endTerm);
+    formerTerms.forEach(former -> former.node().releaseBlocks());
+  }
+
+  private NodeStack startTerm(NodeMemory memory, LogWriter writer, Optional<Follower> follower) {
+    NodeLog log = new NodeLog(memory, writer);
+    var delegate =
+        new DelegatePort(local.self().id(), port.report(), port.sendQueue(), port.library().get());
+    LocalMember nodeSide = local.withSelf(Node.createPeer(memory.getNodeId(), local.self()));
+    NodeStack node = new NodeStack(nodeSide, delegate, log, guard);
+    term = new Term(log, node, follower);
+    return node;
+  }
+
+  private void endTerm(Term ended) {
+    term = null;
+    ended.node().stop();
+    ended.log().getWriter().close();
+    formerTerms.add(new FormerTerm(ended.node(), consumer.getExecutedPosition().slotIndex()));
+    ended.follower().ifPresent(Follower::resume);
   }
 }

@@ -110,11 +110,7 @@ final class Follower {
       if (!isHandedOver.get()) {
         consumeOnNodeThread();
       }
-      timeoutNanos =
-          Math.min(
-              timeoutNanos,
-              forwarder.forwardRuns(
-                  term, consumer.getExecutedPosition().lastIndex(), fetchedNanos));
+      timeoutNanos = Math.min(timeoutNanos, forwardRuns(term));
     }
     publishReport();
     if (needsSignal.getAndSet(false)) {
@@ -154,16 +150,31 @@ final class Follower {
     }
   }
 
-  /** While it is suspended, the follower reads only as far as {@link #skipRecords} says. */
-  void setSuspended(boolean value) {
+  /**
+   * Applies the published records, and from then on reads only as far as {@link #skipRecords} says.
+   * Called on the protocol thread. Returns false if records are lost.
+   */
+  boolean suspend() {
     synchronized (reader) {
-      suspended = value;
+      if (!fetchRecords()) {
+        return false;
+      }
+      suspended = true;
     }
+    consumeOnProtocolThread();
+    return true;
+  }
+
+  /** Continues after this member's last commit. */
+  void resume() {
+    suspended = false;
+    memory.wakeNodeThread();
   }
 
   /** As the delegate, this member has applied the records before {@code position} itself. */
-  void skipRecords(long position, long floorPosition) {
+  void skipRecords(long position, long floorPosition, long beforeCommitNanos) {
     synchronized (reader) {
+      fetchedNanos = beforeCommitNanos;
       if (position > readPosition && reader.refresh()) {
         readPosition = position;
         memory.acknowledge(position);
@@ -177,11 +188,11 @@ final class Follower {
    */
   boolean fetchRecords() {
     synchronized (reader) {
-      long previousNanos = fetchedNanos;
-      fetchedNanos = platform.nanoTime();
       if (suspended) {
         return true;
       }
+      long previousNanos = fetchedNanos;
+      fetchedNanos = platform.nanoTime();
       if (!reader.refresh()) {
         return false;
       }
@@ -255,6 +266,15 @@ final class Follower {
         RingMessages.offerRequest(memory, new NodeRequest.ReportChanged());
         needsSignal.set(true);
       }
+    }
+  }
+
+  /** A delegate does not read its own ring, so no run may enter it after {@link #suspend}. */
+  private long forwardRuns(long term) {
+    synchronized (reader) {
+      return suspended
+          ? Long.MAX_VALUE
+          : forwarder.forwardRuns(term, consumer.getExecutedPosition().lastIndex(), fetchedNanos);
     }
   }
 

@@ -98,7 +98,7 @@ final class StackDriver implements Network.Receiver {
           if (stack.getServices().hasModule(TransportModule.peekModuleId(frame))) {
             stack.onFrame(source, frame);
           } else {
-            delegation.findNode().ifPresent(node -> node.onFrame(source, frame));
+            attachment.onFrame(source, frame);
           }
         });
   }
@@ -210,6 +210,7 @@ final class StackDriver implements Network.Receiver {
     counters.put("retained_bytes", blocks.map(Lanes.Statistics::retainedBytes).orElse(0L));
     counters.put("blocks_written", blocks.map(Lanes.Statistics::writtenPosition).orElse(0L));
     counters.put("blocks_received", blocks.map(Lanes.Statistics::receivedCount).orElse(0L));
+    counters.put("is_delegate", node.isPresent() ? 1L : 0L);
     counters.put("executed_slot", consumer.getExecutedPosition().slotIndex());
     return counters;
   }

@@ -3,6 +3,7 @@ package org.baton.core.member;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -16,6 +17,7 @@ import org.baton.core.delivery.EpochStart;
 import org.baton.core.node.OwnNode;
 import org.baton.core.node.StreamRecord;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.Roster;
@@ -40,6 +42,8 @@ final class StreamConsumer {
   private @Nullable Departure departure;
   private volatile ArchivePosition executedPosition = ArchivePosition.ORIGIN;
   private StreamRecord.Status status = StreamRecord.Status.INITIAL;
+  private volatile @Nullable Node node;
+  private volatile List<Peer> linkedMembers = List.of();
   private long nodeId;
   private long slotNanos;
   private long maxSlotGapNanos;
@@ -74,6 +78,7 @@ final class StreamConsumer {
       case StreamRecord.Majority(long validNanos) ->
           majorityDeadlineNanos = publishedNanos + validNanos;
       case StreamRecord.Status latest -> status = latest;
+      case StreamRecord.Linked(List<Peer> members) -> linkedMembers = members;
       case StreamRecord.Closed closed -> onClosed(closed);
     }
   }
@@ -96,6 +101,15 @@ final class StreamConsumer {
   /** Returns null while this member is not in the group. */
   synchronized @Nullable GroupState findState() {
     return departure == null ? state : null;
+  }
+
+  /** Returns this member's node in the last state with this member, or null before the first. */
+  @Nullable Node findNode() {
+    return node;
+  }
+
+  List<Peer> getLinkedMembers() {
+    return linkedMembers;
   }
 
   synchronized boolean isArchiving() {
@@ -181,6 +195,7 @@ final class StreamConsumer {
     GroupState next = change.state();
     if (state == null || !state.membership().equals(next.membership())) {
       roster = next.createMemberRoster(self);
+      node = next.membership().findNode(nodeId).orElse(node);
     }
     state = next;
     isArchiving = next.isArchiving(self.id());

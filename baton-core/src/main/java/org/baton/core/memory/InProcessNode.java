@@ -27,6 +27,9 @@ public final class InProcessNode {
     default void wake() {}
 
     default void stop() {}
+
+    /** Any thread of the member is about to write an entry, or is next to a compare-and-set. */
+    default void onStep() {}
   }
 
   private record Entry(long header, ByteBuffer body) {}
@@ -167,13 +170,16 @@ public final class InProcessNode {
 
     @Override
     public boolean compareAndSetWord(int index, long expected, long value) {
+      thread.onStep();
+      boolean isExpected;
       synchronized (InProcessNode.this) {
-        boolean isExpected = getWord(index) == expected;
+        isExpected = getWord(index) == expected;
         if (isExpected) {
           setWord(index, value);
         }
-        return isExpected;
       }
+      thread.onStep();
+      return isExpected;
     }
 
     @Override
@@ -189,6 +195,7 @@ public final class InProcessNode {
 
     @Override
     public void writeEntry(long address, long header, int byteCount, Consumer<ByteBuffer> body) {
+      thread.onStep();
       ByteBuffer bytes = ByteBuffer.allocate(byteCount);
       body.accept(bytes.duplicate());
       Entry entry =

@@ -85,7 +85,14 @@ public final class NodeLog {
   }
 
   void addBlock(BlockId id) {
-    unloggedBlocks.add(id);
+    if (!blockPositions.containsKey(id)) {
+      unloggedBlocks.add(id);
+    }
+  }
+
+  /** A predecessor has appended this block. Called in the order of the positions. */
+  void restoreBlock(BlockId id, long position) {
+    blockPositions.put(id, position);
   }
 
   long getBlockPosition(BlockId id) {

@@ -13,6 +13,8 @@ public interface NodeMembers {
   /** Returns the id of the member in this process, which the group may have removed. */
   long getDelegateId();
 
+  long getTerm();
+
   MemberReport getDelegateReport();
 
   /** Returns the ids of the voters and then the learners, as of the last state with this node. */

@@ -123,6 +123,11 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
   }
 
   @Override
+  public long getTerm() {
+    return nodeLog.getWriter().getState().term();
+  }
+
+  @Override
   public MemberReport getDelegateReport() {
     return delegate.report().get();
   }

@@ -11,6 +11,9 @@ public sealed interface NodeRequest {
   /** A joiner has applied to a member of the leading node. */
   record Admit(Joiner joiner) implements NodeRequest {}
 
+  /** The delegate of another node has mistaken this member for its node's delegate. */
+  record Redirect(DelegateAddress sender) implements NodeRequest {}
+
   /** The member's {@link MemberReport.Details} have changed. */
   record ReportChanged() implements NodeRequest {}
 }

@@ -22,13 +22,13 @@ import org.baton.core.health.HealthInspector;
 import org.baton.core.health.HealthModule;
 import org.baton.core.liveness.LivenessModule;
 import org.baton.core.log.ReplicatedLog;
-import org.baton.core.platform.Network;
 import org.baton.core.relay.RelayModule;
 import org.baton.core.replacement.ReplacementModule;
 import org.baton.core.replacement.SwappableServices;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.ModuleBindings;
 import org.baton.core.stack.ServiceStack;
+import org.baton.core.state.Node;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.view.ViewModule;
@@ -39,7 +39,11 @@ import org.baton.core.view.ViewModule;
  */
 public final class NodeStack {
   private final ProtocolStack stack;
+  private final Peer self;
+  private final NodeNetwork network;
   private final NodeLog log;
+  private final RecoveryLog recovery;
+  private final ReplicatedLog replicatedLog;
   private final NodeMembersModule members;
   private final StreamPublisher stream;
   private final BlockStoreModule store;
@@ -52,7 +56,13 @@ public final class NodeStack {
   /** {@code local} has the node as its {@code self}. */
   public NodeStack(LocalMember local, DelegatePort delegate, NodeLog log, HandlerGuard guard) {
     this.log = log;
-    Network network = local.platform().getNetwork();
+    self = local.self();
+    var address =
+        new DelegateAddress(
+            self.id(),
+            log.getWriter().getState().term(),
+            Node.createPeer(delegate.memberId(), self));
+    network = new NodeNetwork(local.platform().getNetwork(), address);
     stack = new ProtocolStack(local, network, guard);
     ServiceStack services = stack.getServices();
     for (ModuleKind kind : ModuleKind.values()) {
@@ -66,12 +76,15 @@ public final class NodeStack {
               context.subscribe(Group.SERVICE, new StandbyLinks(context, network));
               return new NodeMembersModule(context, local, delegate, log);
             });
+    stack.install(
+        FixedModule.DELEGATE_ANNOUNCER,
+        context -> new DelegateAnnouncer(context, address, network));
     stream = stack.install(FixedModule.STREAM, context -> new StreamPublisher(context, local, log));
     stack.install(FixedModule.NODE_LIBRARY, delegate.library()::createProxy);
     store =
         stack.install(
             FixedModule.BLOCK_STORE, context -> new BlockStoreModule(context, local, true));
-    stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local));
+    replicatedLog = stack.install(FixedModule.LOG, context -> new ReplicatedLog(context, local));
     delivery = stack.install(FixedModule.DELIVERY, context -> new DeliveryModule(context, local));
     outbox =
         stack.install(
@@ -85,8 +98,10 @@ public final class NodeStack {
             FixedModule.REPLACEMENT, context -> new ReplacementModule(context, local, services));
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
-    stack.install(FixedModule.DURABILITY, DurabilityModule::new);
+    DurabilityModule durability = stack.install(FixedModule.DURABILITY, DurabilityModule::new);
     stack.install(FixedModule.FLOW, context -> new FlowModule(context, local));
+    recovery =
+        new RecoveryLog(log, new RecoveryLog.Modules(store, replicatedLog, delivery, durability));
     store.setStoreListener(log::addBlock);
     services.start();
   }
@@ -94,6 +109,15 @@ public final class NodeStack {
   /** See {@link Group#enter}. */
   public void enter(EpochStart start) {
     delivery.enter(start);
+  }
+
+  /** Continues from the predecessor's last commit, instead of {@link #enter}. */
+  public void recover() {
+    log.beginTurn();
+    recovery.restoreModules(self, network.getAllocator());
+    stack.getServices().runPending();
+    replicatedLog.resume();
+    log.getMemory().signalDelegate();
   }
 
   /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
@@ -105,7 +129,17 @@ public final class NodeStack {
     }
     stack.runOnce();
     log.appendBlocks(store);
+    if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
+      recovery.saveChanges();
+    } else {
+      recovery.discard();
+    }
     return stream.takeRecords();
+  }
+
+  /** Sends the frames of the turns that are committed. */
+  public void flushFrames() {
+    network.flush();
   }
 
   public long getSleepNanos() {
@@ -113,11 +147,11 @@ public final class NodeStack {
   }
 
   public void onFrame(Peer source, ByteBuf frame) {
-    stack.onFrame(source, frame);
+    network.receiveFrame(source, frame, stack::onFrame);
   }
 
   public void onPeerDown(Peer peer) {
-    stack.onPeerDown(peer);
+    network.recordRefusal(peer).ifPresent(stack::onPeerDown);
   }
 
   /** Takes a request of the delegate's own member. */
@@ -152,11 +186,16 @@ public final class NodeStack {
     return stack.getServices().getMalformedMessageCount();
   }
 
-  /** Releases all buffers. The application must no longer be reading a slot. */
-  public void close() {
+  /** Drops the uncommitted frames, and releases all buffers except the blocks. */
+  public void stop() {
+    network.discardPendingFrames();
     replacement.close();
     stack.getServices().close();
     outbox.close();
+  }
+
+  /** The application must have consumed the slots of this term, or have stopped reading them. */
+  public void releaseBlocks() {
     store.close();
   }
 }

@@ -16,6 +16,12 @@ public final class RecordTypes {
   /** An executed slot of which every member's modules are notified. */
   public static final int EXECUTED_WITH_STATE = 6;
 
+  // What a successor needs. See RecoveryLog.
+  static final int SLOT = 16;
+  static final int REPLICA = 17;
+  static final int STATE = 18;
+  static final int RESULTS = 19;
+
   private RecordTypes() {}
 
   public static boolean isStream(int type) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.baton.api.ArchiveMember;
+import org.baton.api.Peer;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.state.GroupState;
@@ -29,6 +30,9 @@ public sealed interface StreamRecord {
 
   /** A majority has run so recently that members may take new sends for {@code validNanos}. */
   record Majority(long validNanos) implements Notice {}
+
+  /** The delegate keeps links to these members of other nodes open. */
+  record Linked(List<Peer> members) implements Notice {}
 
   /** For operators. */
   record Status(boolean throttled, List<ArchiveMember> archiveMembers) implements Notice {

@@ -18,11 +18,16 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Agreement;
 import org.baton.spi.service.Clock;
+import org.baton.spi.service.FailureDetector;
+import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +47,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private final Clock clock;
 
   private final GroupLog log;
+  private final NodeMembers members;
   private final Timer timer;
   private final Replacement.Events events;
   private final LoadedModules loaded;
@@ -59,6 +65,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     this.clock = context.require(Clock.SERVICE);
 
     this.log = context.require(GroupLog.SERVICE);
+    this.members = context.require(NodeMembers.SERVICE);
     this.timer = new Timer(context, this::reconcile);
     this.loaded = new LoadedModules(context, this::reconcile);
     this.events = context.getNotifier(Replacement.SERVICE);
@@ -123,6 +130,11 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     if (deployment == null || roster == null) {
       return;
     }
+    Node node = requireNonNull(membership).findNode(roster.getSelf().id()).orElseThrow();
+    if (node.term() < members.getTerm()) {
+      awaitNewInstances(deployment);
+      return;
+    }
     running.reconcile(deployment, roster);
 
     List<Command> commands = new ArrayList<>(running.listRestartRequests(deployment, roster));
@@ -139,6 +151,23 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     submit(commands);
     if (swap != null || running.hasStoppedModules() || !commands.isEmpty()) {
       timer.scheduleIfIdle(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  /**
+   * The other nodes rely on the state of a predecessor's instances, which is lost. A successor
+   * therefore starts only those that replace them when the group records its term. Runs and blocks
+   * wait for that briefly, and are then left to the repair.
+   */
+  private void awaitNewInstances(Deployment inherited) {
+    inherited.getModules().forEach(loaded::findFactory);
+    stack.bindNullProvider(Agreement.SERVICE);
+    stack.bindNullProvider(FailureDetector.SERVICE);
+    long remainingNanos = TimingConfig.DEFAULT.getStallTimeoutNanos() - clock.getNanos();
+    if (remainingNanos > 0) {
+      timer.schedule(remainingNanos);
+    } else {
+      stack.bindNullProvider(ReliableMulticast.SERVICE);
     }
   }
 

@@ -47,6 +47,10 @@ public record Node(
     return exclude(ids, delegateId);
   }
 
+  public boolean isDelegateOrStandby(long memberId) {
+    return delegate.id() == memberId || listSuccessorIds(delegate.id()).indexOf(memberId) == 0;
+  }
+
   public boolean contains(long memberId) {
     return voterIds.contains(memberId) || learnerIds.contains(memberId);
   }

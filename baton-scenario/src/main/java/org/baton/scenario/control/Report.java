@@ -59,7 +59,8 @@ public sealed interface Report {
       boolean isIdle,
       long p50Micros,
       long p99Micros,
-      List<Integer> archiveIndexes)
+      List<Integer> archiveIndexes,
+      boolean isDelegate)
       implements Report {}
 
   record Resources(RunRecord.ResourceSample sample) implements Report {}

@@ -14,6 +14,7 @@ public sealed interface Target {
   enum Role implements Target {
     RANDOM,
     LEADER,
+    DELEGATE,
     SWAP_INITIATOR,
     BUSIEST_SENDER,
     FIRST_ACTIVATED,

@@ -224,6 +224,7 @@ public final class MemberMain {
         idle,
         latency.getValueAtPercentile(50) / 1000,
         latency.getValueAtPercentile(99) / 1000,
-        status.archive().members().stream().map(MemberNames::parseIndex).toList());
+        status.archive().members().stream().map(MemberNames::parseIndex).toList(),
+        status.counters().getOrDefault("is_delegate", 0L) == 1);
   }
 }

@@ -301,6 +301,7 @@ final class Group implements Closeable {
         listLiveIndexes(membership.view()),
         membership.coordinators(),
         membership.archiveMembers(),
+        listIndexes(MemberProcess::isDelegate),
         listIndexes(this::isRemoved),
         isDistributed() ? List.of() : listIndexes(MemberProcess::isPaused),
         swap.stream().map(progress -> progress.initiatorIndex).toList(),

@@ -174,6 +174,10 @@ final class MemberProcess {
   }
 
   /** Returns the first view that contained it. */
+  boolean isDelegate() {
+    return findLastReport(Report.Progress.class).filter(Report.Progress::isDelegate).isPresent();
+  }
+
   Optional<Report.ViewInstalled> findFirstView() {
     return Optional.ofNullable(firstView);
   }

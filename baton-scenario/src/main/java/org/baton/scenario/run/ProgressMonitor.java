@@ -35,7 +35,7 @@ final class ProgressMonitor {
   ProgressMonitor(Group group, LiveDisplay display, long startNanos) {
     this.group = group;
     this.display = display;
-    var initial = new Report.Progress(startNanos, 0, 0, false, 0, 0, List.of());
+    var initial = new Report.Progress(startNanos, 0, 0, false, 0, 0, List.of(), false);
     group.listLiveProcesses().forEach(process -> previous.put(process, initial));
   }
 

@@ -26,6 +26,7 @@ final class TargetSelector {
       List<Integer> view,
       List<Integer> coordinators,
       List<Integer> archiveMembers,
+      List<Integer> delegates,
       List<Integer> removed,
       List<Integer> paused,
       List<Integer> swapInitiators,
@@ -218,6 +219,8 @@ final class TargetSelector {
       case Target.Index(int index) -> List.of(index);
       case Target.Role.RANDOM -> listRandomMembers(wholeHosts);
       case Target.Role.LEADER -> listLeader();
+      case Target.Role.DELEGATE ->
+          listRandomMembers(wholeHosts).stream().filter(state.delegates()::contains).toList();
       case Target.Role.BUSIEST_SENDER -> senderRanking;
       case Target.Role.STATE_DONOR -> state.stateDonors();
       case Target.Role.MINORITY_MEMBER -> shuffle(minority);

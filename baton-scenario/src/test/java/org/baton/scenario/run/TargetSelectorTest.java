@@ -30,6 +30,7 @@ class TargetSelectorTest {
             VIEW,
             List.of(4, 9, 12),
             List.of(1, 10, 16),
+            List.of(0, 4, 8, 9, 12, 17, 18),
             List.of(18, 19),
             List.of(6),
             List.of(7),

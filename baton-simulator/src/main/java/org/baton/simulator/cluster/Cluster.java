@@ -48,6 +48,7 @@ public final class Cluster {
   private final ModuleCatalog catalog;
   private final Workload workload;
   private final FaultInjector faults;
+  private final StepFaults stepFaults = new StepFaults(this);
   private final List<SimulatedMember> members = new ArrayList<>();
   private final List<SimulatedMember> incarnations = new ArrayList<>();
   private final Map<Integer, NodeDisk> disks = new HashMap<>();
@@ -87,6 +88,10 @@ public final class Cluster {
     return faults;
   }
 
+  public StepFaults getStepFaults() {
+    return stepFaults;
+  }
+
   public DirectoryFaults getDirectories() {
     return new DirectoryFaults(this);
   }
@@ -116,6 +121,11 @@ public final class Cluster {
 
   public List<SimulatedMember> listActive() {
     return members.stream().filter(SimulatedMember::isActive).toList();
+  }
+
+  /** Returns the delegates that another member could succeed. */
+  public List<SimulatedMember> listDelegates() {
+    return members.stream().filter(it -> it.getProcess().isDelegateWithFollowers()).toList();
   }
 
   /** Returns the running coordinators, leader first, as the most advanced member knows them. */
@@ -272,9 +282,7 @@ public final class Cluster {
     MemberConfig config = settings.createConfig(nodeIndex, seeds);
     long id = random.getGenerator().nextLong() | 1;
 
-    // One member in seven shares no memory with its host, like one in a container of its own.
-    // With costs, its additional copy of the traffic would overload a healthy host.
-    long sharedMemoryId = nodeIndex % 7 == 6 && !world.hasCosts() ? 0 : config.host().hashCode();
+    long sharedMemoryId = isInOwnContainer(nodeIndex) ? 0 : config.host().hashCode();
     Peer self =
         new Peer(id, config.name(), config.host(), config.advertisedAddress(), sharedMemoryId);
     SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config, founder);
@@ -286,6 +294,23 @@ public final class Cluster {
       members.set(nodeIndex, member);
     }
     return member;
+  }
+
+  /**
+   * One member in seven shares neither memory nor a network interface with its host. With costs,
+   * its additional copy of the traffic would overload a healthy host.
+   */
+  private boolean isInOwnContainer(int nodeIndex) {
+    return nodeIndex % 7 == 6 && !world.hasCosts();
+  }
+
+  /** Returns the lowest index with the same network interface. A network fault affects them all. */
+  int getInterfaceIndex(int nodeIndex) {
+    if (isInOwnContainer(nodeIndex) || !members.getFirst().getProcess().sharesNodes()) {
+      return nodeIndex;
+    }
+    int first = nodeIndex % settings.hostCount();
+    return isInOwnContainer(first) ? first + settings.hostCount() : first;
   }
 
   void onJoined(SimulatedMember member) {

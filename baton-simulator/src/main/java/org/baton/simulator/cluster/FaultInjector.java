@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.baton.checker.Fault;
 import org.baton.checker.TimeSpan;
 import org.baton.simulator.disk.SimulatedDisk;
@@ -153,15 +155,18 @@ public final class FaultInjector {
     apply(name, Effect.THROTTLE, members, duration, start, end);
   }
 
-  /** Delays all frames from and to the member. */
+  /** Delays all frames from and to the member's network interface. */
   public void delay(SimulatedMember member, Duration delay, Duration duration) {
-    applyToMember(
-        "delay",
-        Effect.DEGRADE,
-        member,
-        duration,
-        () -> network.setExtraDelay(member.getIndex(), delay.toNanos()),
-        () -> network.setExtraDelay(member.getIndex(), 0));
+    if (member.isRunning()) {
+      List<Integer> nodes = listNodesOfInterfaces(List.of(member.getIndex()));
+      applyToNodes(
+          "delay",
+          Effect.DEGRADE,
+          nodes,
+          duration,
+          () -> nodes.forEach(node -> network.setExtraDelay(node, delay.toNanos())),
+          () -> nodes.forEach(node -> network.setExtraDelay(node, 0)));
+    }
   }
 
   public void slowConsumer(SimulatedMember member, Duration messageCost, Duration duration) {
@@ -199,14 +204,19 @@ public final class FaultInjector {
   }
 
   /**
-   * Separates {@code side} from all other nodes, unless there is a partition already.
+   * Separates {@code side} from all other nodes, unless there is a partition already. A network
+   * interface with members on both sides goes to the smaller one.
    *
    * @param oneWay drop only the frames to {@code side}
    */
   public void partition(List<SimulatedMember> side, boolean oneWay, Duration duration) {
-    List<Integer> inside = listIndexes(side);
-    List<Integer> outside =
-        listIndexes(cluster.getMembers()).stream().filter(node -> !inside.contains(node)).toList();
+    List<Integer> existing = listIndexes(cluster.getMembers());
+    List<Integer> all = listNodesOfInterfaces(existing);
+    List<Integer> inside =
+        2 * side.size() <= existing.size()
+            ? listNodesOfInterfaces(listIndexes(side))
+            : exclude(all, listNodesOfInterfaces(exclude(existing, listIndexes(side))));
+    List<Integer> outside = exclude(all, inside);
     if (inside.isEmpty() || outside.isEmpty()) {
       return;
     }
@@ -214,17 +224,18 @@ public final class FaultInjector {
     inside.forEach(isInside::set);
     int nodeCount = cluster.getMembers().size();
     SimulatedNetwork.LinkSet links =
-        (source, destination) ->
-            Math.max(source, destination) < nodeCount
-                && isInside.get(source) != isInside.get(destination)
-                && (!oneWay || isInside.get(destination));
+        selectByInterface(
+            (source, destination) ->
+                Math.max(source, destination) < nodeCount
+                    && isInside.get(source) != isInside.get(destination)
+                    && (!oneWay || isInside.get(destination)));
     if (busyTargets.add("partition")) {
       network.block(links);
       count(oneWay ? "one_way_partition" : "partition", side + " for " + duration);
       log.add(Fault.ofPartition(cluster.getWorld().getNanos(), List.of(inside, outside), oneWay));
       scheduleLift(
           "partition",
-          inside.size() <= outside.size() ? inside : outside,
+          2 * exclude(existing, outside).size() <= existing.size() ? inside : outside,
           duration,
           true,
           () -> {
@@ -237,16 +248,17 @@ public final class FaultInjector {
   /** Drops the frames from {@code first} to {@code second}, and unless {@code oneWay}, back. */
   public void breakLink(
       SimulatedMember first, SimulatedMember second, boolean oneWay, Duration duration) {
-    int firstNode = first.getIndex();
-    int secondNode = second.getIndex();
+    int firstNode = cluster.getInterfaceIndex(first.getIndex());
+    int secondNode = cluster.getInterfaceIndex(second.getIndex());
     SimulatedNetwork.LinkSet links =
-        (source, destination) ->
-            (source == firstNode && destination == secondNode)
-                || (!oneWay && source == secondNode && destination == firstNode);
-    apply(
+        selectByInterface(
+            (source, destination) ->
+                (source == firstNode && destination == secondNode)
+                    || (!oneWay && source == secondNode && destination == firstNode));
+    applyToNodes(
         oneWay ? "one_way_broken_link" : "broken_link",
         Effect.DEGRADE,
-        List.of(first, second),
+        listNodesOfInterfaces(List.of(firstNode, secondNode)),
         duration,
         () -> network.block(links),
         () -> network.unblock(links));
@@ -255,8 +267,9 @@ public final class FaultInjector {
   /** Drops all frames on a random {@code share} of the directed links. */
   public void breakLinks(double share, long seed, Duration duration) {
     SimulatedNetwork.LinkSet links =
-        (source, destination) ->
-            new SeededRandom(seed + 4099L * source + destination).nextBoolean(share);
+        selectByInterface(
+            (source, destination) ->
+                new SeededRandom(seed + 4099L * source + destination).nextBoolean(share));
     apply(
         "broken_links",
         Effect.BREAK_LINKS,
@@ -317,6 +330,7 @@ public final class FaultInjector {
   /** Lifts every fault that has a duration, and cancels the crashes that wait for a disk. */
   public void liftAll() {
     persistent = false;
+    cluster.getStepFaults().cancelAll();
     List.copyOf(activeFaults).forEach(this::liftFault);
     cluster.getMembers().forEach(this::cancelPendingCrash);
   }
@@ -327,6 +341,7 @@ public final class FaultInjector {
    */
   Set<Integer> persistAll() {
     persistent = true;
+    cluster.getStepFaults().cancelAll();
     List.copyOf(activeFaults).stream()
         .filter(fault -> fault.isSevere() && fault.nodes().isEmpty())
         .forEach(this::liftFault);
@@ -383,11 +398,20 @@ public final class FaultInjector {
       Duration duration,
       Runnable start,
       Runnable end) {
-    List<Integer> nodes = listIndexes(targets);
+    applyToNodes(name, effect, listIndexes(targets), duration, start, end);
+  }
+
+  private void applyToNodes(
+      String name,
+      Effect effect,
+      List<Integer> nodes,
+      Duration duration,
+      Runnable start,
+      Runnable end) {
     String key = effect + " " + nodes;
     if (busyTargets.add(key)) {
       start.run();
-      count(name, targets + " for " + duration);
+      count(name, nodes + " for " + duration);
       List<Integer> affectedNodes = nodes.isEmpty() ? listAllNodes() : nodes;
       record(effect.start, updateDepths(effect, affectedNodes, 1));
       scheduleLift(
@@ -420,6 +444,25 @@ public final class FaultInjector {
       }
     }
     return changedNodes;
+  }
+
+  private SimulatedNetwork.LinkSet selectByInterface(SimulatedNetwork.LinkSet interfaceLinks) {
+    return (source, destination) ->
+        interfaceLinks.contains(
+            cluster.getInterfaceIndex(source), cluster.getInterfaceIndex(destination));
+  }
+
+  /** Adds the present and the later nodes that share a network interface with {@code nodes}. */
+  private List<Integer> listNodesOfInterfaces(List<Integer> nodes) {
+    Set<Integer> interfaces =
+        nodes.stream().map(cluster::getInterfaceIndex).collect(Collectors.toSet());
+    Stream<Integer> sharing =
+        listAllNodes().stream().filter(it -> interfaces.contains(cluster.getInterfaceIndex(it)));
+    return Stream.concat(nodes.stream(), sharing).distinct().toList();
+  }
+
+  private static List<Integer> exclude(List<Integer> nodes, List<Integer> excluded) {
+    return nodes.stream().filter(node -> !excluded.contains(node)).toList();
   }
 
   private List<Integer> listAllNodes() {

@@ -23,6 +23,7 @@ public final class Simulation {
   private static final List<String> REPORTED_COUNTERS =
       List.of(
           "recoveries_opened",
+          "takeovers",
           "ordering_deadlines_missed",
           "slots_relayed",
           "blocks_repaired",

@@ -10,11 +10,13 @@ final class SimulatedNodeThread implements InProcessNode.NodeThread {
 
   private final EventQueue events;
   private final SerialExecutor thread;
+  private final Runnable stepListener;
   private @Nullable LongSupplier task;
   private boolean isWoken;
   private long runCount;
 
-  SimulatedNodeThread(EventQueue events, SerialExecutor thread) {
+  SimulatedNodeThread(EventQueue events, SerialExecutor thread, Runnable stepListener) {
+    this.stepListener = stepListener;
     this.events = events;
     this.thread = thread;
   }
@@ -36,6 +38,11 @@ final class SimulatedNodeThread implements InProcessNode.NodeThread {
   @Override
   public void stop() {
     task = null;
+  }
+
+  @Override
+  public void onStep() {
+    stepListener.run();
   }
 
   private void runTask() {

@@ -74,6 +74,8 @@ public final class SimulatedProcess implements Platform, Network {
   private long stackClockNanos;
 
   private long maxStallNanos;
+  private @Nullable Runnable interruption;
+  private long remainingStepCount;
   private int pauseCount;
   private boolean crashed;
   private boolean silent;
@@ -94,7 +96,11 @@ public final class SimulatedProcess implements Platform, Network {
     clockOriginNanos = random.getGenerator().nextLong() >> 2;
     deliveryThread = new SerialExecutor(events, this::drawTaskDelayNanos, this::runTask);
     resultThread = new SerialExecutor(events, this::drawTaskDelayNanos, this::runTask);
-    nodeThread = new SerialExecutor(events, this::drawTaskDelayNanos, this::runTask);
+    nodeThread =
+        new SerialExecutor(
+            events,
+            () -> random.nextLong(world.getMaxTaskDelayNanos() + maxStallNanos),
+            this::runTask);
     backgroundThread = new SerialExecutor(events, () -> 0, this::runTask);
   }
 
@@ -131,7 +137,34 @@ public final class SimulatedProcess implements Platform, Network {
     return pauseCount > 0;
   }
 
-  /** Deschedules the protocol thread for up to {@code nanos} after each iteration of its loop. */
+  /**
+   * Runs {@code action} in the middle of this process's work, after {@code stepCount} more steps. A
+   * step is the sending of a frame, a write of an entry to the node's memory, or either side of a
+   * compare-and-set. Null cancels the previous action.
+   */
+  public void interruptAfter(long stepCount, @Nullable Runnable action) {
+    remainingStepCount = stepCount;
+    interruption = action;
+  }
+
+  private void countStep() {
+    Runnable action = interruption;
+    if (action != null && isListening() && remainingStepCount-- == 0) {
+      interruption = null;
+      action.run();
+      world.getTrace().setActiveMember(crashed ? null : name);
+    }
+  }
+
+  /** Tells whether this process holds the term of a node that another one could take over. */
+  public boolean isDelegateWithFollowers() {
+    return isListening()
+        && !nodeMemories.isEmpty()
+        && nodeMemories.getLast().getState().delegateId() == self.id()
+        && nodeMemories.getLast().hasOtherMembers();
+  }
+
+  /** Deschedules the protocol thread and the node thread for up to {@code nanos} at a time. */
   public void setMaxStallNanos(long nanos) {
     maxStallNanos = nanos;
   }
@@ -404,7 +437,7 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public Optional<SharedMemory> getSharedMemory() {
-    if (sharedMemory == null && self.sharedMemoryId() != 0) {
+    if (sharedMemory == null && self.sharedMemoryId() != 0 && !sharesNodes()) {
       sharedMemory =
           world.getHostMemory(self.sharedMemoryId()).attach(allocator, () -> stackClockNanos);
     }
@@ -427,7 +460,9 @@ public final class SimulatedProcess implements Platform, Network {
   }
 
   private NodeMemory attachTo(InProcessNode node, long nodeId) {
-    nodeMemories.add(node.attach(nodeId, self.id(), new SimulatedNodeThread(events, nodeThread)));
+    nodeMemories.add(
+        node.attach(
+            nodeId, self.id(), new SimulatedNodeThread(events, nodeThread, this::countStep)));
     return nodeMemories.getLast();
   }
 
@@ -457,6 +492,7 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public void send(Peer destination, Priority priority, byte[] header, @Nullable ByteBuf body) {
+    countStep();
     byte[] bodyBytes = body == null ? NO_BODY : copyBody(body);
     Frame frame = new Frame(this, destination, priority, header, bodyBytes);
     if (frame.getByteCount() > MAX_FRAME_BYTES) {

@@ -50,6 +50,9 @@ final class FaultSchedule {
     cluster.setObserver(this::onMilestone);
     cluster.getWorld().getNetwork().setInterceptor(this::observeFrame);
     scheduleNext();
+    if (!cluster.listDelegates().isEmpty() && settings.profile() != Profile.MILD) {
+      new DelegateSchedule(cluster, period, this::canRemove).start();
+    }
   }
 
   private void scheduleNext() {

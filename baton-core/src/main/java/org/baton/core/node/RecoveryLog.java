@@ -1,0 +1,142 @@
+package org.baton.core.node;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.baton.api.Peer;
+import org.baton.core.archive.DurabilityModule;
+import org.baton.core.archive.SavedDurability;
+import org.baton.core.block.Block;
+import org.baton.core.block.BlockStoreModule;
+import org.baton.core.delivery.DeliveryModule;
+import org.baton.core.delivery.SavedExecution;
+import org.baton.core.delivery.SavedState;
+import org.baton.core.log.ReplicatedLog;
+import org.baton.core.log.SavedReplica;
+import org.baton.core.log.Slot;
+import org.baton.core.memory.LogWriter;
+import org.baton.core.memory.NodeMemory;
+import org.baton.spi.Roster;
+import org.baton.spi.codec.Codec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps in the node's log what a successor needs to continue as the same participant: the promise,
+ * the slots, the blocks, and the result of executing them.
+ *
+ * <p>A turn of the node side runs until the stack is idle. One commit then publishes its changes
+ * together with its part of the stream, and only after that are its frames sent. A takeover
+ * therefore discards whole turns of which nobody knows, and executes no slot twice. The log's
+ * checkpoint is the position from which a successor reads.
+ */
+final class RecoveryLog {
+  private static final Codec<Slot> SLOT_CODEC = Codec.of(Slot.class);
+  private static final Codec<SavedReplica> REPLICA_CODEC = Codec.of(SavedReplica.class);
+  private static final Codec<SavedState> STATE_CODEC = Codec.of(SavedState.class);
+  private static final Codec<SavedResults> RESULTS_CODEC = Codec.of(SavedResults.class);
+
+  /** The modules whose state a takeover must preserve. */
+  record Modules(
+      BlockStoreModule store,
+      ReplicatedLog log,
+      DeliveryModule delivery,
+      DurabilityModule durability) {}
+
+  record SavedResults(SavedExecution execution, SavedDurability durability) {}
+
+  private final NodeLog nodeLog;
+  private final LogWriter writer;
+  private final Modules modules;
+  private final SavedValue<SavedReplica> savedReplica;
+  private final SavedValue<SavedState> savedState;
+  private final SavedValue<SavedResults> savedResults;
+
+  /** The last record of each slot index. */
+  private final TreeMap<Long, Long> slotPositions = new TreeMap<>();
+
+  private @Nullable SavedResults results;
+
+  RecoveryLog(NodeLog nodeLog, Modules modules) {
+    this.nodeLog = nodeLog;
+    this.writer = nodeLog.getWriter();
+    this.modules = modules;
+    savedReplica = new SavedValue<>(writer, RecordTypes.REPLICA, REPLICA_CODEC);
+    savedState = new SavedValue<>(writer, RecordTypes.STATE, STATE_CODEC);
+    savedResults = new SavedValue<>(writer, RecordTypes.RESULTS, RESULTS_CODEC);
+  }
+
+  /** Appends what has changed. Called when the stack is idle, and the log has all its blocks. */
+  void saveChanges() {
+    SavedReplica replica = modules.log().saveReplica();
+    for (Slot slot : modules.log().takeUnsavedSlots(results == null)) {
+      slotPositions.put(slot.index(), writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
+    }
+    retainSlotsOf(replica);
+    if (results == null
+        || results.execution().executedSlot() != modules.delivery().getExecutedSlot()) {
+      results = new SavedResults(modules.delivery().saveExecution(), modules.durability().save());
+    }
+    long retainedPosition = nodeLog.getFloorPosition();
+    if (!slotPositions.isEmpty()) {
+      retainedPosition = Math.min(retainedPosition, slotPositions.firstEntry().getValue());
+    }
+    long position = Math.min(retainedPosition, savedReplica.save(replica, retainedPosition));
+    position =
+        Math.min(position, savedState.save(modules.delivery().saveState(), retainedPosition));
+    position = Math.min(position, savedResults.save(results, retainedPosition));
+    nodeLog.setRecoveryPosition(position);
+    writer.setCheckpoint(position);
+  }
+
+  /** No successor is left, and the records will become outdated. */
+  void discard() {
+    results = null;
+    savedReplica.clear();
+    savedState.clear();
+    savedResults.clear();
+    nodeLog.setRecoveryPosition(Long.MAX_VALUE);
+    writer.setCheckpoint(NodeMemory.NO_POSITION);
+  }
+
+  /** Gives the new modules of {@code node} the state of its last commit. */
+  void restoreModules(Peer node, ByteBufAllocator allocator) {
+    Map<Integer, Long> lastPositions = new HashMap<>();
+    Map<Long, Slot> slots = new HashMap<>();
+    List<Block> blocks = new ArrayList<>();
+    for (long position = writer.getState().checkpoint();
+        position < writer.getEnd();
+        position = writer.getNextPosition(position)) {
+      int type = writer.getType(position);
+      lastPositions.put(type, position);
+      if (type == RecordTypes.BLOCK) {
+        blocks.add(Block.borrow(writer.read(position), allocator).retainSmallestForm());
+        nodeLog.restoreBlock(blocks.getLast().getId(), position);
+      } else if (type == RecordTypes.SLOT) {
+        Slot slot = SLOT_CODEC.decode(SavedValue.readBytes(writer, position));
+        slots.put(slot.index(), slot);
+        slotPositions.put(slot.index(), position);
+      }
+    }
+    SavedReplica replica = savedReplica.load(lastPositions);
+    SavedState state = savedState.load(lastPositions);
+    results = savedResults.load(lastPositions);
+    retainSlotsOf(replica);
+    Roster roster = state.state().createRoster(node);
+    modules.store().restore(roster, results.execution().lanePositions(), blocks);
+    modules.durability().restore(results.durability(), state.state());
+    modules
+        .delivery()
+        .restore(state, results.execution(), roster, blocks.stream().map(Block::getId).toList());
+    modules
+        .log()
+        .restore(replica, slotPositions.keySet().stream().map(slots::get).toList(), roster);
+  }
+
+  private void retainSlotsOf(SavedReplica replica) {
+    slotPositions.headMap(replica.base().index(), true).clear();
+    slotPositions.tailMap(replica.lastIndex(), false).clear();
+  }
+}
