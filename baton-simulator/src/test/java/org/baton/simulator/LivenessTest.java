@@ -1,0 +1,107 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.baton.api.Peer;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failovers, evictions and the majority, with one member per node. */
+final class LivenessTest {
+  /** The checker demands the removal of each of the 36 crashed members within 5 s. */
+  @Test
+  void removesTwelveSuccessiveSetsOfCoordinatorsWithin5Seconds() {
+    Scripts.assertPasses(
+        75,
+        cluster -> {
+          cluster.forbidEvictions();
+          for (int setIndex = 0; setIndex < 12; setIndex++) {
+            cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+            Scripts.awaitCondition(
+                cluster, () -> !cluster.listCoordinators().isEmpty(), Duration.ofSeconds(1));
+          }
+        });
+  }
+
+  @Test
+  void coordinatorsThatAllLoseTheSameLinksEvictNobody() {
+    Scripts.assertPasses(
+        12,
+        cluster -> {
+          List<SimulatedMember> coordinators = cluster.listCoordinators();
+          for (SimulatedMember member : Scripts.listOrdinaryByRank(cluster).subList(6, 9)) {
+            coordinators.forEach(
+                it -> cluster.getFaults().breakLink(it, member, false, Duration.ofSeconds(15)));
+          }
+
+          cluster.runFor(Duration.ofSeconds(14));
+
+          assertThat(cluster.getIncarnations()).hasSize(12).allMatch(SimulatedMember::isActive);
+          assertThat(Scripts.getLeader(cluster)).isNotIn(coordinators);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 9, 20})
+  void everyMemberResumesWithinASecondAfterAnEvenPartition(int partitionSeconds) {
+    Scripts.assertPasses(
+        12,
+        cluster -> {
+          cluster.forbidEvictions();
+          Scripts.disableRetransmission(cluster);
+          List<SimulatedMember> members = cluster.listActive();
+          Duration duration = Duration.ofSeconds(partitionSeconds);
+          cluster.getFaults().partition(members.subList(0, 6), false, duration);
+          cluster.runFor(duration.plusMillis(200));
+
+          Map<SimulatedMember, Long> sequences = new HashMap<>();
+          members.forEach(member -> sequences.put(member, member.send(new byte[8])));
+
+          assertThat(sequences.values()).allMatch(sequence -> sequence > 0);
+          Scripts.awaitCondition(
+              cluster,
+              () -> members.stream().allMatch(it -> it.getAcceptedSequence() >= sequences.get(it)),
+              Duration.ofMillis(800));
+        });
+  }
+
+  @Test
+  void failoverOfALargeGroupLinksNoNodeToMostOthers() {
+    int memberCount = 151;
+    Scripts.assertPasses(
+        memberCount,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.runFor(Duration.ofSeconds(3));
+          Map<Peer, Set<Peer>> links = new HashMap<>();
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame -> {
+                Peer source = frame.source().getSelf();
+                links.computeIfAbsent(source, _ -> new HashSet<>()).add(frame.destination());
+                return frame;
+              });
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          cluster.runFor(Duration.ofMillis(300));
+
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+          Scripts.awaitCondition(
+              cluster, () -> Scripts.isRemoved(cluster, leader), Duration.ofSeconds(5));
+
+          network.setInterceptor(UnaryOperator.identity());
+          assertThat(cluster.sumCounter("control_messages_relayed")).isPositive();
+          assertThat(links.values().stream().mapToInt(Set::size).max().orElseThrow())
+              .isLessThan(memberCount / 2);
+        });
+  }
+}
