@@ -1,13 +1,12 @@
 package org.baton.core.failover;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.Statuses;
+import org.baton.core.leaf.Leaves;
 import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
@@ -23,6 +22,7 @@ final class RolePolicy {
   private final PeerLiveness liveness;
   private final Statuses statuses;
   private final Flow flow;
+  private final Leaves leaves;
   private final RepeatedCommand roleChange;
   private long rosterChangedNanos;
 
@@ -31,6 +31,7 @@ final class RolePolicy {
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
     this.flow = context.require(Flow.SERVICE);
+    this.leaves = context.require(Leaves.SERVICE);
     this.roleChange = new RepeatedCommand(context);
   }
 
@@ -41,13 +42,16 @@ final class RolePolicy {
 
   /** {@code ineligibleIds} are the nodes on which a module has stopped. */
   void changeRoles(long epoch, Roster roster, Set<Long> ineligibleIds) {
+    Set<Peer> silentNodes = new HashSet<>(liveness.listSilentNodes());
     List<Long> demotedIds =
-        Stream.concat(
-                liveness.listSilentNodes().stream(),
-                ineligibleIds.stream().map(id -> requireNonNull(roster.findMember(id))))
+        roster.getVoters().stream()
             .filter(roster::isEligible)
+            .filter(
+                node ->
+                    silentNodes.contains(node)
+                        || ineligibleIds.contains(node.id())
+                        || (roster.getCoordinators().contains(node) && leaves.isSlow(node)))
             .map(Peer::id)
-            .distinct()
             .toList();
     List<Peer> demoted = roster.getVoters().stream().filter(it -> !roster.isEligible(it)).toList();
     long probationNanos = getProbationNanos(roster, demoted.size());

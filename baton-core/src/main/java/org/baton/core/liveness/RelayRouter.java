@@ -1,13 +1,12 @@
 package org.baton.core.liveness;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
 import org.baton.api.Peer;
+import org.baton.core.relay.RelayGroups;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -117,24 +116,12 @@ final class RelayRouter implements RelayedTransport {
 
   private static Map<Peer, Peer> assignRelays(Roster roster) {
     Map<Peer, Peer> relays = new HashMap<>();
-    for (List<Peer> group : listGroups(roster)) {
+    for (List<Peer> group : RelayGroups.listGroups(roster)) {
       if (!group.contains(roster.getSelf())) {
         group.stream().skip(1).forEach(node -> relays.put(node, group.getFirst()));
       }
     }
     return relays;
-  }
-
-  private static List<List<Peer>> listGroups(Roster roster) {
-    return roster.getMembers().stream()
-        .gather(Gatherers.windowFixed(16))
-        .map(
-            group ->
-                group.reversed().stream()
-                    .filter(node -> !roster.getCoordinators().contains(node))
-                    .sorted(Comparator.comparing(node -> !roster.isEligible(node)))
-                    .toList())
-        .toList();
   }
 
   private @Nullable Peer findRelay(Peer destination) {

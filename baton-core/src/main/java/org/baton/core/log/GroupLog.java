@@ -57,7 +57,6 @@ public interface GroupLog {
       Round decidedRound,
       long responsibleId,
       long lastProgressNanos,
-      long lastMajorityNanos,
       long lastRecoveryNanos,
       boolean isLeaderWithoutRound) {}
 

@@ -22,10 +22,8 @@ sealed interface LogMessage {
    *
    * @param decision the last of the slots that is decided, or an earlier slot
    * @param last the end of the sender's log in this epoch, which may be beyond {@code slots}
-   * @param decisionAgeNanos the time since the sender last knew of a running majority
    */
-  record Chain(List<Slot> slots, Position decision, Position last, long decisionAgeNanos)
-      implements LogMessage {
+  record Chain(List<Slot> slots, Position decision, Position last) implements LogMessage {
     @Override
     public long getEpoch() {
       return slots.isEmpty() ? 0 : slots.getFirst().round().epoch();

@@ -1,8 +1,5 @@
 package org.baton.core.log;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
@@ -19,12 +16,6 @@ import org.baton.spi.service.Round;
 final class Replica {
   /** Bounds the suffix that a recovery has to transfer. */
   private static final int MAX_UNDECIDED_SLOTS = 128;
-
-  /** A slot that takes longer may be decided by the votes of members that have since stopped. */
-  private static final long MAX_VOTING_NANOS = SECONDS.toNanos(1);
-
-  /** The time of a predecessor's events, which every timeout treats as long past. */
-  private static final long UNKNOWN_NANOS = Long.MIN_VALUE / 4;
 
   /** Learns of each change, synchronously. */
   interface Observer {
@@ -53,11 +44,9 @@ final class Replica {
   private Roster roster;
   private VoteTally tally;
   private Position highestDecision;
-  private long highestDecisionNanos;
   private Position executed;
   private Position votable;
   private long lastProgressNanos;
-  private long lastMajorityNanos;
 
   Replica(Position base, long epoch, Roster roster, Clock clock, Lanes lanes, Observer observer) {
     this.self = roster.getSelf();
@@ -66,7 +55,7 @@ final class Replica {
     this.observer = observer;
     this.log = new SlotLog(base);
     this.lastProgressNanos = clock.getNanos();
-    this.lastMajorityNanos = clock.getNanos();
+
     enterEpoch(epoch, base, roster);
   }
 
@@ -99,10 +88,7 @@ final class Replica {
     firstProposerId = saved.firstProposerId();
     executed = saved.executed();
     highestDecision = log.getDecided();
-    highestDecisionNanos = UNKNOWN_NANOS;
-    lastMajorityNanos = UNKNOWN_NANOS;
     for (Slot slot : slots) {
-      log.recordAppendTime(slot.index(), UNKNOWN_NANOS);
       if (slot.index() > executed.index()) {
         observer.onAppended(slot);
       }
@@ -199,7 +185,7 @@ final class Replica {
     Slot slot =
         new Slot(getPromisedRound(), last.index() + 1, last.round(), self.id(), runs, commands);
     log.append(slot);
-    recordAppended(slot);
+    observer.onAppended(slot);
     return slot;
   }
 
@@ -208,32 +194,19 @@ final class Replica {
     promise(chain.last().round());
     Position decision = chain.decision();
     long decidedIndex = decision.round().epoch() == epoch ? decision.index() : 0;
-    log.merge(chain.slots(), chain.last(), decidedIndex).forEach(this::recordAppended);
-    learnDecision(decision, chain.decisionAgeNanos());
-    learnDecision(highestDecision, chain.decisionAgeNanos());
+    log.merge(chain.slots(), chain.last(), decidedIndex).forEach(observer::onAppended);
+    learnDecision(decision);
+    learnDecision(highestDecision);
     vote();
   }
 
   LogMessage.Chain readChain(long chainEpoch, long firstIndex) {
-    return log.readChain(chainEpoch, firstIndex, clock.getNanos() - lastMajorityNanos);
+    return log.readChain(chainEpoch, firstIndex);
   }
 
-  /** Returns when a majority last decided a slot, as far as this member knows. */
+  /** Returns when this member last learned of a decision. */
   long getLastProgressNanos() {
     return lastProgressNanos;
-  }
-
-  /** Returns when a majority was last running, which a late decision does not show. */
-  long getLastMajorityNanos() {
-    return lastMajorityNanos;
-  }
-
-  /** Runs {@code handler} on messages that have waited, and so show no running majority. */
-  void handleDeferredMessages(Runnable handler) {
-    long majorityNanos = lastMajorityNanos;
-    handler.run();
-    lastMajorityNanos = majorityNanos;
-    highestDecisionNanos = majorityNanos;
   }
 
   /** Votes for the last slot whose blocks are all held, if it belongs to the promised round. */
@@ -270,39 +243,20 @@ final class Replica {
   }
 
   void learnDecision(Position decision) {
-    learnDecision(decision, 0);
-  }
-
-  /** A decision that was passed on late is no evidence that a majority is reachable now. */
-  private void learnDecision(Position decision, long ageNanos) {
     if (decision.round().epoch() != epoch) {
       return;
     }
-    long decisionNanos = clock.getNanos() - ageNanos;
     if (decision.index() > highestDecision.index()) {
       highestDecision = decision;
-      highestDecisionNanos = decisionNanos;
-    } else if (ageNanos == 0) {
-      // The sender gave no age, and the decision is at least as old as a later one that is known.
-      decisionNanos = highestDecisionNanos;
     }
     if (log.decide(decision, clock.getNanos())) {
-      Slot slot = requireNonNull(log.find(log.getDecidedIndex()));
-
-      long votedNanos = log.getAppendedNanos(slot.index()) + MAX_VOTING_NANOS;
-      lastProgressNanos = Math.max(lastProgressNanos, clock.getNanos() - ageNanos);
-      lastMajorityNanos = Math.max(lastMajorityNanos, Math.min(decisionNanos, votedNanos));
+      lastProgressNanos = clock.getNanos();
       observer.onDecided();
     }
   }
 
   private Round clampToEpoch(Round round) {
     return round.epoch() < epoch ? Round.firstOf(epoch) : round;
-  }
-
-  private void recordAppended(Slot slot) {
-    log.recordAppendTime(slot.index(), clock.getNanos());
-    observer.onAppended(slot);
   }
 
   private void countVotes(boolean includesOwnVote) {

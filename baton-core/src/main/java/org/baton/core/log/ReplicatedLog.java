@@ -153,13 +153,11 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     exchangeEvents.onRoundOpened();
     election.enterEpoch(roster);
     repair.updateRoster(roster);
-    replica.handleDeferredMessages(
-        () -> {
-          for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
-            Deferred deferred = futureMessages.remove();
-            onMessage(deferred.source(), deferred.message());
-          }
-        });
+
+    for (int remaining = futureMessages.size(); remaining > 0; remaining--) {
+      Deferred deferred = futureMessages.remove();
+      onMessage(deferred.source(), deferred.message());
+    }
     gate.update(replica);
     repair.continueCatchUp();
   }
@@ -222,7 +220,6 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         state.getDecidedRound(),
         responsibleId,
         state.getLastProgressNanos(),
-        state.getLastMajorityNanos(),
         election.getLastRecoveryNanos(),
         responsibleId == self.id() && !state.ownsPromisedRound());
   }

@@ -27,7 +27,6 @@ final class SlotLog {
 
   private static final class Entry {
     final Slot slot;
-    long appendedNanos;
     long decidedNanos;
     boolean relayed;
 
@@ -193,14 +192,6 @@ final class SlotLog {
     return index <= decidedIndex && (entry == null || entry.decidedNanos < timeNanos);
   }
 
-  void recordAppendTime(long index, long nowNanos) {
-    requireNonNull(entries.get(index)).appendedNanos = nowNanos;
-  }
-
-  long getAppendedNanos(long index) {
-    return requireNonNull(entries.get(index)).appendedNanos;
-  }
-
   /** Returns true the first time that it is called for a slot. */
   boolean markRelayed(long index) {
     Entry entry = requireNonNull(entries.get(index));
@@ -219,7 +210,7 @@ final class SlotLog {
   }
 
   /** Returns a page of this log's slots of {@code epoch}, from {@code firstIndex} on. */
-  LogMessage.Chain readChain(long epoch, long firstIndex, long decisionAgeNanos) {
+  LogMessage.Chain readChain(long epoch, long firstIndex) {
     List<Slot> slots = new ArrayList<>();
     int byteCount = 0;
     Position last = base;
@@ -235,7 +226,7 @@ final class SlotLog {
     }
     Position decision =
         slots.isEmpty() ? base : getPosition(Math.min(decidedIndex, slots.getLast().index()));
-    return new LogMessage.Chain(slots, decision, last, decisionAgeNanos);
+    return new LogMessage.Chain(slots, decision, last);
   }
 
   private Position getPosition(long index) {

@@ -58,9 +58,7 @@ final class SlotReceiver {
       replica.get().learnDecision(push.decision());
       return !slot.getPosition().isAfter(log.getLast());
     }
-    replica
-        .get()
-        .merge(new LogMessage.Chain(List.of(slot), push.decision(), slot.getPosition(), 0));
+    replica.get().merge(new LogMessage.Chain(List.of(slot), push.decision(), slot.getPosition()));
     if (log.find(slot.index()) != null
         && log.contains(slot.getPosition())
         && log.markRelayed(slot.index())) {

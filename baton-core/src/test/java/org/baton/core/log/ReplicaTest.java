@@ -1,6 +1,5 @@
 package org.baton.core.log;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -43,44 +42,6 @@ class ReplicaTest {
     assertThat(replica.getLog().getDecidedIndex()).isZero();
     replica.addVotes(laterRound, votes);
     assertThat(replica.getLog().getDecidedIndex()).isOne();
-  }
-
-  /** Otherwise members that exchange old slots would keep each other from refusing sends. */
-  @Test
-  void decisionIsProgressWhenItIsHeardAndNotWhenItsSlotArrives() {
-
-    Slot slot = new Slot(ROUND, 1, ROUND, 2, RunSequence.EMPTY, List.of());
-    nowNanos = 100;
-    replica.learnDecision(slot.getPosition());
-
-    nowNanos = 900;
-    replica.merge(new LogMessage.Chain(List.of(slot), slot.getPosition(), slot.getPosition(), 0));
-
-    assertThat(replica.getLog().getDecidedIndex()).isOne();
-    assertThat(replica.getLastMajorityNanos()).isEqualTo(100);
-  }
-
-  @Test
-  void lateVoteDoesNotShowThatTheEarlierVotersStillRun() {
-    replica.propose(RunSequence.EMPTY, List.of());
-    replica.addVotes(ROUND, List.of(new VoteTally.Vote(1, 1, 1)));
-
-    nowNanos = SECONDS.toNanos(4);
-    replica.vote();
-
-    assertThat(replica.getLog().getDecidedIndex()).isOne();
-    assertThat(replica.getLastMajorityNanos()).isEqualTo(SECONDS.toNanos(1));
-  }
-
-  @Test
-  void deferredDecisionShowsNoRunningMajority() {
-    nowNanos = 900;
-    Slot slot = replica.propose(RunSequence.EMPTY, List.of());
-
-    replica.handleDeferredMessages(() -> replica.learnDecision(slot.getPosition()));
-
-    assertThat(replica.getLog().getDecidedIndex()).isOne();
-    assertThat(replica.getLastMajorityNanos()).isZero();
   }
 
   private static <T> T createStub(Class<T> type, Supplier<Object> result) {

@@ -72,7 +72,7 @@ class SlotLogTest {
     merge(createChain(FIRST, FIRST, Round.firstOf(2)), 0);
     log.decide(log.getLast(), 0);
 
-    LogMessage.Chain chain = log.readChain(1, 1, 0);
+    LogMessage.Chain chain = log.readChain(1, 1);
 
     assertThat(chain.slots()).extracting(Slot::index).containsExactly(1L, 2L);
     assertThat(chain.decision()).isEqualTo(new Position(FIRST, 2));

@@ -4,8 +4,8 @@ import org.baton.api.Peer;
 import org.baton.spi.Service;
 
 /**
- * Swappable: suspects members that have stopped. Suspicion is advice. It moves roles within about
- * 100 ms, and never evicts a member by itself.
+ * Swappable: suspects members that have stopped. Suspicion is advice. A member that the stack finds
+ * silent is evicted after 2 s if some detector suspects it, and otherwise after 2.5 s.
  *
  * <p>An instance need not monitor everyone. The contract is that some live member suspects each
  * stopped member, and that a responsive member is eventually trusted by all.
