@@ -78,7 +78,7 @@ final class OneWayPartitionTest {
         });
   }
 
-  /** The majority still hears the coordinators, but gets no beacon from them. */
+  /** The majority still hears the coordinators, but has no round trip with them. */
   @ParameterizedTest
   @CsvSource({"9, 1", "15, 4", "31, 12"})
   void majorityReplacesCoordinatorsThatCannotReceive(int memberCount, int ordinaryCount) {
@@ -124,6 +124,9 @@ final class OneWayPartitionTest {
         cluster -> {
           List<SimulatedMember> coordinators = cluster.listCoordinators();
           SimulatedMember leader = coordinators.getFirst();
+          // Under load the leader would miss blocks, and be replaced for that.
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofMillis(100));
           List<SimulatedMember> isolated = Scripts.listOrdinaryByRank(cluster).subList(4, 6);
           List<Integer> isolatedIndexes = isolated.stream().map(SimulatedMember::getIndex).toList();
           cluster.getFaults().partition(isolated, true, FOREVER);

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Decides whom this node observes, and when it opens a round.
  *
  * <p>A coordinator observes all nodes. Another node does so only as a <b>candidate</b>: the log has
- * stalled, and it reaches a neighbor but no predecessor in the {@link Succession}. Either opens a
- * round only while it reaches a majority, so a node that cannot win disturbs nobody.
+ * stalled, and it reaches a neighbor but no predecessor in the {@link CandidateOrder}. Either opens
+ * a round only while it reaches a majority, so a node that cannot win disturbs nobody.
  */
 final class RecoveryTrigger {
   private static final long NEVER = Long.MAX_VALUE / 2;
@@ -45,7 +45,7 @@ final class RecoveryTrigger {
   private final Statuses statuses;
   private final Timer timer;
   private @Nullable Roster roster;
-  private @Nullable Succession succession;
+  private @Nullable CandidateOrder candidateOrder;
   private Scope scope = Scope.WITNESSED_NODES;
   private long scopeStartNanos;
   private long connectedSinceNanos = NEVER;
@@ -64,8 +64,8 @@ final class RecoveryTrigger {
 
   void updateRoster(Roster newRoster) {
     roster = newRoster;
-    succession = new Succession(newRoster);
-    setScope(succession.isCoordinator() ? Scope.ALL_NODES : Scope.WITNESSED_NODES);
+    candidateOrder = new CandidateOrder(newRoster);
+    setScope(candidateOrder.isCoordinator() ? Scope.ALL_NODES : Scope.WITNESSED_NODES);
     timer.schedule(0);
   }
 
@@ -82,9 +82,9 @@ final class RecoveryTrigger {
       return;
     }
     majoritySinceNanos = NEVER;
-    List<Peer> subjects = new ArrayList<>(getSuccession().listWitnessedNodes());
+    List<Peer> subjects = new ArrayList<>(getCandidateOrder().listWitnessedNodes());
     if (scope == Scope.NEIGHBORS) {
-      subjects.addAll(getSuccession().listNeighbors());
+      subjects.addAll(getCandidateOrder().listNeighbors());
     }
     liveness.setSubjects(subjects);
   }
@@ -93,7 +93,7 @@ final class RecoveryTrigger {
     GroupLog.Progress progress = log.getProgress();
     TimingConfig timing = liveness.getTiming();
     long stallNanos = clock.getNanos() - progress.lastProgressNanos();
-    if (!getSuccession().isCoordinator()) {
+    if (!getCandidateOrder().isCoordinator()) {
       Scope requiredScope = selectScope(stallNanos, timing);
       if (requiredScope != scope) {
         setScope(requiredScope);
@@ -109,15 +109,16 @@ final class RecoveryTrigger {
   }
 
   private Scope selectScope(long stallNanos, TimingConfig timing) {
-    if (stallNanos < timing.getStallTimeoutNanos() + getSuccession().getTierDelayNanos(timing)) {
+    if (stallNanos
+        < timing.getStallTimeoutNanos() + getCandidateOrder().getTierDelayNanos(timing)) {
       return Scope.WITNESSED_NODES;
     }
-    if (getSuccession().hasTurn(stallNanos, timing)
+    if (getCandidateOrder().hasTurn(stallNanos, timing)
         || (scope == Scope.ALL_NODES && liveness.hasMajority())) {
       return Scope.ALL_NODES;
     }
     List<Peer> responsiveNodes = liveness.listResponsiveNodes();
-    if (responsiveNodes.stream().anyMatch(getSuccession()::isPredecessor)) {
+    if (responsiveNodes.stream().anyMatch(getCandidateOrder()::isPredecessor)) {
       connectedSinceNanos = NEVER;
       scopeStartNanos = clock.getNanos();
       return scope == Scope.WITNESSED_NODES ? scope : Scope.NEIGHBORS;
@@ -154,7 +155,7 @@ final class RecoveryTrigger {
   /** Each round that fails to open doubles the timeout, because a recovery adds load. */
   private long getTimeoutNanos(GroupLog.Progress progress, TimingConfig timing) {
     long predecessorCount =
-        getSuccession().listPredecessors().stream()
+        getCandidateOrder().listPredecessors().stream()
             .filter(this::isAnswering)
             .limit(Membership.COORDINATOR_COUNT)
             .count();
@@ -194,7 +195,7 @@ final class RecoveryTrigger {
   /** A node without a link to this one is not yet silent, but must not become a standby. */
   private List<Long> listDemotions() {
     return Stream.concat(
-            getSuccession().listPredecessors().stream().filter(node -> !isAnswering(node)),
+            getCandidateOrder().listPredecessors().stream().filter(node -> !isAnswering(node)),
             liveness.listSilentNodes().stream())
         .filter(getRoster()::isEligible)
         .map(Peer::id)
@@ -226,7 +227,7 @@ final class RecoveryTrigger {
     return requireNonNull(roster);
   }
 
-  private Succession getSuccession() {
-    return requireNonNull(succession);
+  private CandidateOrder getCandidateOrder() {
+    return requireNonNull(candidateOrder);
   }
 }

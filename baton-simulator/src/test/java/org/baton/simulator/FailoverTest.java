@@ -3,7 +3,6 @@ package org.baton.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
-import org.baton.core.FixedModule;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.NetworkConditions;
@@ -23,14 +21,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An ordinary voter replaces the coordinators soon, and few others compete with it. */
-final class TakeoverTest {
+final class FailoverTest {
   private static final int MEMBER_COUNT = 151;
 
-  private static final int TIERED_COUNT = 27;
+  private static final int LOW_RANK_COUNT = 27;
   private static final int STRIDE = 93;
-
-  /** 16 neighbors, 3 coordinators, a relay and a few random nodes. */
-  private static final int MAX_ORDINARY_PEER_COUNT = 26;
 
   /** The checker demands the removal of each crashed member within 5 s. */
   @ParameterizedTest
@@ -51,7 +46,7 @@ final class TakeoverTest {
         });
   }
 
-  /** The first survivor has rank 16. It waits 0.6 s, and would wait 0.9 s if all ranks counted. */
+  /** The first survivor has rank 16. */
   @Test
   void demotedRanksDoNotDelayATakeover() {
     Scripts.assertPasses(
@@ -73,7 +68,7 @@ final class TakeoverTest {
         });
   }
 
-  /** No successor lives long enough to record a silence in a checkpoint. */
+  /** No successor lives long enough to time a whole silence as a coordinator. */
   @Test
   void removesSixSuccessiveSetsOfCoordinatorsWithin5Seconds() {
     Scripts.assertPasses(
@@ -94,7 +89,7 @@ final class TakeoverTest {
         });
   }
 
-  /** The first pause starts a watch on the standby, whose answers are lost for 4 s. */
+  /** The successor's link to a standby is broken for 4 s, and the standby then pauses. */
   @Test
   void successorIgnoresASilenceThatTheLeaderDidNotObserve() {
     Scripts.assertPasses(
@@ -119,13 +114,14 @@ final class TakeoverTest {
 
   /** Round-robin placement puts every fourth rank on one host. */
   @Test
-  void removesTheTiersAndEveryFourthRank() {
-    assertRemovedWithTiers(IntStream.iterate(MEMBER_COUNT - 1, rank -> rank > 0, rank -> rank - 4));
+  void removesTheLowRanksAndEveryFourthRank() {
+    assertRemovedWithLowRanks(
+        IntStream.iterate(MEMBER_COUNT - 1, rank -> rank > 0, rank -> rank - 4));
   }
 
   @Test
-  void removesTheTiersAndTheFirstPacedCandidates() {
-    assertRemovedWithTiers(
+  void removesTheLowRanksAndScatteredOnes() {
+    assertRemovedWithLowRanks(
         IntStream.range(0, 48).map(index -> Math.floorMod(-1 - index * STRIDE, MEMBER_COUNT)));
   }
 
@@ -137,11 +133,11 @@ final class TakeoverTest {
         cluster -> {
           cluster.getFaults().breakLinks(1, 0, Duration.ofSeconds(3));
 
-          assertThat(listCandidateIndexes(cluster, Duration.ofMillis(2900))).hasSizeBetween(4, 12);
+          assertThat(listCandidateIndexes(cluster, Duration.ofMillis(2900))).hasSizeBetween(4, 8);
         });
   }
 
-  /** The log stalls, and rank 18 gets no beacon. Standbys send it nothing unless it pings them. */
+  /** The log stalls, and rank 18 cannot reach the leader. */
   @Test
   void answeringStandbysPostponeACandidacy() {
     Scripts.assertPasses(
@@ -179,19 +175,19 @@ final class TakeoverTest {
                   0,
                   true));
 
-          assertThat(listCandidateIndexes(cluster, duration)).hasSizeBetween(1, 8);
+          assertThat(listCandidateIndexes(cluster, duration)).hasSizeLessThan(4);
           network.setConditions(NetworkConditions.CLEAN);
         });
   }
 
-  private static void assertRemovedWithTiers(IntStream ranks) {
+  private static void assertRemovedWithLowRanks(IntStream ranks) {
     Scripts.assertPasses(
         MEMBER_COUNT,
         cluster -> {
           cluster.forbidEvictions();
           List<Peer> view = Scripts.getLeader(cluster).getApplication().getView().members();
           List<Peer> peers =
-              IntStream.concat(IntStream.range(0, TIERED_COUNT), ranks)
+              IntStream.concat(IntStream.range(0, LOW_RANK_COUNT), ranks)
                   .mapToObj(view::get)
                   .toList();
           List<SimulatedMember> targets =
@@ -208,16 +204,12 @@ final class TakeoverTest {
         });
   }
 
-  /** Runs for {@code duration}, and lists the members that probe beyond their neighbors. */
+  /** Runs for {@code duration}, and lists the members that send to a majority in that time. */
   private static List<Integer> listCandidateIndexes(Cluster cluster, Duration duration) {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
     Map<Integer, Set<String>> addressesBySource = new HashMap<>();
     network.setInterceptor(
         frame -> {
-          if (ByteBuffer.wrap(frame.header()).getLong()
-              != FixedModule.LIVENESS.getIdentity().id()) {
-            return frame;
-          }
           addressesBySource
               .computeIfAbsent(frame.source().getNodeIndex(), _ -> new HashSet<>())
               .add(frame.destination().address());
@@ -226,7 +218,7 @@ final class TakeoverTest {
     cluster.runFor(duration);
     network.setInterceptor(UnaryOperator.identity());
     return addressesBySource.entrySet().stream()
-        .filter(it -> it.getValue().size() > MAX_ORDINARY_PEER_COUNT)
+        .filter(it -> it.getValue().size() > MEMBER_COUNT / 2)
         .map(Map.Entry::getKey)
         .toList();
   }

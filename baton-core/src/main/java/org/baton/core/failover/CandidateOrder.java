@@ -11,7 +11,7 @@ import org.baton.spi.Roster;
  * The order in which nodes take the lead: the coordinators, the other eligible nodes, the demoted
  * ones, and last the learners, which never lead.
  */
-final class Succession {
+final class CandidateOrder {
   /** This many nodes observe the demoted ones, so that each next leader knows their silences. */
   private static final int WITNESS_COUNT = 16;
 
@@ -26,7 +26,7 @@ final class Succession {
   private final int ownIndex;
   private final Comparator<Peer> order;
 
-  Succession(Roster roster) {
+  CandidateOrder(Roster roster) {
     this.roster = roster;
     this.order = Comparator.comparingInt(node -> computeSortKey(node, roster));
     this.nodes = roster.getMembers().stream().sorted(order).toList();
@@ -59,8 +59,8 @@ final class Succession {
 
   /** Nodes start in tiers of doubling size, so an early candidate spares the rest their probes. */
   long getTierDelayNanos(TimingConfig timing) {
-    int index = Math.max(ownIndex - roster.getCoordinators().size(), 0);
-    int tierIndex = Integer.SIZE - Integer.numberOfLeadingZeros(index);
+
+    int tierIndex = Integer.SIZE - Integer.numberOfLeadingZeros(getIndexAfterCoordinators());
     return tierIndex * timing.getHeartbeatIntervalNanos() / 2;
   }
 
@@ -69,10 +69,17 @@ final class Succession {
    * may reach fewer nodes than it does.
    */
   boolean hasTurn(long stallNanos, TimingConfig timing) {
-    long intervalNanos = timing.toleratedPauseNanos() / 4;
-    long turnNanos = stallNanos - timing.getMaxHealthySilenceNanos() - ownIndex * intervalNanos;
+    long intervalNanos = timing.getGracePeriodNanos();
+    long turnNanos =
+        stallNanos
+            - timing.getMaxHealthySilenceNanos()
+            - getIndexAfterCoordinators() * intervalNanos;
     return turnNanos >= 0
         && turnNanos % (nodes.size() * intervalNanos) < timing.toleratedPauseNanos();
+  }
+
+  private int getIndexAfterCoordinators() {
+    return ownIndex - roster.getCoordinators().size();
   }
 
   private static int computeSortKey(Peer node, Roster roster) {
