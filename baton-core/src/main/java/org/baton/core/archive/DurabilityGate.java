@@ -69,11 +69,7 @@ public final class DurabilityGate {
       if (entry.slot().archivesState()) {
         output.onDeparturesFinal(state.membership().departures());
       }
-      for (DeliveredRun run : entry.slot().getRuns()) {
-        if (run.sender().id() == self.id()) {
-          acceptedSequence = run.getLastSequence();
-        }
-      }
+      acceptedSequence = Math.max(acceptedSequence, entry.slot().findLastSequence(self.id()));
       output.deliver(entry.slot());
     }
     if (acceptedSequence > 0) {

@@ -71,6 +71,12 @@ public final class BlockReader implements AutoCloseable {
     return payloads.getView(messages, offset, length);
   }
 
+  /** Returns where the messages of a run start in the bytes of {@link Block#writeShared}. */
+  public static int getSharedRunOffset(Block block, int runIndex) {
+    int remainingBytes = block.getRunOffset(block.getRunCount()) - block.getRunOffset(runIndex);
+    return block.getUncompressedByteCount() - remainingBytes;
+  }
+
   @Override
   public void close() {
     openBlocks.forEach(OpenBlock::close);

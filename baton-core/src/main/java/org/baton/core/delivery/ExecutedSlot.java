@@ -3,12 +3,11 @@ package org.baton.core.delivery;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.baton.api.Application;
-import org.baton.api.Message;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockReader;
-import org.baton.core.block.SealedRun;
 import org.baton.core.state.Command;
+import org.jspecify.annotations.Nullable;
 
 /** What one slot means to the application: a view if one starts here, messages, and then events. */
 public final class ExecutedSlot {
@@ -27,10 +26,11 @@ public final class ExecutedSlot {
   private final long firstIndex;
   private final long lastIndex;
   private final List<SlotEvent> eventsBefore;
-  private final List<DeliveredRun> runs;
   private final List<Command> commands;
   private final List<SlotEvent> eventsAfter;
   private final boolean archivesState;
+  private List<DeliveredRun> runs;
+  private @Nullable PackedRuns packedRuns;
 
   public ExecutedSlot(
       long slotIndex,
@@ -67,7 +67,7 @@ public final class ExecutedSlot {
   /** Returns the uncompressed size of the messages, if the runs of a block had equal sizes. */
   public long estimateByteCount() {
     long byteCount = 0;
-    for (DeliveredRun run : runs) {
+    for (DeliveredRun run : getRuns()) {
       byteCount += run.block().getUncompressedByteCount() / run.block().getRunCount();
     }
     return byteCount;
@@ -80,7 +80,10 @@ public final class ExecutedSlot {
 
   /** A slot that only carries reports or checkpoints is not written, and waits for no sync. */
   public boolean isArchived() {
-    return archivesState || !runs.isEmpty() || !eventsBefore.isEmpty() || !eventsAfter.isEmpty();
+    return archivesState
+        || getMessageCount() > 0
+        || !eventsBefore.isEmpty()
+        || !eventsAfter.isEmpty();
   }
 
   public List<Command> getCommands() {
@@ -96,14 +99,39 @@ public final class ExecutedSlot {
   }
 
   /** The blocks are valid until the application has consumed this slot. */
-  public List<DeliveredRun> getRuns() {
+  public synchronized List<DeliveredRun> getRuns() {
+    if (runs.isEmpty() && packedRuns != null) {
+      runs = packedRuns.unpackRuns();
+    }
     return runs;
+  }
+
+  /** Gives its runs to a slot that was created without any, and that no other thread has yet. */
+  public void setPackedRuns(PackedRuns value) {
+    packedRuns = value;
+  }
+
+  /** Returns the sequence of a sender's last message in this slot, or 0. */
+  public long findLastSequence(long senderId) {
+    if (packedRuns != null) {
+      return packedRuns.findLastSequence(senderId);
+    }
+    for (DeliveredRun run : getRuns().reversed()) {
+      if (run.sender().id() == senderId) {
+        return run.getLastSequence();
+      }
+    }
+    return 0;
   }
 
   /** Runs the callbacks. Called at most once, on the delivery thread. */
   public void deliverTo(Application application, BlockReader reader) {
     eventsBefore.forEach(event -> event.deliverTo(application));
-    deliverRuns(runs, firstIndex, lastIndex, application, reader);
+    if (packedRuns == null) {
+      deliverRuns(getRuns(), firstIndex, lastIndex, application, reader);
+    } else {
+      packedRuns.deliverTo(new MessageCursor(firstIndex, lastIndex, application, reader));
+    }
     eventsAfter.forEach(event -> event.deliverTo(application));
   }
 
@@ -113,70 +141,12 @@ public final class ExecutedSlot {
       long lastIndex,
       Application application,
       BlockReader reader) {
-    if (!runs.isEmpty()) {
-      Cursor cursor = new Cursor(firstIndex, lastIndex, runs.getFirst().sender());
-      for (DeliveredRun run : runs) {
-        cursor.deliverRun(run, reader, application);
-      }
-    }
-  }
-
-  /** Presents each message in turn, without allocating. */
-  private static final class Cursor implements Message {
-    private static final ByteBuffer NO_PAYLOAD = ByteBuffer.allocate(0);
-
-    private final long lastIndex;
-    private long index;
-    private long sequence;
-    private Peer sender;
-    private ByteBuffer payload = NO_PAYLOAD;
-
-    Cursor(long firstIndex, long lastIndex, Peer firstSender) {
-      this.lastIndex = lastIndex;
-      index = firstIndex;
-      sender = firstSender;
-    }
-
-    void deliverRun(DeliveredRun run, BlockReader reader, Application application) {
-      Block block = run.block();
-      sender = run.sender();
-      ByteBuffer messages = reader.readRun(block, run.runIndex());
-      sequence = block.getFirstSequence(run.runIndex());
-      int offset = messages.position();
-      for (int remaining = block.getMessageCount(run.runIndex()); remaining > 0; remaining--) {
-        int length = messages.getInt(offset);
-        offset += SealedRun.LENGTH_BYTES;
-        payload = reader.readPayload(messages, offset, length);
-        application.onMessage(this);
-        offset += length;
-        index++;
-        sequence++;
-      }
-    }
-
-    @Override
-    public long index() {
-      return index;
-    }
-
-    @Override
-    public Peer sender() {
-      return sender;
-    }
-
-    @Override
-    public long sequence() {
-      return sequence;
-    }
-
-    @Override
-    public ByteBuffer payload() {
-      return payload;
-    }
-
-    @Override
-    public boolean isEndOfBatch() {
-      return index == lastIndex;
+    var cursor = new MessageCursor(firstIndex, lastIndex, application, reader);
+    for (DeliveredRun run : runs) {
+      ByteBuffer messages = reader.readRun(run.block(), run.runIndex());
+      int messageCount = run.block().getMessageCount(run.runIndex());
+      cursor.deliverRun(
+          run.sender(), run.getFirstSequence(), messageCount, messages, messages.position());
     }
   }
 }

@@ -1,7 +1,5 @@
 package org.baton.core.node;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.collection.LongObjectHashMap;
 import java.nio.ByteBuffer;
@@ -10,8 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import org.baton.api.Peer;
-import org.baton.core.block.Block;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.delivery.PackedRuns;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class StreamDecoder {
   private final LongFunction<ByteBuffer> recordReader;
   private final ByteBufAllocator allocator;
-  private final LongObjectHashMap<Peer> sendersById = new LongObjectHashMap<>();
+  private LongObjectHashMap<Peer> sendersById = new LongObjectHashMap<>();
   private long senderEpoch;
 
   /** {@code recordReader} returns the record at a position. */
@@ -54,10 +52,8 @@ public final class StreamDecoder {
     long firstIndex = body.getLong();
     long lastIndex = body.getLong();
     boolean archivesState = body.get() != 0;
-    ByteBuffer blockTable = readTable(body);
-    ByteBuffer runTable = readTable(body);
-    List<ExecutedSlot.DeliveredRun> runs =
-        state == null ? List.of() : decodeRuns(blockTable, runTable, state);
+    ByteBuffer blockTable = readTable(body, Long.BYTES);
+    ByteBuffer runTable = readTable(body, PackedRuns.BYTES_PER_RUN);
     byte[] effectBytes = readBytes(body, body.getInt());
     var effects =
         effectBytes.length == 0
@@ -75,43 +71,37 @@ public final class StreamDecoder {
     if (state != null && effects.delta().isPresent()) {
       change = Optional.of(effects.delta().get().applyTo(state));
     }
-    return new StreamRecord.Executed(
+    var slot =
         new ExecutedSlot(
             slotIndex,
             firstIndex,
             lastIndex,
             effects.eventsBefore(),
-            runs,
+            List.of(),
             commands,
             effects.eventsAfter(),
-            archivesState),
-        change);
+            archivesState);
+    if (state != null && runTable.hasRemaining()) {
+      slot.setPackedRuns(decodeRuns(blockTable, runTable, state));
+    }
+    return new StreamRecord.Executed(slot, change);
   }
 
-  private List<ExecutedSlot.DeliveredRun> decodeRuns(
-      ByteBuffer blockTable, ByteBuffer runTable, GroupState state) {
+  private PackedRuns decodeRuns(ByteBuffer blockTable, ByteBuffer runTable, GroupState state) {
     if (senderEpoch != state.getEpoch()) {
       senderEpoch = state.getEpoch();
-      sendersById.clear();
+      sendersById = new LongObjectHashMap<>();
       state.membership().voters().forEach(voter -> sendersById.put(voter.id(), voter));
     }
-    Block[] blocks = new Block[blockTable.remaining() / Long.BYTES];
-    for (int index = 0; index < blocks.length; index++) {
-      blocks[index] = Block.borrow(recordReader.apply(blockTable.getLong()), allocator);
+    ByteBuffer[] blockRecords = new ByteBuffer[blockTable.remaining() / Long.BYTES];
+    for (int index = 0; index < blockRecords.length; index++) {
+      blockRecords[index] = recordReader.apply(blockTable.getLong());
     }
-    List<ExecutedSlot.DeliveredRun> runs = new ArrayList<>(runTable.remaining() / Long.BYTES);
-    while (runTable.hasRemaining()) {
-      Block block = blocks[runTable.getInt()];
-      int runIndex = runTable.getInt();
-      runs.add(
-          new ExecutedSlot.DeliveredRun(
-              requireNonNull(sendersById.get(block.getSenderId(runIndex))), block, runIndex));
-    }
-    return runs;
+    return new PackedRuns(runTable, blockRecords, sendersById, allocator);
   }
 
-  private static ByteBuffer readTable(ByteBuffer body) {
-    int byteCount = body.getInt() * Long.BYTES;
+  private static ByteBuffer readTable(ByteBuffer body, int rowBytes) {
+    int byteCount = body.getInt() * rowBytes;
     ByteBuffer table = body.slice(body.position(), byteCount);
     body.position(body.position() + byteCount);
     return table;

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.baton.core.block.Block;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.delivery.PackedRuns;
 import org.baton.core.delivery.SlotEvent;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.state.Command;
@@ -29,7 +30,7 @@ import org.baton.spi.codec.Codec;
  *    8   {@link NodeLog#getFloorPosition}
  *   25   slot index, first message index, last message index, whether it archives the state
  *    4   block count; then 8 per block: its position
- *    4   run count; then 8 per run: the index of its block, and its index in that block
+ *    4   run count; then the table of {@link PackedRuns}
  *    4   length of the encoded {@link Effects}, or 0; then their bytes
  *    4   length of the encoded {@link SyncReportList}, or 0; then its bytes
  * </pre>
@@ -112,7 +113,8 @@ final class StreamEncoder {
             : RecordTypes.EXECUTED;
     int byteCount =
         FIXED_SLOT_BYTES
-            + Long.BYTES * (blockIndexes.size() + runs.size())
+            + Long.BYTES * blockIndexes.size()
+            + PackedRuns.BYTES_PER_RUN * runs.size()
             + effectBytes.length
             + reportBytes.length;
     Consumer<ByteBuffer> bodyWriter =
@@ -123,10 +125,7 @@ final class StreamEncoder {
           body.put((byte) (slot.archivesState() ? 1 : 0)).putInt(blockIndexes.size());
           blockIndexes.keySet().forEach(block -> body.putLong(log.getBlockPosition(block.getId())));
           body.putInt(runs.size());
-          runs.forEach(
-              run ->
-                  body.putInt(requireNonNull(blockIndexes.get(run.block())))
-                      .putInt(run.runIndex()));
+          PackedRuns.writeTable(runs, block -> requireNonNull(blockIndexes.get(block)), body);
           body.putInt(effectBytes.length).put(effectBytes);
           body.putInt(reportBytes.length).put(reportBytes);
         };
