@@ -41,6 +41,7 @@ public final class MemberJvmOptions {
         List.of(
             "-Xmx" + memoryBudgetMib + "m",
             "-XX:MaxDirectMemorySize=" + memoryBudgetMib + "m",
+            "-XX:+ExitOnOutOfMemoryError",
             // Standard output carries the reports.
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable",
