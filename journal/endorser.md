@@ -64,9 +64,11 @@ simultaneous sends, with clocks up to 100 µs apart.
   probe's replies now carry each writer's position.
 - A null check on the executed slot made a planted bug crash instead of breaking an invariant, and the search for it
   failed after 2,000 seeds. With the position passed in, seed 18 finds it.
+- One voter with round trips above 50 ms excused every miss, for good. It now excuses 30 in a row, which outlasts any pause.
+  Counting the later ones as ordinary misses failed: they replaced the only healthy leader by a member that was paused 97% of
+  the time, and acceptance stalled. They now roll the module back under the same leader.
 
 ## Open
 
-- One eligible voter with round trips above 50 ms excuses every miss. A broken module then costs 200 ms of latency until
-  an operator replaces it.
+- Beside a voter with round trips above 50 ms, a module that orders one run in time per 30 misses is never rolled back.
 - `timestamp-merge` interleaves the runs of many blocks. Its slot size and decompression cost at full load are not measured.

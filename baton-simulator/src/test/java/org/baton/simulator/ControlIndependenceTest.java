@@ -176,6 +176,22 @@ final class ControlIndependenceTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {450, FOREVER_MILLIS})
+  void voterWithLongRoundTripsOnlyDelaysTheRollback(int holdMillis) {
+    Scripts.assertPasses(
+        7,
+        cluster -> {
+          swapToTurnPassing(cluster, 1, holdMillis, ONSET);
+          SimulatedMember distant = Scripts.listOrdinary(cluster).getLast();
+          cluster.getFaults().delay(distant, Duration.ofMillis(30), Duration.ofMinutes(1));
+          runPastOnset(cluster);
+
+          Scripts.awaitCondition(
+              cluster, () -> !isTurnPassingActive(cluster), Duration.ofSeconds(15));
+        });
+  }
+
   /** The detector is too slow to demote the paused member, so the turn keeps reaching it. */
   @Test
   void correctModuleStaysAlthoughPausesMakeItMissTheDeadline() {

@@ -43,6 +43,9 @@ public final class EndorserModule
   /** A probe costs a message to every voter, so it runs only this soon after another miss. */
   private static final long PROBING_PERIOD_NANOS = SECONDS.toNanos(10);
 
+  /** So many deadlines outlast any pause, because a silent member is evicted sooner. */
+  private static final int MAX_EXCUSED_MISSES = 30;
+
   private enum InstanceState {
     RUNNING,
     REQUESTED_RESTART,
@@ -63,10 +66,14 @@ public final class EndorserModule
   private @Nullable Roster roster;
   private boolean isCoordinator;
   private @Nullable Round proposingRound;
+  private @Nullable Installation installation;
   private long instanceId;
   private InstanceState instanceState = InstanceState.RUNNING;
   private long rosterChangeNanos;
   private long probingEndNanos;
+
+  /** The misses that slow voters have excused since the module last ordered a run in time. */
+  private int excusedMissCount;
 
   /** A run that was offered earlier counts as waiting since this time. */
   private long minWaitStartNanos;
@@ -90,7 +97,10 @@ public final class EndorserModule
 
   @Override
   public void onState(GroupState state, Roster newRoster) {
-    Installation installation = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER);
+    installation = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER);
+    if (installation.installationId() > instanceId) {
+      excusedMissCount = 0;
+    }
     if (installation.instanceId() != instanceId) {
       // A restart on request extends no deadline, or a module could postpone it indefinitely.
       if (instanceState != InstanceState.REQUESTED_RESTART) {
@@ -167,6 +177,7 @@ public final class EndorserModule
     }
     List<EndorsedRuns> runs = blocks.takeOutput();
     if (!runs.isEmpty()) {
+      excusedMissCount = 0;
       log.submitRuns(proposingRound, runs);
     }
     deadlineTimer.scheduleIfIdle(OrderingTimeout.BASE_NANOS / 2);
@@ -195,17 +206,27 @@ public final class EndorserModule
   private void onDeadlineMissed(Round round, long waitStartNanos) {
     missedDeadlines.increment();
     probingEndNanos = clock.getNanos() + PROBING_PERIOD_NANOS;
-    if (instanceState != InstanceState.MISSED_DEADLINE && isModuleAtFault(waitStartNanos)) {
-      log.submit(new Command.ReportMissedDeadline(instanceId));
+    if (instanceState != InstanceState.MISSED_DEADLINE && isUnexplained(waitStartNanos)) {
+      reportMiss(waitStartNanos);
     }
     log.submitRuns(round, blocks.takeAll());
     instanceState = InstanceState.MISSED_DEADLINE;
     submitPendingRestart();
   }
 
-  private boolean isModuleAtFault(long waitStartNanos) {
-    return probe.hasSucceededSince(waitStartNanos)
-        && rosterChangeNanos <= waitStartNanos
+  /** With slow voters no second leader is tried, because it could be one of them. */
+  private void reportMiss(long waitStartNanos) {
+    Installation order = requireNonNull(installation);
+    if (probe.hasSucceededSince(waitStartNanos)) {
+      log.submit(new Command.ReportMissedDeadline(instanceId));
+    } else if (++excusedMissCount > MAX_EXCUSED_MISSES && order.hasFallback()) {
+      String reason = "it missed the ordering deadline " + excusedMissCount + " times in a row";
+      log.submit(new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.installationId(), reason));
+    }
+  }
+
+  private boolean isUnexplained(long waitStartNanos) {
+    return rosterChangeNanos <= waitStartNanos
         && blocks.findAwaitedPredecessor().filter(probe::mayExist).isEmpty()
         && replacement.isRunningCurrentModules()
         && !replacement.isDelayedByAnotherModule(ModuleKind.TOTAL_ORDER);

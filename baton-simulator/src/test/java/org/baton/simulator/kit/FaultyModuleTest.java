@@ -14,6 +14,7 @@ import org.baton.simulator.Scripts;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.ProgressCheck;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.junit.jupiter.api.Test;
@@ -97,7 +98,7 @@ final class FaultyModuleTest {
 
   /** Half of the voters pause repeatedly, so a pause overlaps every missed deadline. */
   @Test
-  void emptyCutsStopNoMessageInCongestionAndAreRolledBackAfterIt() {
+  void emptyCutsStopNoMessageAndAreRolledBackLaterInCongestion() {
     assertNoPromiseBreaks(
         cluster -> {
           List<ModuleSpec> original = getModules(cluster);
@@ -105,7 +106,8 @@ final class FaultyModuleTest {
           swapTo(cluster, FaultyModule.CUTS_NOTHING, LATE_ONSET);
           long timeoutNanos = LATE_ONSET.plusSeconds(30).toNanos();
           SimulatedMember sender = Scripts.getLeader(cluster);
-          while (cluster.getWorld().getNanos() < timeoutNanos) {
+          while (!getModules(cluster).equals(original)
+              && cluster.getWorld().getNanos() < timeoutNanos) {
             long sequence = sender.send(new byte[8]);
             for (int pauseIndex = 0; pauseIndex < 3; pauseIndex++) {
               paused.forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(300)));
@@ -113,7 +115,31 @@ final class FaultyModuleTest {
             }
             assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
           }
-          assertRolledBack(cluster, FaultyModule.CUTS_NOTHING, original);
+
+          assertThat(getModules(cluster)).isEqualTo(original);
+          assertThat(cluster.getWorld().getNanos())
+              .isGreaterThan(LATE_ONSET.plusSeconds(8).toNanos());
+        });
+  }
+
+  /** An automatic rollback has no pending request, and changes no index. */
+  @Test
+  void convergenceWaitsUntilARollbackHasReachedEveryMember() {
+    assertNoPromiseBreaks(
+        5,
+        cluster -> {
+          List<ModuleSpec> original = getModules(cluster);
+          swapTo(cluster, FaultyModule.THROWS, LATE_ONSET);
+          cluster.getWorkload().stop();
+          cluster.runFor(LATE_ONSET.minusMillis(100).minusNanos(cluster.getWorld().getNanos()));
+          SimulatedMember paused = Scripts.listOrdinary(cluster).getLast();
+          cluster.getFaults().pause(paused, Duration.ofSeconds(1));
+          assertRolledBack(cluster, FaultyModule.THROWS, original);
+          assertThat(paused.getStatus().modules()).isNotEqualTo(original);
+
+          new ProgressCheck(cluster).awaitConvergence();
+
+          assertThat(paused.getStatus().modules()).isEqualTo(original);
         });
   }
 
