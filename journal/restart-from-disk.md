@@ -99,6 +99,10 @@ which the next restart could contradict. Both now follow `onRestart` in the firs
   replay, and the error blamed the application. Such a member now terminates as `RESTARTED`.
 - One seed in 1,400 left an undelivered tail on one of three small disks, and the other two had no room
   for it. A directory now deletes what precedes its newest verified snapshot before it copies a tail.
+- An orderly shutdown ends in a view of one member, which has no margin. With its directory restored from an old copy, an
+  unforced restart lost the 35 messages that it had accepted alone. The others held only the prepared view, which looks the same
+  after a crash. A removed member now records the commit, and a view states the revision that all its voters have synced.
+  A copy made after that commit, or a truncation, is still undetectable, and a leaver does not wait for its last write.
 - Three unrestricted restarts exceed 3.5 GB in the model. `CONTINUING` stops chosen generations after
   their replay, which leaves 1.2 million states for the forced restart.
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleSpec;
 import org.baton.simulator.cluster.Cluster;
@@ -82,6 +83,67 @@ final class FaultyDirectoryTest {
           losePowerAfterLag(cluster, List.of());
           damageDirectory(cluster, members.getLast(), damage, backup);
           restart(cluster, members);
+        });
+  }
+
+  /** The successors have no snapshot, and the remaining archive ends before theirs start. */
+  @ParameterizedTest
+  @EnumSource(names = {"EMPTY", "RESTORED", "TRUNCATED_SEGMENT"})
+  void anyDirectoryMayFailRightAfterAnArchiveMajorityWasReplaced(Damage damage) {
+    for (int index = 0; index < 5; index++) {
+      int faultyIndex = index;
+      runScript(
+          7,
+          cluster -> {
+            List<SimulatedMember> members = cluster.listRunning();
+            List<SimulatedDisk> backups =
+                members.stream().map(cluster.getDirectories()::copyDirectory).toList();
+            List<SimulatedMember> former = listArchiving(cluster);
+            members.forEach(it -> cluster.getFaults().failSnapshots(it, FOREVER));
+            cluster.getFaults().hangDisk(former.getFirst(), FOREVER);
+            cluster.runFor(Duration.ofMillis(300));
+            former.subList(1, 3).forEach(it -> cluster.getFaults().crash(it, false));
+            SimulatedMember sender = former.getFirst();
+            long sequence = sender.send(new byte[16]);
+            awaitCondition(cluster, () -> sender.getAcceptedSequence() >= sequence, TIMEOUT);
+            List<SimulatedMember> holders =
+                Stream.concat(former.stream(), listArchiving(cluster).stream()).distinct().toList();
+            losePower(cluster, cluster.listRunning());
+            cluster.getFaults().liftAll();
+
+            SimulatedMember faulty = holders.get(faultyIndex);
+            damageDirectory(cluster, faulty, damage, backups.get(members.indexOf(faulty)));
+            restartAll(cluster);
+          });
+    }
+  }
+
+  /** The last member accepts messages alone, so only a forced restart may go on without them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restartRefusesAnOldCopyOfTheLastMemberToLeave(int backupIndex) {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          SimulatedMember last = members.getLast();
+          List<SimulatedDisk> backups = new ArrayList<>();
+          for (SimulatedMember member : members) {
+            backups.add(cluster.getDirectories().copyDirectory(last));
+            cluster.getFaults().leave(member);
+            cluster.runFor(Duration.ofSeconds(2));
+          }
+          SimulatedDisk intact = cluster.getDirectories().copyDirectory(last);
+          cluster.getDirectories().restoreDirectory(last, backups.get(backupIndex));
+
+          List<SimulatedMember> waiting = restart(cluster, members);
+
+          assertNoGroupForms(cluster, waiting);
+          assertThat(getPendingRestart(waiting.getFirst()).missingVoters())
+              .containsExactly(last.getSelf());
+          losePower(cluster, waiting);
+          cluster.getDirectories().restoreDirectory(last, intact);
+          restart(cluster, waiting);
         });
   }
 

@@ -131,9 +131,13 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   }
 
   @Override
-  public void onRemoved() {
+  public void onRemoved(GroupState finalState) {
     isArchiving = false;
     archiver.closeSession();
+    if (durability != null && durability.established()) {
+      // If one member remains, only this record can show that its directory is an old copy.
+      records.recordView(finalState.durability().orElseThrow().record());
+    }
   }
 
   private void reconcileArchiver() {

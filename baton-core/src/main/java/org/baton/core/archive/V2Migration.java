@@ -224,7 +224,7 @@ final class V2Migration {
 
   /** The generation is unknown, because a record may have inherited the view. */
   private static DurableView toDurableView(V2.DurableView old) {
-    return new DurableView(toPeers(old.voters()), toPeers(old.archiveMembers()), 0, 0);
+    return new DurableView(toPeers(old.voters()), toPeers(old.archiveMembers()), 0, 0, 0);
   }
 
   private static List<Peer> toPeers(List<V2.Peer> old) {

@@ -183,7 +183,7 @@ final class StreamConsumer {
     if (change != null && !change.state().membership().contains(self)) {
       departure = change.state().membership().findDeparture(self.id()).orElseThrow();
       isArchiving = false;
-      notifier.accept(OwnNode.Events::onRemoved);
+      notifier.accept(events -> events.onRemoved(entry.state()));
     } else if (change != null || isArchiving || executed.slot().archivesState()) {
       Map<Long, Long> senderSequences = change == null ? Map.of() : applyChange(change);
       notifier.accept(events -> events.onExecuted(entry, senderSequences));

@@ -65,6 +65,6 @@ public interface OwnNode {
     default void onDurable(boolean hasSnapshotTurn) {}
 
     /** Replaces all other notifications for the slot that removes this member. */
-    default void onRemoved() {}
+    default void onRemoved(GroupState finalState) {}
   }
 }

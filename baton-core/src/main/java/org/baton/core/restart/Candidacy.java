@@ -221,7 +221,13 @@ final class Candidacy {
     List<DurableView> views = new ArrayList<>();
     for (DurableView view : highest.views()) {
       long generation = view.generation() > 0 ? view.generation() : history.generation();
-      views.add(new DurableView(view.voters(), view.archiveMembers(), generation, view.minIndex()));
+      views.add(
+          new DurableView(
+              view.voters(),
+              view.archiveMembers(),
+              generation,
+              view.minIndex(),
+              view.minRevision()));
     }
     ViewRecord record =
         new ViewRecord(

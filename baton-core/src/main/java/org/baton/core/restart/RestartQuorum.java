@@ -1,5 +1,6 @@
 package org.baton.core.restart;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -160,7 +161,22 @@ record RestartQuorum(
   }
 
   private Tally countVoters(List<Peer> voters) {
-    return Tally.countAnswers(voters, table, hasAnswered, _ -> true);
+    return Tally.countAnswers(voters, table, hasAnswered, it -> !isOutdated(it));
+  }
+
+  /** Exposes an old copy of a sole voter's directory, for which no margin exists. */
+  private boolean isOutdated(RestartStatus status) {
+    ViewRecord.Version synced = status.recorded().map(RestartStatus.Recorded::version).orElse(null);
+    return synced != null
+        && table.getRecord().views().stream()
+            .filter(view -> view.minRevision() > 0)
+            .filter(
+                view ->
+                    !Collections.disjoint(
+                        DurableView.listIds(view.voters()), status.getMemberIds()))
+            .anyMatch(
+                view ->
+                    new ViewRecord.Version(view.generation(), view.minRevision()).isAfter(synced));
   }
 
   private Tally countArchives(List<Peer> members) {

@@ -56,7 +56,8 @@ final class DurabilityEditor {
               voterIds.stream().map(known::get).toList(),
               command.archiveIds().stream().map(known::get).toList(),
               state.getGeneration(),
-              views.stream().mapToLong(DurableView::minIndex).max().orElse(0)));
+              views.stream().mapToLong(DurableView::minIndex).max().orElse(0),
+              0));
       revise(state, state.established(), membership, views, true);
     }
   }
@@ -87,9 +88,16 @@ final class DurabilityEditor {
                 changed.roles(),
                 changed.departures(),
                 changed.nodes());
+    // A majority has synced the prepared record, and a majority of one or two voters is all of
+    // them.
+    long minRevision = view.voters().size() <= 2 ? command.revision() : 0;
     DurableView committed =
         new DurableView(
-            view.voters(), view.archiveMembers(), view.generation(), command.durableIndex());
+            view.voters(),
+            view.archiveMembers(),
+            view.generation(),
+            command.durableIndex(),
+            minRevision);
     revise(state, true, next, List.of(committed), false);
     return next;
   }

@@ -11,9 +11,14 @@ import org.baton.api.Peer;
  * @param archiveMembers a removed member stays here, and counts as failed, until it is replaced
  * @param generation the generation whose archives {@code archiveMembers} write
  * @param minIndex a message that was durable when the view was recorded
+ * @param minRevision a revision of {@code generation} that every voter has synced, or 0
  */
 public record DurableView(
-    List<Peer> voters, List<Peer> archiveMembers, long generation, long minIndex) {
+    List<Peer> voters,
+    List<Peer> archiveMembers,
+    long generation,
+    long minIndex,
+    long minRevision) {
   public static List<Long> listIds(List<Peer> members) {
     return members.stream().map(Peer::id).toList();
   }
