@@ -1,5 +1,6 @@
 package org.baton.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.checker.Invariant.ACCEPTED_DELIVERED;
 import static org.baton.checker.Invariant.MAJORITY_REQUIRED;
 import static org.baton.checker.Invariant.REFUSED_NEVER_DELIVERED;
@@ -162,6 +163,7 @@ class RestartCheckTest extends CheckerTestBase {
     losePower();
     restartFromDisk(5, false);
     assertViolation(ACCEPTED_DELIVERED, "never delivered");
+    assertThat(listViolatedInvariants()).containsOnly(ACCEPTED_DELIVERED, TOTAL_ORDER);
   }
 
   @Test
@@ -363,5 +365,6 @@ class RestartCheckTest extends CheckerTestBase {
     losePower();
     restartFromDisk(5, false);
     assertViolation(REFUSED_NEVER_DELIVERED, "as DELIVERED");
+    assertThat(listViolatedInvariants()).containsOnly(REFUSED_NEVER_DELIVERED, TOTAL_ORDER);
   }
 }

@@ -62,6 +62,7 @@ class ArchiveTest extends GroupTestBase {
           .filteredOn(member -> restart.equals(member.restart))
           .hasSizeGreaterThan(members.size() / 2);
       for (RecordingApplication member : members) {
+        assertThat(member.getMember().getStatus().archive().restart()).contains(restart);
         assertThat(member.view.id()).isGreaterThan(lastViewId);
       }
       Member resolver = members.getFirst().getMember();

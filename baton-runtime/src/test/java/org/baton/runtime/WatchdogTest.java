@@ -110,6 +110,22 @@ class WatchdogTest {
     assertThat(faults).singleElement().asString().contains("stalled the protocol thread");
   }
 
+  /** Otherwise each stuck module would add its timeout to the removal of a crashed member. */
+  @Test
+  void abandonedHandlerSuspendsTheOtherModules() {
+    clock = System::nanoTime;
+    launchModule(100, LockSupport::park);
+    watchdog.run();
+    clock = () -> 0;
+    AtomicInteger callCount = new AtomicInteger();
+
+    launchModule(1, callCount::incrementAndGet);
+    watchdog.run();
+
+    assertThat(watchdog.getAbandonedThreadCount()).isOne();
+    assertThat(callCount).hasValue(0);
+  }
+
   @Test
   void blockingSystemCallCountsInFull() throws IOException {
     AtomicInteger tickCount = new AtomicInteger();

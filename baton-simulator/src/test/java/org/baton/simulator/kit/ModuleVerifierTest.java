@@ -65,7 +65,7 @@ final class ModuleVerifierTest {
     assertThat(
             findBrokenContract(
                 FaultyModule.findBuiltIn("sequencer"), Map.of("interval_us", "100000")))
-        .isIn("swap_completes", "bounded_latency", "no_runs_resent");
+        .isIn("bounded_latency", "no_runs_resent");
   }
 
   @Test
