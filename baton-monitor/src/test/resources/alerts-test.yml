@@ -80,3 +80,21 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="BatonGroupDown"}', value: 1 }
+  # The certificates expire in 6, 29 and 31 days.
+  - interval: 15s
+    input_series:
+      - series: baton_certificate_expiry_timestamp_seconds{instance="week"}
+        values: 518400+0x8
+      - series: baton_certificate_expiry_timestamp_seconds{instance="month"}
+        values: 2505600+0x8
+      - series: baton_certificate_expiry_timestamp_seconds{instance="healthy"}
+        values: 2678400+0x8
+      - series: up{job="baton", instance="healthy"}
+        values: 1+0x8
+    promql_expr_test:
+      - expr: count by (instance, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{instance="week", severity="critical"}', value: 1 }
+          - { labels: '{instance="week", severity="warning"}', value: 1 }
+          - { labels: '{instance="month", severity="warning"}', value: 1 }
