@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param archiveMembers how many members of a new group archive, or {@link
  *     #AUTOMATIC_ARCHIVE_MEMBERS}; a joiner adopts the group's number
  * @param snapshotIntervalBytes the archived bytes after which an archive member takes a snapshot
+ * @param historyBytes the limit on the archived messages that no restart needs, or {@link
+ *     #AUTOMATIC_HISTORY_BYTES}
+ * @param historyAge how long those messages are kept
  * @param compression how this member compresses the blocks that it writes
  * @param sharedMemoryDirectory where members of one host share blocks; empty if this one does not
  * @param batchInterval the least time between two slots that this member proposes, or two of its
@@ -46,11 +49,16 @@ public record MemberConfig(
     Optional<Path> dataDirectory,
     int archiveMembers,
     long snapshotIntervalBytes,
+    long historyBytes,
+    Duration historyAge,
     Compression compression,
     Optional<Path> sharedMemoryDirectory,
     Duration batchInterval) {
   /** One archive member per host, but at least 3 and at most 7. */
   public static final int AUTOMATIC_ARCHIVE_MEMBERS = 0;
+
+  /** A quarter of the disk space that is free or has this history, and half for the last 60 s. */
+  public static final long AUTOMATIC_HISTORY_BYTES = -1;
 
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(100);
 
@@ -79,6 +87,9 @@ public record MemberConfig(
     require(
         snapshotIntervalBytes > 0,
         "snapshotIntervalBytes " + snapshotIntervalBytes + " is not positive");
+    require(
+        historyBytes >= AUTOMATIC_HISTORY_BYTES, "historyBytes " + historyBytes + " is negative");
+    require(!historyAge.isNegative(), "historyAge " + historyAge + " is negative");
   }
 
   public static Builder builder(String group, String bindAddress) {
@@ -113,6 +124,8 @@ public record MemberConfig(
         dataDirectory,
         archiveMembers,
         snapshotIntervalBytes,
+        historyBytes,
+        historyAge,
         compression,
         sharedMemoryDirectory,
         batchInterval);
@@ -151,6 +164,8 @@ public record MemberConfig(
     private boolean memoryOnly;
     private int archiveMembers = AUTOMATIC_ARCHIVE_MEMBERS;
     private long snapshotIntervalBytes = 256 << 20;
+    private long historyBytes = AUTOMATIC_HISTORY_BYTES;
+    private Duration historyAge = Duration.ofDays(7);
     private Duration batchInterval = Duration.ZERO;
     private Compression compression = Compression.ZSTD;
     private Optional<Path> sharedMemoryDirectory =
@@ -249,6 +264,18 @@ public record MemberConfig(
       return this;
     }
 
+    /** Default: see {@link MemberConfig#AUTOMATIC_HISTORY_BYTES}. */
+    public Builder historyBytes(long value) {
+      historyBytes = value;
+      return this;
+    }
+
+    /** Default: 7 days. */
+    public Builder historyAge(Duration value) {
+      historyAge = value;
+      return this;
+    }
+
     /** Default: {@link Compression#ZSTD}. */
     public Builder compression(Compression value) {
       compression = value;
@@ -301,6 +328,8 @@ public record MemberConfig(
           Optional.ofNullable(dataDirectory),
           archiveMembers,
           snapshotIntervalBytes,
+          historyBytes,
+          historyAge,
           compression,
           sharedMemoryDirectory,
           batchInterval);

@@ -35,7 +35,8 @@ public enum FixedModule {
   LIVENESS(25),
   HEALTH(26),
   FAILOVER(27),
-  DELEGATE_ANNOUNCER(31);
+  DELEGATE_ANNOUNCER(31),
+  HISTORY(32);
 
   private final long id;
 

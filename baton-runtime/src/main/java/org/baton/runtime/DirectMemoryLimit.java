@@ -52,6 +52,8 @@ final class DirectMemoryLimit {
         config.dataDirectory(),
         config.archiveMembers(),
         config.snapshotIntervalBytes(),
+        config.historyBytes(),
+        config.historyAge(),
         config.compression(),
         config.sharedMemoryDirectory(),
         config.batchInterval());

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MessageId;
@@ -136,7 +137,9 @@ class ArchiveTest extends GroupTestBase {
   }
 
   @Test
-  void archiveRetainsOnlyTheRangeAfterItsOlderSnapshot() throws Exception {
+  void archiveWithoutHistoryRetainsOnlyTheRangeAfterItsOlderSnapshot() throws Exception {
+    var defaults = group.settings;
+    group.settings = builder -> defaults.apply(builder).historyBytes(0);
     RecordingApplication member = group.addMember(new RecordingApplication());
     int messageCount = 0;
     while (member.getMember().getStatus().counters().getOrDefault("archive_snapshots", 0L) < 5) {
@@ -220,7 +223,7 @@ class ArchiveTest extends GroupTestBase {
       RecordingApplication member, long firstIndex, long lastIndex) throws IOException {
     RecordingApplication reader = new RecordingApplication();
     try (FileDisk disk = FileDisk.openReadOnly(group.getDataDirectory(member))) {
-      ArchivedMessages.read(disk, firstIndex, lastIndex, reader::onMessage);
+      ArchivedMessages.open(disk, Optional.empty()).read(firstIndex, lastIndex, reader::onMessage);
     }
     return reader.getDeliveries();
   }

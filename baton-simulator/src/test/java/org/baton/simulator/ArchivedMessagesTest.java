@@ -13,6 +13,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.baton.core.archive.ArchivedMessages;
 import org.baton.core.platform.Disk;
 import org.baton.simulator.cluster.Milestone;
@@ -54,7 +55,9 @@ final class ArchivedMessagesTest {
   private static List<Long> readIndexes(Disk disk) {
     List<Long> indexes = new ArrayList<>();
     assertThatCode(
-            () -> ArchivedMessages.read(disk, 1, Long.MAX_VALUE, it -> indexes.add(it.index())))
+            () ->
+                ArchivedMessages.open(disk, Optional.empty())
+                    .read(1, Long.MAX_VALUE, it -> indexes.add(it.index())))
         .doesNotThrowAnyException();
     return indexes;
   }

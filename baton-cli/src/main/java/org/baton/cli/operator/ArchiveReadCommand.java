@@ -3,6 +3,7 @@ package org.baton.cli.operator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import org.baton.api.Message;
@@ -47,6 +48,12 @@ final class ArchiveReadCommand implements Callable<Integer> {
       description = "The last index, inclusive. Default: the end of the archive.")
   private @Nullable Long toIndex;
 
+  @Option(
+      names = "--generation",
+      paramLabel = "NUMBER",
+      description = "Read the history from before a restart from disk. Default: the newest.")
+  private @Nullable Long generation;
+
   @Mixin private Console console;
 
   private long nextIndex;
@@ -55,7 +62,8 @@ final class ArchiveReadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     long lastIndex = Objects.requireNonNullElse(toIndex, Long.MAX_VALUE);
     try (FileDisk disk = FileDisk.openReadOnly(directory)) {
-      long oldestIndex = ArchivedMessages.getFirstIndex(disk);
+      ArchivedMessages messages = ArchivedMessages.open(disk, Optional.ofNullable(generation));
+      long oldestIndex = messages.getFirstIndex();
       nextIndex = Objects.requireNonNullElse(fromIndex, oldestIndex);
       if (Math.min(nextIndex, lastIndex) < oldestIndex) {
         throw new IllegalArgumentException(
@@ -65,11 +73,11 @@ final class ArchiveReadCommand implements Callable<Integer> {
       if (lastIndex < nextIndex) {
         throw new IllegalArgumentException("--to " + lastIndex + " is below --from " + nextIndex);
       }
-      if (ArchivedMessages.isSuperseded(disk)) {
+      if (messages.isSuperseded()) {
         console.printError(
             "the group has restarted since this archive ended, and may have replaced its last messages; read a current archive member's directory");
       }
-      ArchivedMessages.read(disk, nextIndex, lastIndex, this::printMessage);
+      messages.read(nextIndex, lastIndex, this::printMessage);
     } catch (CorruptFileException | CancellationException e) {
       return reportIncomplete(String.valueOf(e.getMessage()));
     }

@@ -118,6 +118,20 @@ final class MemberOptions {
   private @Nullable Long snapshotIntervalBytes;
 
   @Option(
+      names = "--history-size",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "The limit on archived history. Default: a quarter of the free disk space.")
+  private @Nullable Long historyBytes;
+
+  @Option(
+      names = "--history-age",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How long archived history is kept. Default: 168h.")
+  private @Nullable Duration historyAge;
+
+  @Option(
       names = "--compression",
       paramLabel = "KIND",
       description = "How this member compresses its blocks: zstd, lz4 or none. Default: zstd.")
@@ -202,6 +216,8 @@ final class MemberOptions {
     Optional.ofNullable(sendBufferBytes).map(Math::toIntExact).ifPresent(config::sendBufferBytes);
     Optional.ofNullable(retentionBytes).ifPresent(config::retentionBytes);
     Optional.ofNullable(snapshotIntervalBytes).ifPresent(config::snapshotIntervalBytes);
+    Optional.ofNullable(historyBytes).ifPresent(config::historyBytes);
+    Optional.ofNullable(historyAge).ifPresent(config::historyAge);
     Optional.ofNullable(compression).ifPresent(config::compression);
     Optional.ofNullable(batchInterval).ifPresent(config::batchInterval);
     Optional.ofNullable(sharedMemoryDirectory).ifPresent(config::sharedMemoryDirectory);

@@ -1,16 +1,21 @@
 package org.baton.core.archive;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.baton.api.Artifact;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.ArchiveReader;
+import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
 
@@ -18,46 +23,83 @@ import org.baton.core.platform.Disk;
  * The archives and jars in a data directory. Every method blocks.
  *
  * <p>A member starts a new archive whenever it starts to archive. An archive counts before it has a
- * snapshot, so the others are deleted only once it has one, and reaches as far as they did.
+ * snapshot, so the others are retired only once it has one, and reaches as far as they did.
  */
 public record ArchiveCatalog(Disk disk) {
   private static final Pattern ARCHIVE_NAME = Pattern.compile("g(\\d{12})_(\\d{9})");
+  private static final Pattern ARCHIVE_FILE_NAME = Pattern.compile(ARCHIVE_NAME + "-[\\w.-]+");
   private static final String JAR_PREFIX = "jar_";
   private static final Pattern JAR_NAME = Pattern.compile(JAR_PREFIX + "(\\p{XDigit}+)");
 
-  /** Returns the archives of the newest generation that has segments, ordered by their start. */
-  List<Archive> listLatestGeneration() throws IOException {
+  /** Returns the archives that have segments or history, ordered by generation and start. */
+  public List<Archive> listWithHistory() throws IOException {
+    Set<String> names = new TreeSet<>();
+    disk.listFiles().stream()
+        .filter(ArchiveCatalog::isArchiveFile)
+        .forEach(fileName -> names.add(fileName.substring(0, fileName.indexOf('-'))));
     Map<Archive, Long> startSlots = new LinkedHashMap<>();
-    long generation = 0;
-    for (Archive archive : listArchives().reversed()) {
-      List<ArchivePosition> segments = archive.listSegments();
-      if (!segments.isEmpty() && getGeneration(archive) >= generation) {
-        generation = getGeneration(archive);
-        startSlots.put(archive, segments.getFirst().slotIndex());
-      }
+    for (String name : names) {
+      Archive archive = new Archive(disk, name).includeHistory();
+      archive.listSegments().stream()
+          .findFirst()
+          .ifPresent(start -> startSlots.put(archive, start.slotIndex()));
     }
-    return startSlots.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
+    return startSlots.keySet().stream()
+        .sorted(
+            Comparator.<Archive>comparingLong(ArchiveCatalog::getGeneration)
+                .thenComparing(startSlots::get))
         .toList();
   }
 
+  public List<Archive> listWithHistory(long generation) throws IOException {
+    return listWithHistory().stream().filter(it -> getGeneration(it) == generation).toList();
+  }
+
+  /** Finds an archive, with its history, that has the entry at {@code position}. */
+  public Optional<Archive> findArchiveWithEntry(long generation, ArchivePosition position)
+      throws IOException {
+    for (Archive archive : listWithHistory(generation).reversed()) {
+      if (position.isAfter(archive.getStart())) {
+        try (ArchiveReader reader = archive.readAfterSlot(position.slotIndex() - 1)) {
+          ArchiveReader.Entry entry = reader.readNext();
+          if (entry != null && entry.position().equals(position)) {
+            return Optional.of(archive);
+          }
+        } catch (CorruptFileException _) {
+          // Another archive may have an intact copy.
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  static boolean isArchiveFile(String fileName) {
+    return ARCHIVE_FILE_NAME.matcher(fileName).matches();
+  }
+
   public static long getGeneration(Archive archive) {
-    return parseName(archive, 1);
+    return getGeneration(archive.getName());
+  }
+
+  static long getGeneration(String archiveName) {
+    return parseName(archiveName, 1);
   }
 
   /** Names a new archive. */
   public Archive createArchive(long generation) throws IOException {
     long serial = 0;
     for (Archive archive : listArchives()) {
-      serial = Math.max(serial, parseName(archive, 2));
+      serial = Math.max(serial, parseName(archive.getName(), 2));
       archive.deleteTemporaryFiles();
+    }
+    for (Archive archive : listWithHistory()) {
+      serial = Math.max(serial, parseName(archive.getName(), 2));
     }
     return new Archive(disk, String.format(Locale.ROOT, "g%012d_%09d", generation, serial + 1));
   }
 
-  /** Returns false, and deletes nothing, while a forced restart may still be reverted. */
-  boolean deleteArchivesBefore(Archive newest) throws IOException {
+  /** Returns false, and retires nothing, while a forced restart may still be reverted. */
+  boolean retireArchivesBefore(Archive newest, long epochSeconds) throws IOException {
     long snapshotIndex = newest.listSnapshots().getLast().lastIndex();
     if (MemberRecord.read(disk)
         .flatMap(MemberRecord::forcedRestart)
@@ -67,7 +109,7 @@ public record ArchiveCatalog(Disk disk) {
     }
     for (Archive archive : listArchives()) {
       if (archive.getName().compareTo(newest.getName()) < 0) {
-        archive.delete();
+        archive.retire(epochSeconds);
       }
     }
     return true;
@@ -107,7 +149,7 @@ public record ArchiveCatalog(Disk disk) {
         .toList();
   }
 
-  private static long parseName(Archive archive, int group) {
-    return Long.parseLong(ARCHIVE_NAME.matcher(archive.getName()).replaceFirst("$" + group));
+  private static long parseName(String archiveName, int group) {
+    return Long.parseLong(ARCHIVE_NAME.matcher(archiveName).replaceFirst("$" + group));
   }
 }

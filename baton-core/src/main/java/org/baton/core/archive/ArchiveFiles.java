@@ -54,6 +54,7 @@ final class ArchiveFiles {
 
   private final AuditedDisk disk;
   private final ArchiveCatalog catalog;
+  private final HistoryRetention retention;
   private final Archive archive;
   private final ArchiveWriter writer;
   private final CompressionPolicy compression;
@@ -61,7 +62,6 @@ final class ArchiveFiles {
   private volatile long usableBytes;
   private volatile boolean supersedesOthers;
   private volatile boolean onlyArchive;
-  private volatile boolean spareSnapshot;
 
   /** Creates an empty archive that starts at {@code start}. */
   ArchiveFiles(Disk directory, long generation, ArchivePosition start, LocalMember local)
@@ -69,6 +69,8 @@ final class ArchiveFiles {
     disk = new AuditedDisk(directory);
     catalog = new ArchiveCatalog(disk);
     archive = catalog.createArchive(generation);
+    retention = new HistoryRetention(local);
+    retention.trimHistory(0);
     usableBytes = disk.getUsableBytes();
     writer =
         archive.createWriter(
@@ -103,19 +105,24 @@ final class ArchiveFiles {
     return new Commit(end, disk.getSegmentBytes() - earlierBytes);
   }
 
-  /** Returns the size of the snapshot, and deletes the files that it makes obsolete. */
+  /** Returns the size of the snapshot, and retires the files that it makes obsolete. */
   long writeSnapshot(PendingSnapshot pending, Runnable onProgress) throws IOException {
-    CountingOutputStream counted;
+    CountingOutputStream counted = null;
     try (AtomicOutputStream output = archive.createSnapshot(pending.position())) {
       counted = new CountingOutputStream(output, onProgress);
       snapshotOutput = counted;
       pending.header().writeTo(counted);
       pending.snapshot().writeTo(counted);
       output.commit();
+    } catch (IOException e) {
+      // If the disk was full, the next attempt gets twice the space.
+      freeSpace(counted == null ? 0 : 2 * counted.byteCount);
+      throw e;
     } finally {
       snapshotOutput = null;
     }
-    deleteObsoleteFiles(false);
+    retireObsoleteFiles();
+    freeSpace(0);
     measureSpace();
     return counted.byteCount;
   }
@@ -123,14 +130,15 @@ final class ArchiveFiles {
   /**
    * Throws if a file is missing or truncated, and blocks if the disk hangs, also in an idle group.
    *
-   * @param freesSpace deletes the spare snapshot, and the segments that only it needs
+   * @param requiredBytes the free space that the next entry waits for, or 0
    */
-  ArchiveFiles audit(boolean freesSpace) throws IOException {
+  ArchiveFiles audit(long requiredBytes) throws IOException {
     disk.syncDirectory();
     disk.verifyFiles();
-    if (freesSpace || (supersedesOthers && !onlyArchive)) {
-      deleteObsoleteFiles(freesSpace);
+    if (supersedesOthers && !onlyArchive) {
+      retireObsoleteFiles();
     }
+    freeSpace(requiredBytes);
     measureSpace();
     return this;
   }
@@ -144,10 +152,6 @@ final class ArchiveFiles {
     return onlyArchive;
   }
 
-  boolean hasSpareSnapshot() {
-    return spareSnapshot;
-  }
-
   /** Returns the free space after the last task, plus what an incomplete snapshot occupies. */
   long getUsableBytes() {
     return usableBytes;
@@ -159,16 +163,30 @@ final class ArchiveFiles {
     usableBytes = Math.min(disk.getUsableBytes(), Long.MAX_VALUE - snapshotBytes) + snapshotBytes;
   }
 
-  private synchronized void deleteObsoleteFiles(boolean includesSpareSnapshot) throws IOException {
+  private synchronized void retireObsoleteFiles() throws IOException {
     if (supersedesOthers && !onlyArchive && !archive.listSnapshots().isEmpty()) {
-      onlyArchive = catalog.deleteArchivesBefore(archive);
+      onlyArchive = catalog.retireArchivesBefore(archive, retention.getEpochSeconds());
     }
-    if (includesSpareSnapshot) {
-      archive.deleteObsoleteFiles(1);
-    } else {
-      archive.deleteObsoleteFiles();
+    archive.retireObsoleteFiles(retention.getEpochSeconds());
+  }
+
+  /** Gives up the oldest history first, and then the spare snapshots of all archives. */
+  private void freeSpace(long requiredBytes) throws IOException {
+    if (retention.trimHistory(requiredBytes) == 0 && disk.getUsableBytes() < requiredBytes) {
+      retireSpareFiles();
+      retention.trimHistory(requiredBytes);
     }
-    spareSnapshot = archive.listSnapshots().size() > 1;
+  }
+
+  private synchronized void retireSpareFiles() throws IOException {
+    for (Archive candidate : catalog.listArchives()) {
+      List<ArchivePosition> snapshots = candidate.listSnapshots();
+      if (snapshots.size() > 1
+          && (candidate.getName().equals(archive.getName())
+              || candidate.inspect().snapshot().equals(Optional.of(snapshots.getLast())))) {
+        candidate.retireSpareFiles(retention.getEpochSeconds());
+      }
+    }
   }
 
   ArchiveFiles close() throws IOException {
@@ -207,8 +225,11 @@ final class ArchiveFiles {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      output.write(bytes, offset, length);
-      count(length);
+      try {
+        output.write(bytes, offset, length);
+      } finally {
+        count(length);
+      }
     }
 
     private void count(int length) {

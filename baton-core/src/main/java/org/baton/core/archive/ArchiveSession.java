@@ -57,6 +57,7 @@ final class ArchiveSession {
   private long bytesUntilSnapshot;
   private long nextSnapshotNanos = Long.MIN_VALUE;
   private long nextAuditNanos;
+  private long lastRequiredBytes;
   private long roomNanos;
   private boolean takingSnapshot;
   private boolean hasSnapshot;
@@ -110,7 +111,7 @@ final class ArchiveSession {
     retainedHashes = hashes;
   }
 
-  /** Allows the deletion of the directory's other archives, once this one has a snapshot. */
+  /** Allows the retirement of the directory's other archives, once this one has a snapshot. */
   void supersedeOtherArchives() {
     if (files != null) {
       files.supersedeOtherArchives();
@@ -302,6 +303,7 @@ final class ArchiveSession {
   private void onSnapshotWritten(long byteCount) {
     takingSnapshot = false;
     hasSnapshot = true;
+    lastRequiredBytes = 0;
     bytesUntilSnapshot += Math.max(byteCount - local.config().snapshotIntervalBytes(), 0);
     reserve.commitSnapshot(byteCount);
     local.counters().register("archive_snapshots").increment();
@@ -309,10 +311,12 @@ final class ArchiveSession {
   }
 
   private void startAudit(ArchiveFiles open) {
-    boolean freesSpace = isFull() && open.hasSpareSnapshot();
+    long requiredBytes = isFull() ? reserve.getRequiredBytes(entries.element().byteCount()) : 0;
+    boolean freesSpace = requiredBytes > 0 && requiredBytes != lastRequiredBytes;
     if (!auditQueue.isBusy() && (freesSpace || clock.getNanos() >= nextAuditNanos)) {
+      lastRequiredBytes = requiredBytes;
       nextAuditNanos = clock.getNanos() + AuditedDisk.INTERVAL_NANOS;
-      auditQueue.run(() -> open.audit(freesSpace), _ -> continueWork(), this::fail);
+      auditQueue.run(() -> open.audit(requiredBytes), _ -> continueWork(), this::fail);
     }
   }
 

@@ -2,6 +2,7 @@ package org.baton.core.archive;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
@@ -11,19 +12,43 @@ import org.baton.core.platform.Disk;
 
 /** Reads a range of messages from a data directory, which a member may be using. */
 public final class ArchivedMessages {
-  private ArchivedMessages() {}
+  private final Disk disk;
+  private final long generation;
+  private final List<Archive> archives;
+
+  private ArchivedMessages(Disk disk, long generation) throws IOException {
+    this.disk = disk;
+    this.generation = generation;
+    this.archives = new ArchiveCatalog(disk).listWithHistory(generation);
+  }
+
+  /** Selects the messages of {@code generation}, or else of the newest one in the directory. */
+  public static ArchivedMessages open(Disk disk, Optional<Long> generation) throws IOException {
+    List<Long> generations =
+        new ArchiveCatalog(disk)
+            .listWithHistory().stream().map(ArchiveCatalog::getGeneration).distinct().toList();
+    if (generations.isEmpty()) {
+      throw new IOException(
+          "data directory " + disk + " has no archive; only archive members have one");
+    }
+    long selected = generation.orElse(generations.getLast());
+    if (!generations.contains(selected)) {
+      throw new IOException(
+          "data directory %s has the generations %s, not %d"
+              .formatted(disk, generations, selected));
+    }
+    return new ArchivedMessages(disk, selected);
+  }
 
   /**
    * Passes the archived messages from {@code firstIndex} to {@code lastIndex} to {@code consumer}.
    * Each is valid only during its call. The last of them may not be accepted yet.
    *
-   * @throws IOException if there is no archive, it starts after {@code firstIndex}, or it is
-   *     corrupt
+   * @throws IOException if the archive starts after {@code firstIndex}, or is corrupt
    */
-  public static void read(Disk disk, long firstIndex, long lastIndex, Consumer<Message> consumer)
-      throws IOException {
+  public void read(long firstIndex, long lastIndex, Consumer<Message> consumer) throws IOException {
     long nextIndex = firstIndex;
-    for (Archive archive : requireArchives(disk)) {
+    for (Archive archive : archives) {
       if (nextIndex <= lastIndex) {
         nextIndex = readArchive(archive, nextIndex, lastIndex, consumer);
       }
@@ -52,26 +77,16 @@ public final class ArchivedMessages {
   }
 
   /** Returns the index of the oldest message that the directory retains. */
-  public static long getFirstIndex(Disk disk) throws IOException {
-    return requireArchives(disk).getFirst().getStart().lastIndex() + 1;
+  public long getFirstIndex() throws IOException {
+    return archives.getFirst().getStart().lastIndex() + 1;
   }
 
   /**
    * Tells whether the group has restarted since, and may have replaced the archive's last messages.
    */
-  public static boolean isSuperseded(Disk disk) throws IOException {
-    long generation = ArchiveCatalog.getGeneration(requireArchives(disk).getFirst());
+  public boolean isSuperseded() throws IOException {
     return MemberRecord.read(disk)
         .filter(it -> it.view().version().generation() > generation)
         .isPresent();
-  }
-
-  private static List<Archive> requireArchives(Disk disk) throws IOException {
-    List<Archive> archives = new ArchiveCatalog(disk).listLatestGeneration();
-    if (archives.isEmpty()) {
-      throw new IOException(
-          "data directory " + disk + " has no archive; only archive members have one");
-    }
-    return archives;
   }
 }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.baton.api.Application;
 import org.baton.api.Peer;
+import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockReader;
@@ -116,6 +117,19 @@ public record ArchivedSlot(
     Map<Block, Integer> runCounts = new LinkedHashMap<>();
     runs.forEach(run -> runCounts.merge(run.block(), 1, Integer::sum));
     return runCounts;
+  }
+
+  /** The result has no commands, and serves only the application. */
+  public ExecutedSlot toExecutedSlot(ArchivePosition position) {
+    return new ExecutedSlot(
+        position.slotIndex(),
+        position.lastIndex() - countMessages() + 1,
+        position.lastIndex(),
+        eventsBefore,
+        runs,
+        List.of(),
+        eventsAfter,
+        state.isPresent());
   }
 
   /** Repeats the callbacks. The first message has the index {@code previousIndex + 1}. */

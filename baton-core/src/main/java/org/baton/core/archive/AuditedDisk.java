@@ -78,6 +78,7 @@ final class AuditedDisk implements Disk {
 
   @Override
   public void renameFile(String source, String target) throws IOException {
+    publishedFiles.remove(source);
     publishedFiles.remove(target);
     disk.renameFile(source, target);
     CountingFile file = temporaryFiles.remove(source);

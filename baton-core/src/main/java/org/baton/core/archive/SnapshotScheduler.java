@@ -14,7 +14,8 @@ import org.baton.core.transfer.SnapshotPosition;
 
 /**
  * Takes the application's snapshots for the archive. It holds the group's snapshot turn until the
- * application has caught up again, so a slow {@code takeSnapshot} delays one member at a time.
+ * application has caught up again, so a slow {@code takeSnapshot} delays one member at a time. An
+ * application that is already far behind needs no turn.
  */
 final class SnapshotScheduler {
   /** The application consumes its backlog, and then what has arrived meanwhile. */
@@ -59,7 +60,8 @@ final class SnapshotScheduler {
 
   /** Returns false at least once after each turn, so that the next member in the queue gets it. */
   boolean needsTurn(ArchiveSession session) {
-    return phase == Phase.IDLE ? session.isSnapshotDue() : phase == Phase.USING_TURN;
+    return !application.isFarBehind()
+        && (phase == Phase.IDLE ? session.isSnapshotDue() : phase == Phase.USING_TURN);
   }
 
   /**
@@ -71,7 +73,9 @@ final class SnapshotScheduler {
     if (phase == Phase.RETURNING_TURN && !hasTurn) {
       phase = Phase.IDLE;
     }
-    if (phase == Phase.IDLE && session.isSnapshotDue() && (!durability.established() || hasTurn)) {
+    if (phase == Phase.IDLE
+        && session.isSnapshotDue()
+        && (!durability.established() || hasTurn || application.isFarBehind())) {
       phase = Phase.USING_TURN;
       session.beginSnapshot();
       ArchivePosition position = gate.getPosition();

@@ -15,11 +15,20 @@ final class SpaceReserve {
 
   /** Returns how many bytes of entries may be appended to a disk with {@code usableBytes}. */
   long getAvailableBytes(long usableBytes, long firstEntryBytes) {
-    long spareBytes = usableBytes - recordBytes - lastSnapshotBytes - laterEntryBytes;
+    long spareBytes = usableBytes - getReservedBytes();
     // No snapshot would free anything, so waiting cannot help the first entry.
     return laterEntryBytes == 0
         ? Math.max(spareBytes / 2, Math.min(spareBytes, firstEntryBytes))
         : spareBytes / 2;
+  }
+
+  /** Returns the free space in which an entry of {@code entryBytes} may be appended. */
+  long getRequiredBytes(long entryBytes) {
+    return getReservedBytes() + 2 * entryBytes;
+  }
+
+  private long getReservedBytes() {
+    return recordBytes + lastSnapshotBytes + laterEntryBytes;
   }
 
   void setRecordedMemberCount(int memberCount) {

@@ -361,7 +361,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   private void releaseBlocks() {
-    long releasableSlot = Math.min(stableSlot, members.getConsumedSlot());
+    long releasableSlot = Math.min(stableSlot, members.getReleasedSlot());
     List<BlockId> blocks = new ArrayList<>();
     while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= releasableSlot) {
       blocks.add(resolvedBlocks.remove().id());

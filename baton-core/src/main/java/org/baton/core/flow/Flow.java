@@ -19,11 +19,13 @@ public interface Flow {
    * Takes a voter's status, on a coordinator.
    *
    * @param consumedSlot its executed slot, if its application has consumed all durable ones
+   * @param releasedSlot the last slot that occupies none of its memory
    * @param retentionBytes the limit of its node
    */
   void recordProgress(
       long memberId,
       long consumedSlot,
+      long releasedSlot,
       long consumedIndex,
       long snapshotDelayNanos,
       long retentionBytes);

@@ -87,12 +87,14 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   public void recordProgress(
       long memberId,
       long consumedSlot,
+      long releasedSlot,
       long consumedIndex,
       long snapshotDelayNanos,
       long retentionBytes) {
     lagPolicy.recordProgress(
         memberId,
         consumedSlot,
+        releasedSlot,
         consumedIndex,
         snapshotDelayNanos,
         retentionBytes,
@@ -123,8 +125,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   public void onState(GroupState state, Roster roster) {
     List<Peer> voters = state.membership().voters();
     controller.setVoters(voters);
-    lagPolicy.setVoters(voters);
-    lagRemovals = List.of();
+    lagPolicy.setGroup(voters, state.durability().isPresent());
     leader = roster.getLeader();
     slotSource = roster.isEligible(slotSource) ? slotSource : leader;
     isVoter = roster.isVoter(self.id());

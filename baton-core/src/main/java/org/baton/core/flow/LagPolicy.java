@@ -17,11 +17,14 @@ import org.baton.core.timing.TimingConfig;
 
 /**
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
- * is about to need messages that are no longer retained.
+ * is about to need messages that are no longer retained. One that falls out of the archives
+ * consumes nothing.
  */
 final class LagPolicy {
   private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
   private static final long CAUGHT_UP_LAG_NANOS = 3 * TargetDelay.MIN_NANOS;
+
+  /** What a memory-only group retains, and the least that archives retain by default. */
   private static final long RETENTION_NANOS = SECONDS.toNanos(60);
 
   /** More than a tolerated pause and the following catch-up leave behind. */
@@ -39,6 +42,7 @@ final class LagPolicy {
 
   private static final class Progress {
     long consumedSlot;
+    long releasedSlot;
     long consumedIndex;
     long snapshotDelayNanos;
     long retentionBytes;
@@ -52,12 +56,14 @@ final class LagPolicy {
   private final TreeMap<Long, Sample> samples = new TreeMap<>();
   private final Map<Long, Progress> voters = new LinkedHashMap<>();
   private int voterCount;
+  private boolean hasArchives;
   private long retentionBytes = Long.MAX_VALUE;
 
   /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
   private long groupLagNanos;
 
-  void setVoters(List<Peer> members) {
+  void setGroup(List<Peer> members, boolean isDurable) {
+    hasArchives = isDurable;
     voterCount = members.size();
     voters.keySet().retainAll(members.stream().map(Peer::id).collect(Collectors.toSet()));
   }
@@ -77,6 +83,7 @@ final class LagPolicy {
   void recordProgress(
       long memberId,
       long consumedSlot,
+      long releasedSlot,
       long consumedIndex,
       long snapshotDelayNanos,
       long retentionBytes,
@@ -88,6 +95,7 @@ final class LagPolicy {
       voter.advanceNanos = nowNanos;
     }
     voter.consumedSlot = consumedSlot;
+    voter.releasedSlot = Math.max(releasedSlot, consumedSlot);
     voter.consumedIndex = consumedIndex;
     voter.snapshotDelayNanos = snapshotDelayNanos;
     voter.retentionBytes = retentionBytes;
@@ -127,16 +135,20 @@ final class LagPolicy {
         voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
       }
       long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
-      double fraction = getRetentionFraction(lagNanos - voter.snapshotDelayNanos, lag.byteCount());
+      long heldBytes = getLag(voter.releasedSlot, voter.reportNanos).byteCount();
+      double memoryFraction = heldBytes / (EVICTION_BYTES_FRACTION * retentionBytes);
+      double fraction =
+          Math.max(
+              (double) (lagNanos - voter.snapshotDelayNanos) / RETENTION_NANOS, memoryFraction);
       if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
-          || (fraction > 1 && lagNanos > MIN_EVICTION_LAG_NANOS)) {
+          || ((hasArchives ? memoryFraction : fraction) > 1 && lagNanos > MIN_EVICTION_LAG_NANOS)) {
         String reason =
             "it lags by %d ms and %d bytes"
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
         removals.add(new Removal(entry.getKey(), false, reason));
       }
       boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
-      if (lag.byteCount() > retentionBytes || (isOverloaded && hasHalfRate && fraction > 0.5)) {
+      if (heldBytes > retentionBytes || (isOverloaded && hasHalfRate && fraction > 0.5)) {
         awaitedIds.add(entry.getKey());
       }
     }
@@ -145,11 +157,5 @@ final class LagPolicy {
       removals.clear();
     }
     return new Assessment(removals, awaitedIds);
-  }
-
-  /** Returns how much of the retained history a laggard still needs. */
-  private double getRetentionFraction(long lagNanos, long lagBytes) {
-    return Math.max(
-        (double) lagNanos / RETENTION_NANOS, lagBytes / (EVICTION_BYTES_FRACTION * retentionBytes));
   }
 }

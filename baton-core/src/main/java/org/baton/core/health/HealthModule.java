@@ -96,6 +96,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
         flow.recordProgress(
             report.memberId(),
             statuses.findLastReport(report.memberId()).orElseThrow().getConsumedSlot(),
+            report.releasedSlot(),
             report.consumedIndex(),
             report.snapshotDelayNanos(),
             status.retentionBytes());

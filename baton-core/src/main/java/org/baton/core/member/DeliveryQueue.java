@@ -2,7 +2,6 @@ package org.baton.core.member;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -18,6 +17,7 @@ import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.block.BlockReader;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.history.EntryBatch;
 import org.baton.core.restart.RecoveryPort;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.SnapshotDelay;
@@ -57,7 +57,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private final Runnable stepTask = this::runNextStep;
   private final AtomicLong consumedIndex = new AtomicLong();
 
-  private final ArrayDeque<ExecutedSlot> slots = new ArrayDeque<>();
+  private final SlotBacklog backlog = new SlotBacklog(this::wakeIfIdle);
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
@@ -65,11 +65,9 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   private volatile boolean restored;
   private volatile boolean stopped;
-  private volatile long consumedSlot;
 
   // Confined to the delivery thread.
   private final BlockReader reader = new BlockReader();
-  private SnapshotPosition position = new SnapshotPosition(0, 0);
   private boolean joined;
 
   DeliveryQueue(
@@ -87,18 +85,27 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   }
 
   synchronized void addSlots(List<ExecutedSlot> newSlots) {
-    slots.addAll(newSlots);
+    backlog.addSlots(newSlots);
     if (restored) {
       wakeIfIdle();
     }
   }
 
+  SlotBacklog getBacklog() {
+    return backlog;
+  }
+
   long getConsumedSlot() {
-    return consumedSlot;
+    return backlog.getConsumedSlot();
   }
 
   long getConsumedIndex() {
     return consumedIndex.getOpaque();
+  }
+
+  @Override
+  public boolean isFarBehind() {
+    return backlog.needsArchives();
   }
 
   @Override
@@ -125,7 +132,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
           try (snapshot) {
             application.restore(snapshotPosition.lastIndex(), snapshot);
           }
-          position = snapshotPosition;
+          backlog.setPosition(snapshotPosition);
           restored = true;
         };
     wakeIfIdle();
@@ -133,6 +140,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   @Override
   public void skipRestore() {
+    backlog.setPosition(new SnapshotPosition(0, 0));
     restored = true;
   }
 
@@ -140,7 +148,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   public synchronized void replay(Replay replay, Runnable onRestored) {
     restoreStep =
         () -> {
-          position = new SnapshotPosition(0, replay.replayTo(filter));
+          backlog.setPosition(new SnapshotPosition(0, replay.replayTo(filter)));
           restored = true;
           onRestored.run();
         };
@@ -175,7 +183,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     wakeIfIdle();
   }
 
-  private void wakeIfIdle() {
+  private synchronized void wakeIfIdle() {
     if (!running) {
       running = true;
       executor.execute(stepTask);
@@ -203,7 +211,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     Step step = stopped ? null : pollCallbackStep();
     if (step == null && finalStep != null) {
       stopped = true;
-      slots.clear();
+      backlog.clear();
       step = finalStep;
       finalStep = null;
     }
@@ -217,6 +225,11 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
       restoreStep = null;
       return step;
     }
+    long nextSnapshotSlot = Long.MAX_VALUE;
+    for (SnapshotRequest request : snapshotRequests) {
+      nextSnapshotSlot = Math.min(nextSnapshotSlot, request.minSlot());
+    }
+    SnapshotPosition position = backlog.skipEmptySlots(nextSnapshotSlot);
     for (int i = 0; i < snapshotRequests.size(); i++) {
       if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
         SnapshotRequest request = snapshotRequests.remove(i);
@@ -224,17 +237,17 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
         return () -> request.task().accept(application, position);
       }
     }
-    ExecutedSlot slot = slots.poll();
-    return slot == null ? null : () -> consumeSlot(slot);
+    ExecutedSlot slot = backlog.takeSlot();
+    if (slot != null) {
+      return () -> consumeSlot(slot);
+    }
+    EntryBatch batch = backlog.peekBatch();
+    return batch == null ? null : () -> backlog.readFetchedSlot(batch);
   }
 
-  /** A slot at or below the position is already part of the restored snapshot. */
   private void consumeSlot(ExecutedSlot slot) {
-    if (slot.getSlotIndex() > position.slotIndex()) {
-      slot.deliverTo(filter, reader);
-      position = new SnapshotPosition(slot.getSlotIndex(), slot.getLastIndex());
-    }
-    consumedSlot = slot.getSlotIndex();
+    slot.deliverTo(filter, reader);
+    backlog.setPosition(new SnapshotPosition(slot.getSlotIndex(), slot.getLastIndex()));
   }
 
   /** Detects the join, and lets {@link #stop} take effect in the middle of a slot. */

@@ -253,10 +253,10 @@ final class Follower {
     }
   }
 
-  /** Also releases the records that the application has consumed. */
+  /** Also releases the records that the application has consumed or dropped. */
   private void publishReport() {
     MemberReport report = port.report().get();
-    while (!floors.isEmpty() && floors.element().slotIndex() <= report.consumedSlot() + 1) {
+    while (!floors.isEmpty() && floors.element().slotIndex() <= report.releasedSlot() + 1) {
       reader.release(floors.remove().position());
     }
     memory.publishReport(reportCodec.encode(report));

@@ -2,6 +2,7 @@ package org.baton.core.member;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -13,6 +14,7 @@ import org.baton.core.admission.Admission;
 import org.baton.core.admission.JoinClient;
 import org.baton.core.archive.ArchiveModule;
 import org.baton.core.diagnostics.DiagnosticsModule;
+import org.baton.core.history.HistoryModule;
 import org.baton.core.node.NodeStack;
 import org.baton.core.node.OwnNode;
 import org.baton.core.replacement.SwapPreparer;
@@ -33,6 +35,7 @@ record MemberModules(
     StateTransfer stateTransfer,
     JarLibrary library,
     ArchiveModule archive,
+    Optional<HistoryModule> history,
     RestartModule restart,
     DiagnosticsModule diagnostics) {
 
@@ -80,6 +83,17 @@ record MemberModules(
             context ->
                 new ArchiveModule(
                     context, local, protocolExecutor, deliveryQueue, library, terminator));
+    Optional<HistoryModule> history =
+        local
+            .platform()
+            .getDisk()
+            .map(
+                _ ->
+                    stack.install(
+                        FixedModule.HISTORY,
+                        context ->
+                            new HistoryModule(
+                                context, local, protocolExecutor, deliveryQueue.getBacklog())));
     RestartModule restart =
         stack.install(
             FixedModule.RESTART,
@@ -108,7 +122,16 @@ record MemberModules(
                     output.getAcceptanceMonitor(),
                     () -> describeModules(stack, delegation)));
     return new MemberModules(
-        stack, node, joinClient, preparer, stateTransfer, library, archive, restart, diagnostics);
+        stack,
+        node,
+        joinClient,
+        preparer,
+        stateTransfer,
+        library,
+        archive,
+        history,
+        restart,
+        diagnostics);
   }
 
   /** Ends the work on other threads. The node side stays open, because it owns the blocks. */
@@ -116,6 +139,7 @@ record MemberModules(
     stateTransfer.close();
     library.close();
     archive.close();
+    history.ifPresent(HistoryModule::close);
     restart.close();
   }
 

@@ -79,6 +79,7 @@ final class StackDriver implements Network.Receiver {
   /** The member leaves the group once all queued messages are accepted. */
   void requestLeave() {
     sendQueue.close();
+    deliveryQueue.getBacklog().stopDropping();
     lifecycle.executeOnProtocolThread(() -> leaveRequested = true);
   }
 
@@ -151,7 +152,10 @@ final class StackDriver implements Network.Receiver {
   }
 
   private void updateDetails() {
-    boolean leaving = leaveRequested && sendQueue.isFullyAccepted();
+    boolean leaving =
+        leaveRequested
+            && sendQueue.isFullyAccepted()
+            && !deliveryQueue.getBacklog().needsArchives();
     if (leaving && !consumer.hasEntered()) {
       // A joiner has nothing to hand over until it is admitted.
       lifecycle.depart(new Termination(Termination.Cause.LEFT, "it left"));
@@ -173,6 +177,7 @@ final class StackDriver implements Network.Receiver {
     return new MemberReport(
         local.self().id(),
         deliveryQueue.getConsumedSlot(),
+        deliveryQueue.getBacklog().getReleasedSlot(),
         deliveryQueue.getConsumedIndex(),
         deliveryQueue.getSnapshotDelayNanos(),
         output.getAcceptanceMonitor().getSendWaitNanos(),

@@ -7,8 +7,9 @@ import org.baton.core.replacement.SwapPreparation;
 /**
  * The latest state of a member, as its node sees it.
  *
- * @param consumedSlot the last slot that the application has consumed or skipped, or 0. The blocks
- *     that a slot refers to must stay valid until then
+ * @param consumedSlot the last slot that the application has consumed or skipped, or 0
+ * @param releasedSlot the last slot whose blocks the member no longer needs. It reads those after
+ *     {@code consumedSlot} from the archives
  * @param consumedIndex the last consumed message, even in the middle of a slot
  * @param snapshotDelayNanos the part of the application's lag that its snapshots explain
  * @param sendWaitNanos how long the member has had pending sends without an acceptance
@@ -19,6 +20,7 @@ import org.baton.core.replacement.SwapPreparation;
 public record MemberReport(
     long memberId,
     long consumedSlot,
+    long releasedSlot,
     long consumedIndex,
     long snapshotDelayNanos,
     long sendWaitNanos,
@@ -31,6 +33,10 @@ public record MemberReport(
       boolean modulesLoaded, boolean leaving, DiskStatus disk, Optional<SwapPreparation> swap) {
     public static final Details INITIAL =
         new Details(false, false, DiskStatus.UNUSED, Optional.empty());
+  }
+
+  public boolean hasDroppedSlots() {
+    return releasedSlot > consumedSlot;
   }
 
   /** Tells whether the member has its application's state and the group's modules. */

@@ -38,7 +38,7 @@ public interface NodeMembers {
   /**
    * Returns the last slot that the delegate has consumed. Followers pin their blocks in the log.
    */
-  long getConsumedSlot();
+  long getReleasedSlot();
 
   /** Tells whether the delegate is known to be this node's only voter in {@code epoch}. */
   boolean isDelegateSoleVoter(long epoch);

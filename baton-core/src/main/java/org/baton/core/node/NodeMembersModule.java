@@ -164,8 +164,8 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
   }
 
   @Override
-  public long getConsumedSlot() {
-    return getDelegateReport().consumedSlot();
+  public long getReleasedSlot() {
+    return getDelegateReport().releasedSlot();
   }
 
   @Override

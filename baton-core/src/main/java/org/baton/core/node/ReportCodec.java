@@ -11,7 +11,7 @@ import org.baton.spi.codec.Codec;
 public final class ReportCodec {
   private static final Codec<MemberReport.Details> DETAILS_CODEC =
       Codec.of(MemberReport.Details.class);
-  private static final int PROGRESS_BYTES = 5 * Long.BYTES + 2;
+  private static final int PROGRESS_BYTES = 6 * Long.BYTES + 2;
 
   private MemberReport.Details details = MemberReport.Details.INITIAL;
   private byte[] detailBytes = DETAILS_CODEC.encode(details);
@@ -23,6 +23,7 @@ public final class ReportCodec {
     }
     return ByteBuffer.allocate(PROGRESS_BYTES + detailBytes.length)
         .putLong(report.consumedSlot())
+        .putLong(report.releasedSlot())
         .putLong(report.consumedIndex())
         .putLong(report.snapshotDelayNanos())
         .putLong(report.sendWaitNanos())
@@ -41,6 +42,7 @@ public final class ReportCodec {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     return new MemberReport(
         memberId,
+        input.getLong(),
         input.getLong(),
         input.getLong(),
         input.getLong(),

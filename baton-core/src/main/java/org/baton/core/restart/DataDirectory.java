@@ -17,6 +17,7 @@ import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.archive.storage.ArchiveState;
 import org.baton.core.archive.storage.FileCopy;
+import org.baton.core.archive.storage.HistoryFile;
 import org.baton.core.platform.Disk;
 import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.GroupState;
@@ -157,11 +158,21 @@ final class DataDirectory {
     }
   }
 
+  void retireArchives(List<Extent> extents, long epochSeconds) throws IOException {
+    for (Extent extent : extents) {
+      getArchive(extent).retire(epochSeconds);
+    }
+  }
+
+  boolean hasHistory() throws IOException {
+    return disk.listFiles().stream().anyMatch(name -> HistoryFile.parseName(name).isPresent());
+  }
+
   /** Deletes the older snapshot of {@code extent}, unless a newer one is corrupt. */
-  void deleteSpareSnapshot(Extent extent) throws IOException {
+  void deleteSpareSnapshot(Extent extent, long epochSeconds) throws IOException {
     Archive archive = getArchive(extent);
     if (archive.listSnapshots().reversed().indexOf(extent.start()) == 0) {
-      archive.deleteObsoleteFiles(1);
+      archive.retireSpareFiles(epochSeconds);
     }
   }
 

@@ -49,7 +49,8 @@ record DirectoryContents(
       checkGroup(record.get(), local);
       return revertIfInterrupted(directory, inventory, record.get());
     }
-    if (inventory.extents().stream().anyMatch(it -> it.damaged() || it.end().lastIndex() > 0)) {
+    if (directory.hasHistory()
+        || inventory.extents().stream().anyMatch(it -> it.damaged() || it.end().lastIndex() > 0)) {
       LOG.warn("data directory {}: the view record is missing", disk);
       return recoverRecord(directory, inventory, local);
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.core.archive.DiskQueue;
+import org.baton.core.archive.HistoryRetention;
 import org.baton.core.platform.Disk;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -140,8 +141,9 @@ final class HistoryCopier {
     DataDirectory directory = new DataDirectory(getDisk());
     runDiskTask(
         () -> {
-          directory.deleteArchives(superseded);
-          directory.deleteSpareSnapshot(snapshot);
+          long epochSeconds = new HistoryRetention(local).getEpochSeconds();
+          directory.retireArchives(superseded, epochSeconds);
+          directory.deleteSpareSnapshot(snapshot, epochSeconds);
           return snapshot;
         },
         _ -> {});
@@ -165,8 +167,11 @@ final class HistoryCopier {
         FileTransfer.Priority.FOREGROUND,
         input ->
             runDiskTask(
-                () ->
-                    new DataDirectory(target).importFile(offer.file(), history.generation(), input),
+                () -> {
+                  new HistoryRetention(local).trimHistory(0);
+                  return new DataDirectory(target)
+                      .importFile(offer.file(), history.generation(), input);
+                },
                 onCopied),
         this::onDownloadFailed);
   }

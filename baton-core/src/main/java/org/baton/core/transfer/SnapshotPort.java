@@ -9,6 +9,9 @@ public interface SnapshotPort {
   /** Tells whether the application has its state. */
   boolean isRestored();
 
+  /** Tells whether the application reads its next slots from the archives. */
+  boolean isFarBehind();
+
   /** Runs {@code task} on the delivery thread, once the state includes {@code minSlot}. */
   void runBetweenSlots(long minSlot, BiConsumer<Application, SnapshotPosition> task);
 

@@ -50,9 +50,14 @@ final class ArchivePolicy {
         .filter(it -> durability.nomineeIds().contains(it.id()))
         .forEach(candidates::add);
     healthy.stream().filter(it -> archivingIds.contains(it.id())).forEach(candidates::add);
-    // The last ranks have the fewest other duties.
+    // The last ranks have the fewest other duties. A lagging application would delay the snapshot.
     healthy.reversed().stream()
-        .filter(it -> findDiskStatus(it.id()).isPresent())
+        .filter(
+            it ->
+                statuses
+                    .findFreshReport(it.id())
+                    .filter(last -> !last.report().hasDroppedSlots())
+                    .isPresent())
         .forEach(candidates::add);
     if (candidates.size() >= MIN_VOTERS_TO_SEPARATE_DUTIES) {
       membership.voters().stream()

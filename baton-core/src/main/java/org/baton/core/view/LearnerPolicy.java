@@ -15,6 +15,8 @@ import org.baton.core.flow.Flow;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
+import org.baton.core.node.MemberReport;
+import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.core.state.Removal;
@@ -26,12 +28,15 @@ import org.baton.spi.service.Clock;
 final class LearnerPolicy {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
+  private record Progress(long consumedIndex, long sinceNanos) {}
+
   private final long retentionBytes;
   private final Clock clock;
   private final Lanes lanes;
   private final Flow flow;
   private final Statuses statuses;
   private final Map<Peer, Long> readySinceNanos = new HashMap<>();
+  private final Map<Long, Progress> progressById = new HashMap<>();
 
   LearnerPolicy(ModuleContext context, long retentionBytes) {
     this.retentionBytes = retentionBytes;
@@ -42,6 +47,7 @@ final class LearnerPolicy {
   }
 
   List<Removal> listRemovals(Membership membership) {
+    progressById.keySet().retainAll(Set.copyOf(DurableView.listIds(membership.learners())));
     return membership.learners().stream()
         .flatMap(learner -> statuses.findFreshReport(learner.id()).stream())
         .flatMap(learner -> findRemoval(learner).stream())
@@ -117,10 +123,24 @@ final class LearnerPolicy {
       String reason = "it retained " + status.retainedBytes() + " bytes without catching up";
       return Optional.of(new Removal(memberId, false, reason));
     }
+    if (isCatchUpStalled(learner)) {
+      return Optional.of(new Removal(memberId, false, "it receives nothing from the archives"));
+    }
     long lagNanos = flow.getLag(status.executedSlot(), learner.receivedNanos()).nanos();
     return lagNanos > TIMING.getProgressTimeoutNanos()
         ? Optional.of(
             new Removal(memberId, false, "it lags by " + NANOSECONDS.toMillis(lagNanos) + " ms"))
         : Optional.empty();
+  }
+
+  private boolean isCatchUpStalled(ObservedMember learner) {
+    MemberReport report = learner.report();
+    Progress last = progressById.get(report.memberId());
+    boolean readsArchives = report.restored() && report.hasDroppedSlots();
+    if (last == null || !readsArchives || report.consumedIndex() > last.consumedIndex()) {
+      last = new Progress(report.consumedIndex(), learner.receivedNanos());
+      progressById.put(report.memberId(), last);
+    }
+    return learner.receivedNanos() - last.sinceNanos() > TIMING.getProgressTimeoutNanos();
   }
 }

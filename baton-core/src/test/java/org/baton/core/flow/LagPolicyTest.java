@@ -50,10 +50,11 @@ class LagPolicyTest {
   }
 
   private LagPolicy.Assessment assessAfter(int slowCount, int ratePercent, int seconds) {
-    policy.setVoters(
+    policy.setGroup(
         LongStream.rangeClosed(1, VOTER_COUNT)
             .mapToObj(id -> new Peer(id, "m", "h", "h:" + id))
-            .toList());
+            .toList(),
+        false);
     var assessment = new LagPolicy.Assessment(List.of(), Set.of());
     for (long slot = 1; slot <= 10L * seconds; slot++) {
       long nowNanos = MILLISECONDS.toNanos(100 * slot);
@@ -61,7 +62,7 @@ class LagPolicyTest {
       for (long id = 1; id <= VOTER_COUNT; id++) {
         long index = slot * (id <= slowCount ? ratePercent : 100);
         long retentionBytes = id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
-        policy.recordProgress(id, index / 100, index, 0, retentionBytes, nowNanos);
+        policy.recordProgress(id, index / 100, index / 100, index, 0, retentionBytes, nowNanos);
       }
       assessment = policy.assessVoters(isOverloaded, nowNanos);
     }

@@ -54,6 +54,11 @@ class StateTransferTest {
     }
 
     @Override
+    public boolean isFarBehind() {
+      return false;
+    }
+
+    @Override
     public boolean isRestored() {
       return state != null;
     }

@@ -28,7 +28,11 @@ public record ClusterSettings(
     Optional<Archive> archive) {
 
   /** The archive's settings in {@link MemberConfig}. */
-  public record Archive(int memberCount, long snapshotIntervalBytes) {}
+  public record Archive(int memberCount, long snapshotIntervalBytes, long historyBytes) {
+    public Archive(int memberCount, long snapshotIntervalBytes) {
+      this(memberCount, snapshotIntervalBytes, MemberConfig.AUTOMATIC_HISTORY_BYTES);
+    }
+  }
 
   /** Describes a memory-only group. */
   public ClusterSettings(
@@ -125,7 +129,8 @@ public record ClusterSettings(
         it ->
             builder
                 .dataDirectory(Path.of("m" + nodeIndex))
-                .snapshotIntervalBytes(it.snapshotIntervalBytes()),
+                .snapshotIntervalBytes(it.snapshotIntervalBytes())
+                .historyBytes(it.historyBytes()),
         builder::memoryOnly);
     archive
         .map(Archive::memberCount)

@@ -33,7 +33,9 @@ public final class Simulation {
           "snapshots_taken",
           "snapshot_donors_replaced",
           "archive_snapshots",
-          "archive_failures");
+          "archive_failures",
+          "history_messages_fetched",
+          "history_segments_copied");
 
   private final long seed;
   private final World world;

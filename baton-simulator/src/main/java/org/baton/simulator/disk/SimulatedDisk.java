@@ -36,6 +36,7 @@ public final class SimulatedDisk implements Disk {
   private int powerLossCount;
   private int openFileCount;
   private long writtenBytes;
+  private long readBytes;
 
   private static final class Content {
     byte[] bytes = new byte[0];
@@ -167,6 +168,10 @@ public final class SimulatedDisk implements Disk {
     return writtenBytes;
   }
 
+  public long getReadBytes() {
+    return readBytes;
+  }
+
   public int getOpenFileCount() {
     return openFileCount;
   }
@@ -270,6 +275,7 @@ public final class SimulatedDisk implements Disk {
       if (offset + destination.remaining() > getSize()) {
         throw new EOFException("the file ends at offset " + content.size);
       }
+      readBytes += destination.remaining();
       destination.put(content.bytes, (int) offset, destination.remaining());
     }
 

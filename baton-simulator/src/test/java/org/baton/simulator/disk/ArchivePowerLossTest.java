@@ -128,7 +128,7 @@ class ArchivePowerLossTest {
         if (random.nextInt(8) == 0) {
           fixture.writeSnapshot(slot);
           durableSlot = slot;
-          fixture.archive.deleteObsoleteFiles();
+          fixture.archive.retireObsoleteFiles(0);
         }
       }
     }

@@ -48,7 +48,8 @@ class ArchiveStorageTest {
         appendSlot(writer, slot);
         if (slot % 20 == 0) {
           fixture.writeSnapshot(slot);
-          archive.deleteObsoleteFiles();
+          archive.retireObsoleteFiles(0);
+          disk.listFiles().stream().filter(it -> it.endsWith(".history")).forEach(disk::removeFile);
           assertThat(disk.getUsedBytes()).isLessThan(8000);
         }
       }
@@ -76,12 +77,25 @@ class ArchiveStorageTest {
   }
 
   @Test
+  void readerOfTheHistoryFollowsSegmentsThatAreRetiredMeanwhile() throws IOException {
+    fixture.writeArchive(40);
+    try (ArchiveReader reader = archive.includeHistory().readAfterSlot(0)) {
+      archive.retire(7);
+
+      for (int slot = 1; slot <= 40; slot++) {
+        assertThat(reader.readNext()).isEqualTo(createEntry(slot));
+      }
+    }
+    assertThat(Archive.listAll(disk)).isEmpty();
+  }
+
+  @Test
   void readerBehindRetentionNamesTheCause() throws IOException {
     fixture.writeArchive(40);
     try (ArchiveReader reader = archive.readAfterSlot(0)) {
       fixture.writeSnapshot(30);
       fixture.writeSnapshot(40);
-      archive.deleteObsoleteFiles();
+      archive.retireObsoleteFiles(0);
 
       assertThatThrownBy(
               () -> {

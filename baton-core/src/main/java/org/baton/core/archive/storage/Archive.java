@@ -2,8 +2,11 @@ package org.baton.core.archive.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,6 +18,9 @@ import org.baton.core.platform.Disk;
  * NAME-SLOT-INDEX.segment}, which holds the entries after that position, and {@code
  * NAME-SLOT-INDEX.snapshot}. One process writes an archive, and nothing is ever overwritten, so
  * recovery only reads. Every method blocks, and any thread may call it.
+ *
+ * <p>A segment that no restart needs is retired: it becomes a {@link HistoryFile}, which only the
+ * result of {@link #includeHistory} lists and reads.
  */
 public final class Archive {
   private static final long SEGMENT_BYTES = 64 << 20;
@@ -25,18 +31,30 @@ public final class Archive {
   private static final String SEGMENT = "segment";
   private static final String SNAPSHOT = "snapshot";
   private static final String NAME_PATTERN = "[a-z0-9_]+";
+  static final String PREFIX_PATTERN = "(" + NAME_PATTERN + ")-(\\d{18})-(\\d{18})\\.";
   private static final Pattern FILE_NAME =
-      Pattern.compile("(" + NAME_PATTERN + ")-(\\d{18})-(\\d{18})\\.(segment|snapshot)(\\.tmp)?");
+      Pattern.compile(PREFIX_PATTERN + "(segment|snapshot)(\\.tmp)?");
 
   private final Disk disk;
   private final String name;
+  private final boolean includesHistory;
 
   public Archive(Disk disk, String name) {
+    this(disk, name, false);
+  }
+
+  private Archive(Disk disk, String name, boolean includesHistory) {
     if (!name.matches(NAME_PATTERN)) {
       throw new IllegalArgumentException("archive name '" + name + "' is not " + NAME_PATTERN);
     }
     this.disk = disk;
     this.name = name;
+    this.includesHistory = includesHistory;
+  }
+
+  /** Returns this archive for reading, with its retired segments. */
+  public Archive includeHistory() {
+    return new Archive(disk, name, true);
   }
 
   /** Returns the archives that have any file on {@code disk}, ordered by name. */
@@ -117,27 +135,48 @@ public final class Archive {
     return new ArchiveReader(this, segments.subList(firstSegment, segments.size()), isSkipped);
   }
 
-  /** Deletes all but the two newest snapshots, and the segments that those do not need. */
-  public void deleteObsoleteFiles() throws IOException {
-    deleteObsoleteFiles(RETAINED_SNAPSHOT_COUNT);
+  /** Deletes all but the two newest snapshots, and retires the segments that those do not need. */
+  public void retireObsoleteFiles(long epochSeconds) throws IOException {
+    retireObsoleteFiles(RETAINED_SNAPSHOT_COUNT, epochSeconds);
   }
 
-  public void deleteObsoleteFiles(int retainedSnapshotCount) throws IOException {
+  /** Keeps only the newest snapshot, which must be intact. */
+  public void retireSpareFiles(long epochSeconds) throws IOException {
+    retireObsoleteFiles(1, epochSeconds);
+  }
+
+  private void retireObsoleteFiles(int retainedSnapshotCount, long epochSeconds)
+      throws IOException {
     List<ArchivePosition> snapshots = listSnapshots();
     if (snapshots.isEmpty()) {
       return;
     }
     int obsoleteCount = Math.max(0, snapshots.size() - retainedSnapshotCount);
     for (ArchivePosition snapshot : snapshots.subList(0, obsoleteCount)) {
-      deleteDurably(getSnapshotName(snapshot));
+      RecordFiles.delete(disk, getSnapshotName(snapshot));
     }
     ArchivePosition oldestRetained = snapshots.get(obsoleteCount);
     List<ArchivePosition> segments = listSegments();
     for (int next = 1;
         next < segments.size() && !segments.get(next).isAfter(oldestRetained);
         next++) {
-      deleteDurably(getSegmentName(segments.get(next - 1)));
+      retireSegment(segments.get(next - 1), epochSeconds);
     }
+  }
+
+  /** Leaves only history, so that a restart no longer finds this archive. */
+  public void retire(long epochSeconds) throws IOException {
+    deleteSnapshots();
+    for (ArchivePosition segment : listSegments()) {
+      retireSegment(segment, epochSeconds);
+    }
+    delete();
+  }
+
+  /** One file at a time, or a power loss could leave a gap between the remaining segments. */
+  private void retireSegment(ArchivePosition start, long epochSeconds) throws IOException {
+    disk.renameFile(getSegmentName(start), new HistoryFile(name, start, epochSeconds).getName());
+    disk.syncDirectory();
   }
 
   /** Frees the space of writes that a crash has interrupted. Nobody may be writing. */
@@ -149,20 +188,20 @@ public final class Archive {
     }
   }
 
-  /** Deletes the snapshots first, so that what a power loss leaves cannot pass as complete. */
+  /** Deletes all files but the history. */
   public void delete() throws IOException {
-    for (ArchivePosition snapshot : listSnapshots()) {
-      deleteDurably(getSnapshotName(snapshot));
-    }
+    deleteSnapshots();
     for (Matcher file : matchFiles(disk).filter(file -> file.group(1).equals(name)).toList()) {
       disk.deleteFile(file.group());
     }
     disk.syncDirectory();
   }
 
-  /** One file at a time, or a power loss could leave a gap between the remaining segments. */
-  private void deleteDurably(String fileName) throws IOException {
-    RecordFiles.delete(disk, fileName);
+  /** Precedes the segments, so that what a power loss leaves cannot pass as complete. */
+  private void deleteSnapshots() throws IOException {
+    for (ArchivePosition snapshot : listSnapshots()) {
+      RecordFiles.delete(disk, getSnapshotName(snapshot));
+    }
   }
 
   RecordWriter createSegment(ArchivePosition start) throws IOException {
@@ -178,11 +217,32 @@ public final class Archive {
   }
 
   RecordReader openSegment(ArchivePosition start) throws IOException {
-    return RecordReader.open(disk, getSegmentName(start));
+    try {
+      return RecordReader.open(disk, getSegmentName(start));
+    } catch (NoSuchFileException e) {
+      HistoryFile retired = findHistoryFile(start).orElseThrow(() -> e);
+      return RecordReader.open(disk, retired.getName(), getSegmentName(start));
+    }
   }
 
   public List<ArchivePosition> listSegments() throws IOException {
-    return listPositions(SEGMENT);
+    // In this order, a segment that is being retired is listed at least once.
+    List<ArchivePosition> segments = listPositions(SEGMENT);
+    return Stream.concat(selectHistoryFiles().map(HistoryFile::start), segments.stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(ArchivePosition::slotIndex))
+        .toList();
+  }
+
+  public Optional<HistoryFile> findHistoryFile(ArchivePosition start) throws IOException {
+    return selectHistoryFiles().filter(file -> file.start().equals(start)).findAny();
+  }
+
+  private Stream<HistoryFile> selectHistoryFiles() throws IOException {
+    List<String> fileNames = includesHistory ? disk.listFiles() : List.of();
+    return fileNames.stream()
+        .filter(fileName -> fileName.startsWith(name + "-"))
+        .flatMap(fileName -> HistoryFile.parseName(fileName).stream());
   }
 
   /** Returns the positions of the snapshots, oldest first, without verifying them. */
@@ -201,15 +261,21 @@ public final class Archive {
   private List<ArchivePosition> listPositions(String kind) throws IOException {
     return matchFiles(disk)
         .filter(file -> file.group(1).equals(name) && file.group().endsWith(kind))
-        .map(
-            file ->
-                new ArchivePosition(Long.parseLong(file.group(2)), Long.parseLong(file.group(3))))
+        .map(Archive::parsePosition)
         .toList();
+  }
+
+  static ArchivePosition parsePosition(Matcher file) {
+    return new ArchivePosition(Long.parseLong(file.group(2)), Long.parseLong(file.group(3)));
   }
 
   /** The numbers have a fixed width, so the order of names is the order of positions. */
   private static Stream<Matcher> matchFiles(Disk disk) throws IOException {
-    return disk.listFiles().stream().sorted().map(FILE_NAME::matcher).filter(Matcher::matches);
+    return disk.listFiles().stream()
+        .filter(it -> !it.endsWith(HistoryFile.SUFFIX))
+        .sorted()
+        .map(FILE_NAME::matcher)
+        .filter(Matcher::matches);
   }
 
   Disk getDisk() {
@@ -217,14 +283,14 @@ public final class Archive {
   }
 
   String getSnapshotName(ArchivePosition position) {
-    return getFileName(position, SNAPSHOT);
+    return formatFileName(name, position, SNAPSHOT);
   }
 
   String getSegmentName(ArchivePosition start) {
-    return getFileName(start, SEGMENT);
+    return formatFileName(name, start, SEGMENT);
   }
 
-  private String getFileName(ArchivePosition position, String kind) {
+  static String formatFileName(String name, ArchivePosition position, String kind) {
     return String.format(
         Locale.ROOT, "%s-%018d-%018d.%s", name, position.slotIndex(), position.lastIndex(), kind);
   }

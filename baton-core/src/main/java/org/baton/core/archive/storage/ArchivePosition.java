@@ -1,5 +1,9 @@
 package org.baton.core.archive.storage;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
 /**
  * The boundary after a slot.
  *
@@ -14,6 +18,15 @@ public record ArchivePosition(long slotIndex, long lastIndex) {
       throw new IllegalArgumentException(
           "slotIndex " + slotIndex + " or lastIndex " + lastIndex + " is negative");
     }
+  }
+
+  public static ArchivePosition readFrom(DataInput input) throws IOException {
+    return new ArchivePosition(input.readLong(), input.readLong());
+  }
+
+  public void writeTo(DataOutput output) throws IOException {
+    output.writeLong(slotIndex);
+    output.writeLong(lastIndex);
   }
 
   public boolean isAfter(ArchivePosition other) {

@@ -41,6 +41,9 @@ public final class ArchiveReader implements Closeable {
       List<ByteBuffer> blocks,
       ByteBuffer payload) {}
 
+  /** Where the entry after {@code position} starts in a segment. */
+  public record Bookmark(String segmentName, long offset, ArchivePosition position) {}
+
   /** {@code segments} starts with the first segment to read. */
   ArchiveReader(
       Archive archive, List<ArchivePosition> segments, Predicate<ArchivePosition> isSkipped)
@@ -135,6 +138,21 @@ public final class ArchiveReader implements Closeable {
   /** Returns the position after the last valid entry so far, skipped ones included. */
   public ArchivePosition getPosition() {
     return position;
+  }
+
+  /** Call it after {@link #readNext} has returned an entry. */
+  public Bookmark getBookmark() {
+    return new Bookmark(segment.getOriginalName(), segment.getOffset(), position);
+  }
+
+  /** Spares a new reader the entries before {@code bookmark}, which it would skip anyway. */
+  public void skipTo(Bookmark bookmark) {
+    if (bookmark.segmentName().equals(segment.getOriginalName())
+        && bookmark.position().isAfter(position)
+        && isSkipped.test(bookmark.position())) {
+      segment.setOffset(bookmark.offset());
+      position = bookmark.position();
+    }
   }
 
   /** Returns the size of the incomplete write at the end, once {@link #readNext} returned null. */

@@ -11,14 +11,10 @@ import org.baton.core.platform.Disk;
 public final class AtomicOutputStream extends OutputStream {
   private static final int CHUNK_BYTES = 64 << 10;
 
-  /** Bounds the unsynced bytes, behind which the file system could delay a segment's sync. */
-  private static final int SYNC_INTERVAL_BYTES = 8 << 20;
-
   private final ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
   private final RecordWriter writer;
   private final ArchivePosition position;
   private final WriteGuard guard;
-  private long syncedSize;
 
   AtomicOutputStream(Disk disk, String name, ArchivePosition position) throws IOException {
     this.position = position;
@@ -48,10 +44,7 @@ public final class AtomicOutputStream extends OutputStream {
   private void appendChunk() throws IOException {
     writer.appendRecord(RecordKind.DATA, position, chunk.flip());
     chunk.clear();
-    if (writer.getSize() - syncedSize >= SYNC_INTERVAL_BYTES) {
-      writer.sync();
-      syncedSize = writer.getSize();
-    }
+    writer.syncIfDue();
   }
 
   /** Replaces any file of the same name, and closes this stream. */

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.baton.core.archive.storage.RecordHeader.RecordKind;
 import org.baton.core.archive.storage.RecordReader.FileRecord;
 
@@ -25,7 +25,7 @@ public final class FileCopy {
     try (RecordReader reader =
         RecordReader.open(archive.getDisk(), archive.getSnapshotName(position))) {
       DataOutputStream data = new DataOutputStream(output);
-      writePosition(data, position);
+      position.writeTo(data);
       data.writeInt(reader.getFormatVersion());
       FileRecord record;
       do {
@@ -57,16 +57,11 @@ public final class FileCopy {
           throw new IOException("archive " + archive.getName() + " ends before " + last);
         }
         if (data.size() == 0) {
-          writePosition(data, entry.previous());
+          entry.previous().writeTo(data);
           data.writeInt(entry.formatVersion());
         }
         data.writeBoolean(true);
-        writePosition(data, entry.position());
-        data.writeInt(entry.blocks().size());
-        for (ByteBuffer block : entry.blocks()) {
-          writeBytes(data, block);
-        }
-        writeBytes(data, entry.payload());
+        writeEntry(data, entry);
       } while (last.isAfter(reader.getPosition()));
     }
     data.writeBoolean(false);
@@ -75,7 +70,7 @@ public final class FileCopy {
   /** Also creates the empty segment that follows the snapshot. */
   public static void importSnapshot(InputStream input, Archive archive) throws IOException {
     DataInputStream data = new DataInputStream(input);
-    ArchivePosition position = readPosition(data);
+    ArchivePosition position = ArchivePosition.readFrom(data);
     archive.createSegment(position).close();
     try (RecordWriter writer =
         RecordWriter.create(
@@ -88,45 +83,69 @@ public final class FileCopy {
   }
 
   public static void importSegment(InputStream input, Archive archive) throws IOException {
+    copySegment(input, archive, archive::getSegmentName);
+  }
+
+  /** Stores the segment as history, which no restart sees. */
+  public static void importHistory(InputStream input, Archive archive, long retiredSeconds)
+      throws IOException {
+    copySegment(
+        input,
+        archive,
+        start -> new HistoryFile(archive.getName(), start, retiredSeconds).getName());
+  }
+
+  /** Writes all of {@code entry} but its format version and the preceding position. */
+  public static void writeEntry(DataOutputStream data, ArchiveReader.Entry entry)
+      throws IOException {
+    entry.position().writeTo(data);
+    data.writeInt(entry.blocks().size());
+    for (ByteBuffer block : entry.blocks()) {
+      writeBytes(data, block);
+    }
+    writeBytes(data, entry.payload());
+  }
+
+  public static ArchiveReader.Entry readEntry(
+      DataInputStream data, ArchivePosition previous, int formatVersion) throws IOException {
+    ArchivePosition position = ArchivePosition.readFrom(data);
+    List<ByteBuffer> blocks = new ArrayList<>();
+    for (int remaining = data.readInt(); remaining > 0; remaining--) {
+      blocks.add(readBytes(data));
+    }
+    return new ArchiveReader.Entry(previous, position, formatVersion, blocks, readBytes(data));
+  }
+
+  private static void copySegment(
+      InputStream input, Archive archive, Function<ArchivePosition, String> fileNames)
+      throws IOException {
     DataInputStream data = new DataInputStream(input);
-    ArchivePosition start = readPosition(data);
+    ArchivePosition start = ArchivePosition.readFrom(data);
     int version = data.readInt();
     try (RecordWriter writer =
         RecordWriter.create(archive.getDisk(), archive.getSegmentName(start), start, version)) {
-      while (data.readBoolean()) {
-        ArchivePosition position = readPosition(data);
-        List<ByteBuffer> blocks = new ArrayList<>();
-        for (int remaining = data.readInt(); remaining > 0; remaining--) {
-          blocks.add(readBytes(data));
-        }
+      for (ArchivePosition position = start; data.readBoolean(); ) {
+        ArchiveReader.Entry entry = readEntry(data, position, version);
+        position = entry.position();
         ByteBuffer table =
             version == 2
                 ? ByteBuffer.allocate(0)
-                : SegmentBlocks.queueCopies(writer, position, blocks);
-        writer.appendRecord(RecordKind.DATA, position, table, readBytes(data));
+                : SegmentBlocks.queueCopies(writer, position, entry.blocks());
+        writer.appendRecord(RecordKind.DATA, position, table, entry.payload());
+        writer.syncIfDue();
       }
-      writer.publish();
+      writer.publishAs(fileNames.apply(start));
     }
   }
 
   private static void writeBytes(DataOutputStream data, ByteBuffer bytes) throws IOException {
     data.writeInt(bytes.remaining());
-    Channels.newChannel(data).write(bytes.duplicate());
+    data.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
   }
 
   private static ByteBuffer readBytes(DataInputStream data) throws IOException {
     byte[] bytes = new byte[data.readInt()];
     data.readFully(bytes);
     return ByteBuffer.wrap(bytes);
-  }
-
-  private static void writePosition(DataOutputStream data, ArchivePosition position)
-      throws IOException {
-    data.writeLong(position.slotIndex());
-    data.writeLong(position.lastIndex());
-  }
-
-  private static ArchivePosition readPosition(DataInputStream data) throws IOException {
-    return new ArchivePosition(data.readLong(), data.readLong());
   }
 }

@@ -15,6 +15,7 @@ final class RecordReader implements Closeable {
   private static final int SCAN_BYTES = 1 << 20;
 
   private final String name;
+  private final String originalName;
   private final Disk.File file;
   private long size;
   private int formatVersion;
@@ -22,14 +23,20 @@ final class RecordReader implements Closeable {
 
   record FileRecord(long offset, RecordKind kind, ArchivePosition position, ByteBuffer payload) {}
 
-  private RecordReader(String name, Disk.File file) {
+  private RecordReader(String name, String originalName, Disk.File file) {
+    this.originalName = originalName;
     this.name = name;
     this.file = file;
   }
 
   /** Checks the preamble and the first record, which were synced before the file got its name. */
   static RecordReader open(Disk disk, String name) throws IOException {
-    var reader = new RecordReader(name, disk.openFile(name));
+    return open(disk, name, name);
+  }
+
+  /** The checksums cover {@code originalName}. */
+  static RecordReader open(Disk disk, String name, String originalName) throws IOException {
+    var reader = new RecordReader(name, originalName, disk.openFile(name));
     try {
       reader.readStart();
       return reader;
@@ -86,7 +93,8 @@ final class RecordReader implements Closeable {
       return null;
     }
     RecordHeader header =
-        RecordHeader.decode(readBytes(start, RecordHeader.BYTES), 0, name, start, formatVersion);
+        RecordHeader.decode(
+            readBytes(start, RecordHeader.BYTES), 0, originalName, start, formatVersion);
     if (header == null || header.payloadLength() > size - payloadOffset) {
       return null;
     }
@@ -95,6 +103,18 @@ final class RecordReader implements Closeable {
       return null;
     }
     return new FileRecord(start, header.kind(), header.position(), payload);
+  }
+
+  String getOriginalName() {
+    return originalName;
+  }
+
+  long getOffset() {
+    return offset;
+  }
+
+  void setOffset(long recordOffset) {
+    offset = recordOffset;
   }
 
   int getFormatVersion() {
@@ -114,7 +134,8 @@ final class RecordReader implements Closeable {
       int length = (int) Math.min(size - start, SCAN_BYTES + RecordHeader.BYTES - 1);
       ByteBuffer bytes = readBytes(start, length);
       for (int index = 0; index + RecordHeader.BYTES <= length; index++) {
-        RecordHeader header = RecordHeader.decode(bytes, index, name, start + index, formatVersion);
+        RecordHeader header =
+            RecordHeader.decode(bytes, index, originalName, start + index, formatVersion);
         if (header != null
             && (header.kind() == RecordKind.SYNCED || header.kind() == RecordKind.END)) {
           return true;

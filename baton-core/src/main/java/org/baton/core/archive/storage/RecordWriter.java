@@ -12,12 +12,16 @@ import org.baton.core.platform.Disk;
 final class RecordWriter implements Closeable {
   static final String TEMPORARY_SUFFIX = ".tmp";
 
+  /** Bounds the unsynced bytes, behind which the file system could delay a segment's sync. */
+  private static final int SYNC_INTERVAL_BYTES = 8 << 20;
+
   private final Disk disk;
   private final String name;
   private final Disk.File file;
   private final int formatVersion;
   private final List<ByteBuffer> queuedBuffers = new ArrayList<>();
   private long size;
+  private long syncedSize;
   private boolean published;
 
   private RecordWriter(Disk disk, String name, Disk.File file, int formatVersion) {
@@ -88,10 +92,21 @@ final class RecordWriter implements Closeable {
     file.sync();
   }
 
+  void syncIfDue() throws IOException {
+    if (size - syncedSize >= SYNC_INTERVAL_BYTES) {
+      sync();
+      syncedSize = size;
+    }
+  }
+
   /** Makes the records so far durable under the final name, replacing any file of that name. */
   void publish() throws IOException {
+    publishAs(name);
+  }
+
+  void publishAs(String fileName) throws IOException {
     file.sync();
-    disk.renameFile(name + TEMPORARY_SUFFIX, name);
+    disk.renameFile(name + TEMPORARY_SUFFIX, fileName);
     published = true;
     disk.syncDirectory();
   }

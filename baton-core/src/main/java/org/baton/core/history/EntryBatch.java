@@ -1,0 +1,61 @@
+package org.baton.core.history;
+
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.ArchiveReader.Entry;
+import org.baton.core.archive.storage.FileCopy;
+
+/** One or more consecutive entries of an archive, which one thread at a time reads from a spool. */
+public final class EntryBatch implements Closeable {
+  private final DataInputStream input;
+  private final ArchivePosition end;
+  private final int formatVersion;
+  private ArchivePosition position;
+
+  /** Reads only the header, which does not block. */
+  EntryBatch(InputStream spooled) throws IOException {
+    input = new DataInputStream(spooled);
+    position = ArchivePosition.readFrom(input);
+    end = ArchivePosition.readFrom(input);
+    formatVersion = input.readInt();
+  }
+
+  static void writeEntries(List<Entry> entries, DataOutputStream output) throws IOException {
+    entries.getFirst().previous().writeTo(output);
+    entries.getLast().position().writeTo(output);
+    output.writeInt(entries.getFirst().formatVersion());
+    for (Entry entry : entries) {
+      FileCopy.writeEntry(output, entry);
+    }
+  }
+
+  /** Returns the position before the next entry. */
+  ArchivePosition getPosition() {
+    return position;
+  }
+
+  public ArchivePosition getEnd() {
+    return end;
+  }
+
+  public boolean hasNext() {
+    return end.isAfter(position);
+  }
+
+  /** Blocks. */
+  public Entry readEntry() throws IOException {
+    Entry entry = FileCopy.readEntry(input, position, formatVersion);
+    position = entry.position();
+    return entry;
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+}

@@ -1,0 +1,179 @@
+package org.baton.core.history;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.baton.api.ArchiveMember;
+import org.baton.api.Peer;
+import org.baton.core.archive.DiskQueue;
+import org.baton.core.archive.HistoryRetention;
+import org.baton.core.node.OwnNode;
+import org.baton.core.state.Durability;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
+import org.baton.core.transfer.FileTransfer;
+import org.baton.core.transfer.FileTransfer.Priority;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
+import org.slf4j.Logger;
+
+/**
+ * Serves this member's archives to others, and fetches what its own application or archive lacks. A
+ * memory-only member has no such module.
+ */
+public final class HistoryModule implements ProtocolModule, OwnNode.Events {
+  private static final Logger LOG = PlainTextLogger.getLogger(HistoryModule.class);
+  private static final TimingConfig TIMING = TimingConfig.DEFAULT;
+
+  /** Each upload is one connection, which competes with the live ones for the source's link. */
+  private static final int MAX_UPLOAD_COUNT = 2;
+
+  /** A member queues this part of {@code retentionBytes} for its application. */
+  private static final int RETENTION_DIVISOR = 4;
+
+  private final LocalMember local;
+  private final OwnNode node;
+  private final CatchUpPort backlog;
+  private final HistoryRetention retention;
+  private final FileTransfer<HistoryRequest> transfer;
+  private final HistoryClient catchUpClient;
+  private final HistoryClient backfillClient;
+  private final HistoryReader reader;
+  private final Backfill backfill;
+  private final DiskQueue trimQueue;
+  private final Timer trimTimer;
+  private final Timer retryTimer;
+  private final Counters.Counter fetchedMessages;
+  private List<Peer> sources = List.of();
+  private long generation;
+  private boolean isArchiving = true;
+  private boolean isTrimming;
+  private boolean isFetching;
+
+  public HistoryModule(
+      ModuleContext context, LocalMember local, Executor protocolExecutor, CatchUpPort backlog) {
+    this.local = local;
+    this.backlog = backlog;
+    Clock clock = context.require(Clock.SERVICE);
+    node = context.require(OwnNode.SERVICE);
+    retention = new HistoryRetention(local);
+    var exporter =
+        new HistoryExporter(local.platform().getDisk().orElseThrow(), retention::getEpochSeconds);
+    transfer =
+        new FileTransfer<>(
+            context, local, protocolExecutor, HistoryRequest.class, MAX_UPLOAD_COUNT, exporter);
+    catchUpClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
+    backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
+    reader = new HistoryReader(catchUpClient);
+    backfill =
+        new Backfill(context, local, protocolExecutor, retention, backfillClient, this::isSynced);
+    trimQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    trimTimer = new Timer(context, this::trimFormerHistory);
+    retryTimer = new Timer(context, this::continueFetching);
+    fetchedMessages = local.counters().register("history_messages_fetched");
+    backlog.limitMemory(
+        local.config().retentionBytes() / RETENTION_DIVISOR,
+        () -> protocolExecutor.execute(this::fetchDroppedSlots));
+    context.subscribe(OwnNode.SERVICE, this);
+  }
+
+  /** Deletes the spooled files. Called when the member terminates. */
+  public void close() {
+    backlog.discardBatches();
+    transfer.close();
+  }
+
+  @Override
+  public void onState(GroupState state, Roster roster) {
+    Durability durability = state.durability().orElse(null);
+    if (durability == null) {
+      return;
+    }
+    generation = durability.getGeneration();
+    List<Peer> latest = listSources(durability, roster);
+    if (!latest.equals(sources)) {
+      sources = latest;
+      catchUpClient.setSources(sources);
+      backfillClient.setSources(sources.stream().filter(it -> !it.equals(local.self())).toList());
+    }
+    boolean wasArchiving = isArchiving;
+    isArchiving = state.isArchiving(local.self().id());
+    backfill.setArchiving(durability, isArchiving);
+    if (wasArchiving && !isTrimming) {
+      trimFormerHistory();
+    }
+  }
+
+  /** Lists the current archives before the former ones, and spreads the readers over them. */
+  private List<Peer> listSources(Durability durability, Roster roster) {
+    Set<Long> archivingIds = durability.collectArchivingIds();
+    Set<String> formerAddresses =
+        durability.record().formerArchiveMembers().stream()
+            .map(Peer::address)
+            .collect(Collectors.toSet());
+    return roster.getMembers().stream()
+        .filter(it -> archivingIds.contains(it.id()) || formerAddresses.contains(it.address()))
+        .sorted(
+            Comparator.comparing((Peer it) -> !archivingIds.contains(it.id()))
+                .thenComparing(it -> !it.host().equals(local.self().host()))
+                .thenComparingLong(it -> it.id() ^ local.self().id()))
+        .toList();
+  }
+
+  private boolean isSynced() {
+    return node.getStatus().archiveMembers().stream()
+        .anyMatch(
+            it -> it.member().equals(local.self()) && it.state() == ArchiveMember.State.SYNCED);
+  }
+
+  private void fetchDroppedSlots() {
+    CatchUpPort.Gap gap = isFetching ? null : backlog.findGap().orElse(null);
+    if (gap != null) {
+      isFetching = true;
+      reader.fetchEntries(
+          generation,
+          gap.position(),
+          gap.lastSlot(),
+          batch -> {
+            fetchedMessages.add(batch.getEnd().lastIndex() - gap.position().lastIndex());
+            backlog.addBatch(batch);
+            continueFetching();
+          },
+          () -> retryTimer.schedule(TIMING.getResponseTimeoutNanos()));
+    }
+  }
+
+  private void continueFetching() {
+    isFetching = false;
+    fetchDroppedSlots();
+  }
+
+  /** While this member archives, its archiver trims the history. */
+  private void trimFormerHistory() {
+    isTrimming = !isArchiving;
+    if (isTrimming) {
+      trimQueue.run(
+          () -> retention.trimHistory(0) > 0,
+          this::onTrimmed,
+          cause -> {
+            LOG.warn("{} cannot delete old history: {}", local.self(), cause.toString());
+            onTrimmed(true);
+          });
+    }
+  }
+
+  private void onTrimmed(boolean hasHistory) {
+    isTrimming = hasHistory;
+    if (hasHistory) {
+      trimTimer.schedule(TIMING.getProgressTimeoutNanos());
+    }
+  }
+}

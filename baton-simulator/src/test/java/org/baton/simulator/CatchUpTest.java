@@ -1,0 +1,160 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.listArchiving;
+import static org.baton.simulator.RestartScripts.listOthers;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.api.MemberConfig;
+import org.baton.api.Termination;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members whose backlog is several times {@code retentionBytes}. The load is 1 MB/s. */
+class CatchUpTest {
+  private static final int RETENTION_BYTES = 4 << 20;
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(20);
+  private static final Duration TIMEOUT = Duration.ofSeconds(40);
+
+  /** A quarter of the load's rate. */
+  private static final Duration MESSAGE_COST = Duration.ofMillis(20);
+
+  @ParameterizedTest(name = "archive member {0}")
+  @ValueSource(booleans = {false, true})
+  void slowApplicationStaysAMemberAndSlowsNobody(boolean archives) {
+    runScript(
+        cluster -> {
+          SimulatedMember laggard =
+              archives ? listArchiving(cluster).getLast() : selectNonArchiving(cluster);
+          cluster.getFaults().slowConsumer(laggard, MESSAGE_COST, FAULT_DURATION);
+
+          assertGroupIsUnaffected(cluster, laggard);
+          assertCatchesUp(cluster, laggard);
+        });
+  }
+
+  @Test
+  void joinerWithASlowRestoreJoinsAtItsFirstAttempt() {
+    runScript(
+        cluster -> {
+          SimulatedMember joiner = startSlowJoiner(cluster);
+
+          assertGroupIsUnaffected(cluster, joiner);
+          assertCatchesUp(cluster, joiner);
+        });
+  }
+
+  @Test
+  void laggardOutlivesAllArchivesThatHadItsSlots() {
+    runScript(
+        cluster -> {
+          SimulatedMember laggard = selectNonArchiving(cluster);
+          cluster.getFaults().slowConsumer(laggard, Duration.ofMillis(200), Duration.ofSeconds(27));
+          cluster.runFor(Duration.ofSeconds(3));
+          for (SimulatedMember archiving : listArchiving(cluster)) {
+            cluster.getFaults().crash(archiving, true);
+            cluster.runFor(Duration.ofSeconds(8));
+          }
+
+          assertCatchesUp(cluster, laggard);
+        });
+  }
+
+  @Test
+  void laggardThatLeavesFirstReceivesItsDroppedSlots() {
+    runScript(
+        cluster -> {
+          SimulatedMember laggard = selectNonArchiving(cluster);
+          cluster.getFaults().slowConsumer(laggard, MESSAGE_COST, Duration.ofSeconds(9));
+          cluster.runFor(Duration.ofSeconds(8));
+          long orderedIndex = laggard.getStatus().orderedIndex();
+
+          cluster.getFaults().leave(laggard);
+
+          assertThat(awaitTermination(cluster, laggard).cause()).isEqualTo(Termination.Cause.LEFT);
+          assertThat(laggard.getApplication().getLastIndex()).isGreaterThan(orderedIndex);
+        });
+  }
+
+  @ParameterizedTest(name = "joiner {0}")
+  @ValueSource(booleans = {false, true})
+  void memberThatFallsOutOfTheHistoryIsEvicted(boolean isJoiner) {
+    runScript(
+        1 << 20,
+        cluster -> {
+          SimulatedMember laggard =
+              isJoiner ? startSlowJoiner(cluster) : selectNonArchiving(cluster);
+          cluster.getFaults().slowConsumer(laggard, MESSAGE_COST, FAULT_DURATION);
+          cluster.runFor(Duration.ofSeconds(12));
+          assertThat(laggard.isRunning()).as("is running").isTrue();
+
+          assertThat(awaitTermination(cluster, laggard).cause())
+              .isEqualTo(Termination.Cause.EVICTED);
+        });
+  }
+
+  private static void runScript(Consumer<Cluster> script) {
+    Consumer<Cluster> forbidEvictions = Cluster::forbidEvictions;
+    runScript(MemberConfig.AUTOMATIC_HISTORY_BYTES, forbidEvictions.andThen(script));
+  }
+
+  private static void runScript(long historyBytes, Consumer<Cluster> script) {
+    RestartScripts.runScript(
+        ClusterSettings.of(8)
+            .withHostCount(4)
+            .withBuffers(2 << 20, RETENTION_BYTES)
+            .withArchive(new ClusterSettings.Archive(3, 1 << 20, historyBytes)),
+        cluster -> {
+          cluster.getWorkload().start(new Workload.Settings(200, 1, 1, 10_000, 0, 0));
+          script.accept(cluster);
+        });
+  }
+
+  private static SimulatedMember selectNonArchiving(Cluster cluster) {
+    return listOthers(cluster, listArchiving(cluster)).getLast();
+  }
+
+  /** Its restore returns only after the fault. */
+  private static SimulatedMember startSlowJoiner(Cluster cluster) {
+    SimulatedMember joiner = cluster.getFaults().join();
+    cluster.getFaults().blockConsumer(joiner, FAULT_DURATION);
+    return joiner;
+  }
+
+  private static void assertGroupIsUnaffected(Cluster cluster, SimulatedMember laggard) {
+    List<SimulatedMember> others = listOthers(cluster, List.of(laggard));
+    others.forEach(it -> it.getApplication().takeMaxLatencyNanos());
+    for (int second = 1; second < FAULT_DURATION.toSeconds(); second++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(cluster.listRunning())
+          .map(it -> it.getProcess().getRetainedBytes())
+          .allMatch(byteCount -> byteCount < RETENTION_BYTES / 2);
+    }
+    assertThat(others)
+        .map(it -> Duration.ofNanos(it.getApplication().takeMaxLatencyNanos()))
+        .allMatch(latency -> latency.toMillis() < 200);
+  }
+
+  private static void assertCatchesUp(Cluster cluster, SimulatedMember laggard) {
+    awaitCondition(
+        cluster,
+        () ->
+            laggard.isActive()
+                && laggard.getApplication().getLastIndex() >= laggard.getStatus().orderedIndex(),
+        TIMEOUT);
+    assertThat(laggard.getStatus().counters().get("history_messages_fetched")).isGreaterThan(2000);
+  }
+
+  private static Termination awaitTermination(Cluster cluster, SimulatedMember member) {
+    awaitCondition(cluster, () -> !member.isRunning(), TIMEOUT);
+    return member.getApplication().getTermination();
+  }
+}

@@ -1,0 +1,76 @@
+package org.baton.simulator.disk;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.baton.api.MemberConfig;
+import org.baton.core.archive.HistoryRetention;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.HistoryFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A disk has room for 100 segments. */
+class HistoryRetentionTest {
+  private static final int SEGMENT_BYTES = 1000;
+  private static final int CAPACITY_BYTES = 100 * SEGMENT_BYTES;
+
+  private final MemberConfig.Builder config =
+      MemberConfig.builder("test", "127.0.0.1:0")
+          .dataDirectory(Path.of("unused"))
+          .snapshotIntervalBytes(SEGMENT_BYTES)
+          .disableSecurity();
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "default share, -1, 9999, 10, 25",
+    "the last 60 s exceed the share, -1, 9999, 2, 31",
+    "the last 60 s exceed half of the disk, -1, 9999, 1, 50",
+    "size, 70000, 9999, 10, 70",
+    "size above the disk's, 200000, 9999, 10, 98",
+    "age, -1, 100, 10, 10",
+    "no history, 0, 9999, 1, 0"
+  })
+  void keepsTheNewestSegments(
+      String name, long historyBytes, int ageSeconds, int secondsPerSegment, int expectedCount)
+      throws IOException {
+    config.historyBytes(historyBytes).historyAge(Duration.ofSeconds(ageSeconds));
+    SimulatedDisk disk = new SimulatedDisk();
+    disk.setCapacityBytes(CAPACITY_BYTES);
+    for (long slot = 0; slot < 200; slot++) {
+      addSegment(disk, slot, slot * secondsPerSegment);
+    }
+
+    assertThat(disk.listFiles())
+        .as(name)
+        .map(it -> HistoryFile.parseName(it).orElseThrow().start().slotIndex())
+        .hasSize(expectedCount)
+        .allMatch(slot -> slot >= 200 - expectedCount);
+  }
+
+  @Test
+  void sevenDirectoriesLeaveAnEighthOfASharedDiskFree() throws IOException {
+    List<SimulatedDisk> directories = Stream.generate(SimulatedDisk::new).limit(7).toList();
+    long freeBytes = CAPACITY_BYTES;
+    for (long slot = 0; slot < 100; slot++) {
+      for (SimulatedDisk directory : directories) {
+        directory.setCapacityBytes(directory.getUsedBytes() + freeBytes);
+        addSegment(directory, slot, 0);
+        freeBytes = directory.getUsableBytes();
+        assertThat(freeBytes).isGreaterThan(CAPACITY_BYTES / 8);
+      }
+    }
+  }
+
+  private void addSegment(SimulatedDisk disk, long slot, long nowSeconds) throws IOException {
+    var file = new HistoryFile("g000000000001_000000001", new ArchivePosition(slot, 0), nowSeconds);
+    disk.setContent(file.getName(), new byte[SEGMENT_BYTES]);
+    new HistoryRetention(disk, config.build(), () -> SECONDS.toMicros(nowSeconds)).trimHistory(0);
+  }
+}
