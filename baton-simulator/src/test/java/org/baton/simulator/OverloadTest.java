@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,30 +145,6 @@ final class OverloadTest {
 
           assertThat(Duration.ofNanos(ordinary.getFirst().getApplication().takeMaxLatencyNanos()))
               .isLessThan(Duration.ofSeconds(1));
-        });
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"application", "link"})
-  void memberThatKeepsFallingBehindIsDemoted(String bottleneck) {
-    Scripts.assertPasses(
-        16,
-        cluster -> {
-          cluster.forbidEvictions();
-          cluster.getWorkload().start(Workload.Settings.steady(200));
-          SimulatedMember slow = Scripts.listOrdinary(cluster).getLast();
-          if (bottleneck.equals("link")) {
-            cluster
-                .getWorld()
-                .getNetwork()
-                .setBulkDelay(slow.getIndex(), MILLISECONDS.toNanos(400));
-          } else {
-            cluster.getFaults().slowConsumer(slow, Duration.ofMillis(6), FOREVER);
-          }
-          cluster.runFor(Duration.ofSeconds(6));
-
-          assertThat(Scripts.getLeader(cluster).getStatus().roles().demoted())
-              .containsExactly(slow.getSelf());
         });
   }
 

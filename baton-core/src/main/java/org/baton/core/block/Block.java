@@ -136,7 +136,7 @@ public final class Block {
     return seal(bytes);
   }
 
-  /** Creates a block with all runs of {@code parts}, in order. */
+  /** Creates a block with all runs of the uncompressed {@code parts}, in order. */
   static Block merge(BlockId id, List<Block> parts, ByteBufAllocator allocator) {
     int runCount = 0;
     int contentBytes = 0;
@@ -251,6 +251,24 @@ public final class Block {
       return seal(copy.setInt(COMPRESSION_OFFSET, algorithm.ordinal()).writeBytes(scratch));
     } finally {
       scratch.release();
+    }
+  }
+
+  /** Returns this block if it is uncompressed. Otherwise releases it, and returns such a copy. */
+  Block toUncompressed(ByteBufAllocator allocator) {
+    if (!isCompressed()) {
+      return this;
+    }
+    ByteBuf copy =
+        writeHeader(id, getRunCount(), getUncompressedByteCount() - HEADER_BYTES, allocator);
+    try {
+      copyRange(HEADER_BYTES, getMessagesOffset(), copy);
+      Compressors.decompress(
+          compression, sliceMessages(), copy.nioBuffer(getMessagesOffset(), getMessageBytes()));
+      return seal(copy.writerIndex(getUncompressedByteCount()).retain());
+    } finally {
+      copy.release();
+      release();
     }
   }
 

@@ -56,6 +56,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Lanes.Events events;
   private final BulkChannel<BlockFrame> channel;
   private final LaneWriter writer;
+  private final CompressionPolicy runCompression;
   private final LaneAnnouncer announcer;
   private final SharedBlocks shared;
   private final Timer trialPollTimer;
@@ -71,6 +72,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
   private Set<Long> adoptedWriterIds = Set.of();
 
+  private boolean isLeaf;
   private long receivedCount;
   private long pushedCount;
   private long storedBytes;
@@ -89,6 +91,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.events = context.getNotifier(Lanes.SERVICE);
     this.channel = new BulkChannel<>(context, ChannelIds.BLOCKS, BlockFrame.class, this::onFrame);
     this.writer = new LaneWriter(context, local, this::onWritten);
+    this.runCompression = new CompressionPolicy(local.config().compression(), allocator);
     var announcements =
         new Channel<>(
             context,
@@ -104,7 +107,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.isLive = isLive;
     this.repairedBlocks = local.counters().register("blocks_repaired");
     this.duplicateBlocks = local.counters().register("blocks_duplicated");
-    context.subscribe(Leaves.SERVICE, this::onRoutingRoster);
+    if (isLive) {
+      context.subscribe(Leaves.SERVICE, this::onRoutingRoster);
+    }
     context.provide(BlockStore.SERVICE, this);
     context.provide(Lanes.SERVICE, this);
   }
@@ -123,8 +128,10 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
     } else {
-      channel.send(List.of(writerPeer), new BlockFrame.Append(), wrapped.getBytes());
-      wrapped.release();
+      // A second compression pays only where the uplink may be the limit.
+      Block sent = isLeaf ? runCompression.compressIfSmaller(wrapped) : wrapped;
+      channel.send(List.of(writerPeer), new BlockFrame.Append(), sent.getBytes());
+      sent.release();
     }
   }
 
@@ -345,16 +352,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   /** A majority holds the ordered blocks, so a node that lacks one gets it from a neighbor. */
   private void onRoutingRoster(Roster roster, List<Peer> newLeaves) {
-    multicast.updateRoles(roster);
-    if (!isLive) {
-      return;
-    }
+
     repair.updateRoster(roster);
+    isLeaf = !roster.isEligible(self);
     adoptedWriterIds =
         roster.getLeader().equals(self)
             ? roster.getDemotedMembers().stream().map(Peer::id).collect(Collectors.toSet())
             : Set.of();
-    if (newLeaves.isEmpty() || !roster.isEligible(self)) {
+    if (newLeaves.isEmpty() || isLeaf) {
       return;
     }
     for (Lane lane : lanesWithUnorderedBlocks) {
@@ -368,7 +373,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private void onFrame(Peer source, BlockFrame header, ByteBuf body) {
     switch (header) {
-      case BlockFrame.Append _ -> writer.append(Block.parse(body));
+      case BlockFrame.Append _ -> writer.append(Block.parse(body).toUncompressed(allocator));
       case BlockFrame.Push push -> onPush(source, push, body);
       case BlockFrame.Unshared _ -> onUnshared(source, body);
       case BlockFrame.Repair _ -> onRepair(source, body);

@@ -13,6 +13,8 @@ import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
+import org.baton.core.leaf.Leaves;
+import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.BatchPacer;
 import org.baton.core.system.Counters;
@@ -56,7 +58,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private long multicastInstallationId;
   private long lastSequence;
   private long lastBypassedSequence;
-  private boolean dependsOnBypass;
+
+  private int consecutiveBypassCount;
   private int resendCount;
 
   public OutboxModule(ModuleContext context, LocalMember local, SendPort ownSends) {
@@ -72,12 +75,17 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.timer = new Timer(context, this::sendRuns);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
+    context.subscribe(
+        Leaves.SERVICE,
+        (_, newLeaves) ->
+            resend(writer -> writer != null && newLeaves.contains(writer), multicast::multicast));
     context.provide(Outbox.SERVICE, this);
   }
 
+  /** One outage of the network explains one bypass. */
   @Override
   public boolean dependsOnBypass() {
-    return dependsOnBypass;
+    return consecutiveBypassCount > 1;
   }
 
   /** Takes ownership of a follower's run. */
@@ -109,22 +117,16 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   public void onState(GroupState state, Roster newRoster) {
     long installationId =
         state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).installationId();
-    dependsOnBypass &= installationId == multicastInstallationId;
-    multicastInstallationId = installationId;
-    Roster previous = roster;
-    roster = newRoster;
-    if (previous == newRoster) {
+    if (installationId != multicastInstallationId) {
+      multicastInstallationId = installationId;
+      consecutiveBypassCount = 0;
+    }
+    if (newRoster == roster) {
       return;
     }
+    roster = newRoster;
     timeout.setMemberCount(newRoster.getMembers().size());
-    if (previous != null
-        && !unorderedBatches.isEmpty()
-        && clock.getNanos() - unorderedBatches.element().sentNanos()
-            > 2 * pacer.getLatencyNanos()) {
-      resend(
-          writer -> writer != null && previous.isEligible(writer) && !newRoster.isEligible(writer),
-          multicast::multicast);
-    }
+
     scheduleSend();
   }
 
@@ -136,6 +138,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   @Override
   public void onExecuted(ExecutedSlot slot) {
     removeOrderedBatches();
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Command.RecordDelegate takeover && takeover.nodeId() != self.id()) {
+        // The predecessor may have stopped before it wrote these batches.
+        resend(writer -> writer != null && writer.id() == takeover.nodeId(), multicast::multicast);
+      }
+    }
     if (batchIntervalNanos > 0 && timer.isScheduled()) {
       // This thread is awake anyway, and the batch can still make the next slot.
       timer.schedule(0);
@@ -156,7 +164,10 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       long latencyNanos = clock.getNanos() - last.sentNanos();
       pacer.recordLatency(latencyNanos);
       timeout.recordOrdered(last.sequence(), latencyNanos);
-      dependsOnBypass = last.sequence() <= lastBypassedSequence;
+      if (last.sequence() >= lastBypassedSequence) {
+        consecutiveBypassCount =
+            last.sequence() == lastBypassedSequence ? consecutiveBypassCount + 1 : 0;
+      }
       resendCount = 0;
     }
   }

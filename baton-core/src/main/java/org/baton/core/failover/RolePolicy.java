@@ -1,8 +1,11 @@
 package org.baton.core.failover;
 
-import java.util.HashSet;
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.Statuses;
@@ -42,16 +45,15 @@ final class RolePolicy {
 
   /** {@code ineligibleIds} are the nodes on which a module has stopped. */
   void changeRoles(long epoch, Roster roster, Set<Long> ineligibleIds) {
-    Set<Peer> silentNodes = new HashSet<>(liveness.listSilentNodes());
     List<Long> demotedIds =
-        roster.getVoters().stream()
+        Stream.of(
+                liveness.listSilentNodes().stream(),
+                leaves.listSlowCoordinators().stream(),
+                ineligibleIds.stream().map(id -> requireNonNull(roster.findMember(id))))
+            .flatMap(Function.identity())
             .filter(roster::isEligible)
-            .filter(
-                node ->
-                    silentNodes.contains(node)
-                        || ineligibleIds.contains(node.id())
-                        || (roster.getCoordinators().contains(node) && leaves.isSlow(node)))
             .map(Peer::id)
+            .distinct()
             .toList();
     List<Peer> demoted = roster.getVoters().stream().filter(it -> !roster.isEligible(it)).toList();
     long probationNanos = getProbationNanos(roster, demoted.size());

@@ -47,7 +47,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final RelayedChannel<HealthMessage> channel;
   private final Timer newsTimer;
   private final Timer selfReportTimer;
-  private final MulticastGauge multicastGauge = new MulticastGauge();
+  private final MulticastGauge multicastGauge;
   private final Set<Long> suspectIds = new LinkedHashSet<>();
   private @Nullable Roster roster;
   private long entryEpoch;
@@ -59,6 +59,7 @@ final class StatusReporter implements FailureDetector.Events {
       ModuleContext context, RelayedChannel<HealthMessage> channel, long retentionBytes) {
     this.retentionBytes = retentionBytes;
     this.members = context.require(NodeMembers.SERVICE);
+    this.multicastGauge = new MulticastGauge(context);
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
@@ -87,7 +88,7 @@ final class StatusReporter implements FailureDetector.Events {
         state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).installationId();
     if (installationId != multicastInstallationId) {
       multicastInstallationId = installationId;
-      multicastGauge.reset(lanes.getStatistics(), clock.getNanos());
+      multicastGauge.reset();
     }
     selfReportTimer.scheduleIfIdle(0);
   }
@@ -142,7 +143,7 @@ final class StatusReporter implements FailureDetector.Events {
 
   private Status createStatus(Roster current) {
     Lanes.Statistics statistics = lanes.getStatistics();
-    multicastGauge.update(statistics, clock.getNanos());
+    multicastGauge.update();
     return new Status(
         entryEpoch,
         epoch,

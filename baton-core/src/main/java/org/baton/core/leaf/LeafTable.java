@@ -18,8 +18,14 @@ public final class LeafTable {
   /** The other nodes take over the upload of the leaves, so one voter in this many can be one. */
   private static final int VOTERS_PER_LEAF = 3;
 
-  /** In an overload some parent is always the bottleneck, so that evidence has a smaller budget. */
-  private static final int VOTERS_PER_SLOW_PARENT = 10;
+  /**
+   * In an overload some node is always the slowest, and each leaf lowers the capacity further. Flow
+   * control skips one voter in this many, so more leaves than that could not raise the rate.
+   */
+  private static final int VOTERS_PER_LEAF_IN_OVERLOAD = 10;
+
+  /** A leaf that has been on time for this long gives way to a late node. */
+  private static final long MIN_RECOVERY_NANOS = TimingConfig.DEFAULT.getStallTimeoutNanos();
 
   private static final long MIN_DURATION_NANOS = 2 * TimingConfig.DEFAULT.toleratedPauseNanos();
 
@@ -36,6 +42,11 @@ public final class LeafTable {
   private final Map<Long, Entry> entries = new HashMap<>();
   private final Map<Long, Accusation> accusationsByChild = new HashMap<>();
   private final Set<Long> leafIds = new LinkedHashSet<>();
+  private boolean areSendersThrottled;
+
+  public void setSendersThrottled(boolean areThrottled) {
+    areSendersThrottled = areThrottled;
+  }
 
   public List<Long> listLeafIds() {
     return List.copyOf(leafIds);
@@ -56,21 +67,13 @@ public final class LeafTable {
             delay.nodeId(), new Accusation(delay.causeId(), nowNanos + validityNanos));
       }
     }
-    int maxLeafCount = roster.getVoters().size() / VOTERS_PER_LEAF;
-    int parentBudget =
-        Math.min(maxLeafCount, Math.ceilDiv(roster.getVoters().size(), VOTERS_PER_SLOW_PARENT));
     for (Delay delay : delays) {
       long causeId = delay.causeId();
-      if (!canBeLeaf(causeId, roster)) {
-        continue;
-      }
-      if (causeId != delay.nodeId()) {
-        if (leafIds.size() < parentBudget && isSlowParent(causeId)) {
-          addLeaf(causeId, nowNanos);
-        }
-      } else if (leafIds.contains(causeId)
-          || leafIds.size() < maxLeafCount
-          || tryRemoveLeafOnTimeSince(nowNanos - 2 * validityNanos)) {
+      if (canBeLeaf(causeId, roster)
+          && (causeId == delay.nodeId() || isSlowParent(causeId))
+          && (leafIds.contains(causeId)
+              || leafIds.size() < getMaxLeafCount(roster.getVoters().size())
+              || tryRemoveLeafOnTimeSince(nowNanos - MIN_RECOVERY_NANOS))) {
         addLeaf(causeId, nowNanos);
       }
     }
@@ -83,6 +86,13 @@ public final class LeafTable {
         nodeId ->
             !(entries.get(nodeId) instanceof Entry entry
                 && nowNanos - entry.lastLateNanos < entry.durationNanos));
+  }
+
+  private int getMaxLeafCount(int voterCount) {
+    int maxCount = voterCount / VOTERS_PER_LEAF;
+    return areSendersThrottled
+        ? Math.min(maxCount, Math.ceilDiv(voterCount, VOTERS_PER_LEAF_IN_OVERLOAD))
+        : maxCount;
   }
 
   private static boolean canBeLeaf(long nodeId, Roster roster) {

@@ -1,6 +1,7 @@
 package org.baton.core.leaf;
 
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
@@ -13,14 +14,14 @@ public interface Leaves {
   Service<Leaves, Service.None, Events> SERVICE =
       Service.of(Leaves.class, Service.None.class, Events.class);
 
-  /** Returns the roster in which the leaves count as demoted. The node must be in a group. */
-  Roster getRoutingRoster();
+  /** Returns the roster in which the leaves count as demoted. */
+  Optional<Roster> findRoutingRoster();
 
   /**
-   * Tells the leader whether {@code coordinator}, which may be the leader, has been late so often
-   * that another node should take its role.
+   * On the leader, returns the coordinators that should lose their roles because they keep being
+   * late. The leader can be one of them.
    */
-  boolean isSlow(Peer coordinator);
+  List<Peer> listSlowCoordinators();
 
   /** The notifications. */
   interface Events {

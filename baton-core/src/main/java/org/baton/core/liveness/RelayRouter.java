@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * fault can make another node look silent.
  */
 final class RelayRouter implements RelayedTransport {
-  /** Up to this many nodes, a link to each costs less than a second hop. */
-  private static final int MAX_DIRECT_NODE_COUNT = 128;
 
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
@@ -75,7 +73,7 @@ final class RelayRouter implements RelayedTransport {
     returnPaths.keySet().removeIf(node -> newRoster.getRank(node.id()) < 0);
     overdueNanos.keySet().removeIf(node -> newRoster.getRank(node.id()) < 0);
     relays =
-        observesAllNodes && newRoster.getMembers().size() > MAX_DIRECT_NODE_COUNT
+        observesAllNodes && newRoster.getMembers().size() > RelayGroups.MAX_COORDINATOR_LINK_COUNT
             ? assignRelays(newRoster)
             : Map.of();
   }

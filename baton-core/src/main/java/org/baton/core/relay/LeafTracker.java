@@ -7,21 +7,27 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
+import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.delivery.Group;
 import org.baton.core.leaf.Delay;
 import org.baton.core.leaf.LatenessMeter;
 import org.baton.core.leaf.LeafTable;
 import org.baton.core.leaf.Leaves;
 import org.baton.core.relay.RelayMessage.LeafList;
+import org.baton.core.state.Command;
+import org.baton.core.state.Command.Credit;
 import org.baton.core.system.Counters;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
+import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +35,7 @@ import org.slf4j.Logger;
 /**
  * Keeps this node's routing roster. The leader names the leaves, and all others follow its list.
  */
-final class LeafTracker implements Leaves {
+final class LeafTracker implements Leaves, Group.Events {
   private static final Logger LOG = PlainTextLogger.getLogger(LeafTracker.class);
   private static final long RENEWAL_INTERVAL_NANOS = TimingConfig.DEFAULT.getStallTimeoutNanos();
 
@@ -37,6 +43,7 @@ final class LeafTracker implements Leaves {
   private static final long LEASE_NANOS = TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
 
   private final Clock clock;
+  private final ReliableMulticast multicast;
   private final Leaves.Events events;
   private final LeaderProbe leaderProbe;
   private final Consumer<Roster> rosterHandler;
@@ -60,42 +67,61 @@ final class LeafTracker implements Leaves {
       Consumer<Roster> rosterHandler,
       Consumer<List<Long>> listSender) {
     this.clock = context.require(Clock.SERVICE);
+    this.multicast = context.require(ReliableMulticast.SERVICE);
     this.events = context.getNotifier(Leaves.SERVICE);
     this.leaderProbe = leaderProbe;
     this.rosterHandler = rosterHandler;
     this.listSender = listSender;
     this.timer = new Timer(context, this::expireLeaves);
     this.namedLeaves = counters.register("leaves_named");
+    context.subscribe(Group.SERVICE, this);
     context.provide(Leaves.SERVICE, this);
   }
 
   @Override
-  public Roster getRoutingRoster() {
+  public Optional<Roster> findRoutingRoster() {
+    return Optional.ofNullable(routingRoster);
+  }
+
+  Roster getRoutingRoster() {
     return requireNonNull(routingRoster, "this node has not entered an epoch");
   }
 
   @Override
-  public boolean isSlow(Peer coordinator) {
-    if (routingRoster == null || !isLeader()) {
-      return false;
+  public List<Peer> listSlowCoordinators() {
+    if (!isLeader()) {
+      return List.of();
     }
-    List<Peer> coordinators = routingRoster.getCoordinators();
-    if (coordinator.equals(routingRoster.getSelf())) {
-      return leaderProbe.isLeaderSlow(
-          coordinators.stream().skip(1).filter(routingRoster::isEligible).toList());
+    Roster current = getRoutingRoster();
+    List<Peer> coordinators = current.getCoordinators();
+    List<Peer> fastStandbys = coordinators.stream().skip(1).filter(current::isEligible).toList();
+    if (leaderProbe.isLeaderSlow(fastStandbys)) {
+      return coordinators.stream().filter(it -> !fastStandbys.contains(it)).toList();
     }
+    int eligibleCount = current.getVoters().size() - current.getDemotedMembers().size();
+    boolean hasSuccessor = eligibleCount > 1 + fastStandbys.size();
+    return coordinators.stream().filter(it -> hasSuccessor && isSlowStandby(it)).toList();
+  }
+
+  private boolean isSlowStandby(Peer coordinator) {
     return standbyLateness.get(coordinator.id()) instanceof LatenessMeter meter
-        && meter.isSlow(clock.getNanos())
-        && routingRoster.getVoters().stream()
-            .filter(routingRoster::isEligible)
-            .anyMatch(successor -> !coordinators.contains(successor));
+        && meter.isSlow(clock.getNanos());
+  }
+
+  @Override
+  public void onExecuted(ExecutedSlot slot) {
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Credit credit) {
+        table.setSendersThrottled(credit.isThrottled());
+      }
+    }
   }
 
   /** {@code newRoster} has the roles that the group has ordered. */
   void updateRoster(Roster newRoster) {
     boolean wasLeader = isLeader();
     roster = newRoster;
-    standbyLateness.keySet().removeIf(nodeId -> !isCoordinator(nodeId));
+    standbyLateness.keySet().removeIf(nodeId -> !isCoordinator(nodeId) || !isLeader());
     if (isLeader()) {
       if (!wasLeader) {
         table.inheritLeaves(leafIds, clock.getNanos());
@@ -170,10 +196,12 @@ final class LeafTracker implements Leaves {
         ordered.withRoles(
             new Roles(ordered.getCoordinators(), ineligible), ordered.getArchiveMembers());
     routingRoster = updated;
-    if (isLeader()) {
+    if (isLeader() && !newLeaves.isEmpty()) {
       LOG.debug("{}: the routes avoid {}", ordered.getSelf(), ineligible);
     }
     rosterHandler.accept(updated);
+    // The module must know the leaves before a subscriber resends anything.
+    multicast.updateRoles(updated);
     events.onRoutingRoster(updated, newLeaves);
   }
 

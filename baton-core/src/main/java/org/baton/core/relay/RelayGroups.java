@@ -17,8 +17,8 @@ public final class RelayGroups {
   /** Up to this many nodes, one more hop costs more than the proposer's extra messages. */
   private static final int MAX_DIRECT_MEMBER_COUNT = 40;
 
-  /** Up to this many nodes, each reports to the coordinators directly. */
-  private static final int MAX_COORDINATOR_LINK_COUNT = 128;
+  /** Up to this many nodes, a link from each to the coordinators costs less than a second hop. */
+  public static final int MAX_COORDINATOR_LINK_COUNT = 128;
 
   /** A group's relay and its successor keep links to the coordinators. */
   private static final int CONNECTED_RELAY_COUNT = 2;

@@ -1,7 +1,6 @@
 package org.baton.core.replacement;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.leaf.Leaves;
 import org.baton.core.node.MemberReport;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.stack.ServiceStack;
@@ -21,6 +21,7 @@ import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.RankSet;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.Roster;
@@ -38,7 +39,8 @@ final class SwapVoter {
   private static final int MAX_NAMED_MEMBERS = 5;
 
   /** Each approval changes the state of every member, so the voters of a node share one. */
-  private static final long PARTIAL_APPROVAL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long PARTIAL_APPROVAL_INTERVAL_NANOS =
+      TimingConfig.DEFAULT.getStallTimeoutNanos();
 
   private final LocalMember local;
   private final Peer self;
@@ -46,7 +48,9 @@ final class SwapVoter {
   private final Clock clock;
   private final LoadedModules loaded;
   private final NodeMembers members;
+  private final Leaves leaves;
   private final Runnable onFailure;
+  private ApprovalWaiver waiver = new ApprovalWaiver();
   private String swapId = "";
   private long swapStartNanos;
   private long partialApprovalNanos;
@@ -69,6 +73,7 @@ final class SwapVoter {
     this.clock = context.require(Clock.SERVICE);
     this.loaded = loaded;
     this.members = context.require(NodeMembers.SERVICE);
+    this.leaves = context.require(Leaves.SERVICE);
     this.onFailure = onFailure;
   }
 
@@ -109,21 +114,37 @@ final class SwapVoter {
     if (refusal != null) {
       return new Command.AbortSwap(swapId, refusal);
     }
+    if (!(swap.isInTrial() ? trialPassed : prepared)) {
+      return null;
+    }
+    Set<Long> approvedIds = new HashSet<>(selectOwnApprovals(swap, voterIds, preparedIds));
+    if (roster.getLeader().equals(self)) {
+      approvedIds.addAll(
+          waiver.selectWaivedIds(
+              swap, membership, leaves.findRoutingRoster().orElse(roster), clock.getNanos()));
+    }
+    return approvedIds.isEmpty() ? null : createApproval(swap, membership, approvedIds);
+  }
+
+  private Set<Long> selectOwnApprovals(
+      PendingSwap swap, List<Long> voterIds, Set<Long> preparedIds) {
     Set<Long> missingIds = new HashSet<>(voterIds);
     swap.approvals().forEach(missingIds::remove);
-    preparedIds.retainAll(missingIds);
-    if (preparedIds.isEmpty() || !(swap.isInTrial() ? trialPassed : prepared)) {
-      return null;
-    }
-    if (preparedIds.size() < missingIds.size()
-        && clock.getNanos() - partialApprovalNanos < PARTIAL_APPROVAL_INTERVAL_NANOS) {
-      return null;
+    boolean isPartial = missingIds.retainAll(preparedIds);
+    if (missingIds.isEmpty()
+        || (isPartial
+            && clock.getNanos() - partialApprovalNanos < PARTIAL_APPROVAL_INTERVAL_NANOS)) {
+      return Set.of();
     }
     partialApprovalNanos = clock.getNanos();
+    return missingIds;
+  }
+
+  private Command createApproval(PendingSwap swap, Membership membership, Set<Long> approvedIds) {
     List<Peer> voters = membership.voters();
     int[] ranks =
         IntStream.range(0, voters.size())
-            .filter(rank -> preparedIds.contains(voters.get(rank).id()))
+            .filter(rank -> approvedIds.contains(voters.get(rank).id()))
             .toArray();
     return new Command.ApproveSwap(swapId, swap.isInTrial(), membership.epoch(), RankSet.of(ranks));
   }
@@ -132,6 +153,7 @@ final class SwapVoter {
   void reset() {
     closeTrial();
     swapId = "";
+    waiver = new ApprovalWaiver();
     trialPassed = false;
     refusal = null;
   }
@@ -186,7 +208,9 @@ final class SwapVoter {
       trialStartNanos = clock.getNanos();
       factories.forEach(trial::start);
     } else if (!trialPassed) {
-      if (trial.isDelayedByLiveModule() || hasNewDemotion(initial, current)) {
+      if (trial.isDelayedByLiveModule()
+          || hasNewDemotion(initial, current)
+          || !leaves.findRoutingRoster().orElse(current).isEligible(self)) {
         trialStartNanos = clock.getNanos();
       }
       String shortfall = trial.findShortfall();
@@ -197,7 +221,10 @@ final class SwapVoter {
     }
   }
 
-  /** A trial keeps its initial roles, so it may be waiting for a member that has lost them. */
+  /**
+   * A module on trial can keep its initial roles, so it may be waiting for a member that has lost
+   * them.
+   */
   private static boolean hasNewDemotion(Roster initial, Roster current) {
     return initial.getVoters().stream()
         .anyMatch(it -> initial.isEligible(it) && !current.isEligible(it));

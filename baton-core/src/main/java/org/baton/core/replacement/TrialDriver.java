@@ -10,6 +10,7 @@ import org.baton.core.block.Block;
 import org.baton.core.block.Lanes;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
+import org.baton.core.leaf.Leaves;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -35,17 +36,21 @@ interface TrialDriver extends ProtocolModule {
     private final Roster roster;
     private final ReliableMulticast multicast;
     private final Lanes lanes;
+    private final Leaves leaves;
     private final Timer timer;
 
     Multicast(ModuleContext context, Roster roster) {
       this.roster = roster;
       this.multicast = context.require(ReliableMulticast.SERVICE);
       this.lanes = context.require(Lanes.SERVICE);
+      this.leaves = context.require(Leaves.SERVICE);
       this.timer = new Timer(context, this::sendProbe);
+      context.subscribe(Leaves.SERVICE, (updated, _) -> multicast.updateRoles(updated));
     }
 
     @Override
     public void start() {
+      leaves.findRoutingRoster().ifPresent(multicast::updateRoles);
       if (roster.getCoordinators().contains(roster.getSelf())) {
         sendProbe();
       }

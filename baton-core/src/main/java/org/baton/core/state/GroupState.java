@@ -34,12 +34,13 @@ public record GroupState(
   public Roster createRoster(Peer ownNode) {
     List<Node> voting = membership.nodes().stream().filter(Node::voting).toList();
     return new Roster(
-        ownNode,
-        voting.stream().map(Node::toPeer).toList(),
-        membership.nodes().stream().skip(voting.size()).map(Node::toPeer).toList(),
-        membership.getNodeRoles(),
-        membership.listNodesOf(getArchiveMembers()),
-        voting.stream().map(node -> node.voterIds().size()).toList());
+            ownNode,
+            voting.stream().map(Node::toPeer).toList(),
+            membership.nodes().stream().skip(voting.size()).map(Node::toPeer).toList(),
+            membership.getNodeRoles(),
+            membership.listNodesOf(getArchiveMembers()),
+            voting.stream().map(node -> node.voterIds().size()).toList())
+        .withPositions(OverlayPositions.listIdsByPosition(membership.nodes()));
   }
 
   /** Returns the roster of single members. Those of a demoted node are all demoted. */

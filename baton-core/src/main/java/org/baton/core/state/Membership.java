@@ -38,7 +38,7 @@ public record Membership(
         List.of(),
         new Roles(members, List.of()),
         List.copyOf(recent),
-        List.of(Node.create(founder).promoteLearner(founder.id())));
+        List.of(Node.create(founder).promoteLearner(founder.id()).withPosition(0)));
   }
 
   /** Returns the voters, then the learners. */

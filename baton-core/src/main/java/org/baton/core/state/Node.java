@@ -13,13 +13,27 @@ import org.baton.spi.Roster;
  * @param id the id of the member that created the node, which may have departed
  * @param delegate the member that ran the node in {@code term}, or any member once that one departs
  * @param voting the node has had a voter. It then keeps its lane, even if only learners are left
+ * @param position see {@link Roster#getPosition}
  */
 public record Node(
-    long id, Peer delegate, long term, boolean voting, List<Long> voterIds, List<Long> learnerIds) {
+    long id,
+    Peer delegate,
+    long term,
+    boolean voting,
+    List<Long> voterIds,
+    List<Long> learnerIds,
+    int position) {
   public static final long FIRST_TERM = 1;
 
   static Node create(Peer learner) {
-    return new Node(learner.id(), learner, FIRST_TERM, false, List.of(), List.of(learner.id()));
+    return new Node(
+        learner.id(),
+        learner,
+        FIRST_TERM,
+        false,
+        List.of(),
+        List.of(learner.id()),
+        OverlayPositions.UNASSIGNED);
   }
 
   /** Returns the node as a member of a {@link Roster}. */
@@ -56,21 +70,37 @@ public record Node(
   }
 
   Node addLearner(long memberId) {
-    return new Node(id, delegate, term, voting, voterIds, append(learnerIds, memberId));
+    return new Node(id, delegate, term, voting, voterIds, append(learnerIds, memberId), position);
   }
 
   Node promoteLearner(long memberId) {
     return new Node(
-        id, delegate, term, true, append(voterIds, memberId), exclude(learnerIds, memberId));
+        id,
+        delegate,
+        term,
+        true,
+        append(voterIds, memberId),
+        exclude(learnerIds, memberId),
+        position);
   }
 
   Node removeMember(long memberId) {
     return new Node(
-        id, delegate, term, voting, exclude(voterIds, memberId), exclude(learnerIds, memberId));
+        id,
+        delegate,
+        term,
+        voting,
+        exclude(voterIds, memberId),
+        exclude(learnerIds, memberId),
+        position);
+  }
+
+  Node withPosition(int newPosition) {
+    return new Node(id, delegate, term, voting, voterIds, learnerIds, newPosition);
   }
 
   Node withDelegate(Peer newDelegate, long newTerm) {
-    return new Node(id, newDelegate, newTerm, voting, voterIds, learnerIds);
+    return new Node(id, newDelegate, newTerm, voting, voterIds, learnerIds, position);
   }
 
   private static List<Long> append(List<Long> ids, long addedId) {

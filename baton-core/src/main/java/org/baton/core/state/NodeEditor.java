@@ -69,9 +69,10 @@ final class NodeEditor {
   }
 
   List<Node> build() {
-    return Stream.concat(votingNodes.stream(), learningNodes.stream())
-        .map(node -> requireNonNull(nodes.get(node.id())))
-        .toList();
+    return OverlayPositions.assignPositions(
+        Stream.concat(votingNodes.stream(), learningNodes.stream())
+            .map(node -> requireNonNull(nodes.get(node.id())))
+            .toList());
   }
 
   private boolean hasNodeFor(Joiner joiner) {

@@ -52,7 +52,7 @@ public final class MeshRoutes implements Routes {
 
   @Override
   public boolean isRelay(Peer member, Peer origin, int route) {
-    return false;
+    return member.equals(origin);
   }
 
   @Override

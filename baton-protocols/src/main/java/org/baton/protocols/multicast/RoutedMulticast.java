@@ -101,7 +101,7 @@ final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
     Peer origin = route.getOrigin(roster);
     Routes routes = getRoutes(route.roles());
     return roster.getDemotedMembers().stream()
-        .anyMatch(member -> member.equals(origin) || routes.isRelay(member, origin, route.index()));
+        .anyMatch(member -> routes.isRelay(member, origin, route.index()));
   }
 
   private void startRoute(BlockId block, int attempt) {

@@ -15,7 +15,7 @@ import org.baton.spi.Roster;
 import org.baton.spi.service.BlockId;
 
 /**
- * One tree per lane, with disjoint interior members (Castro et al., SplitStream). Each member
+ * One tree per lane, with different interior members (Castro et al., SplitStream). Each member
  * relays one lane to about as many children as there are lanes, so it sends about what it receives.
  */
 public final class StripedTreeRoutes implements Routes {
@@ -37,8 +37,9 @@ public final class StripedTreeRoutes implements Routes {
 
   private static List<StripeTree> createTrees(Roster roster, int maxLaneCount) {
     List<Peer> relays = listRelays(roster);
+    // Where all links are open, a roster change may rebuild every tree for an even load.
     return roster.isFullyConnected()
-        ? createBalancedTrees(roster, relays, chooseLaneCount(relays.size(), maxLaneCount))
+        ? StripeTree.createBalanced(roster, relays, maxLaneCount)
         : createColumnTrees(roster, relays, maxLaneCount);
   }
 
@@ -48,27 +49,6 @@ public final class StripedTreeRoutes implements Routes {
     return Rosters.canSpareRelays(roster) && idle.size() > roster.getVoters().size() / 4
         ? idle
         : Stream.concat(idle.stream(), eligible.stream()).distinct().toList();
-  }
-
-  /** The lane with the fewest relays limits the rate, so few relays may be left over. */
-  private static int chooseLaneCount(int relayCount, int maxLaneCount) {
-    int highestCount = Math.min(relayCount, maxLaneCount);
-    return IntStream.rangeClosed(Math.ceilDiv(highestCount, 2), highestCount)
-        .reduce(
-            (best, count) ->
-                relayCount % count <= relayCount % best + relayCount / 16 ? count : best)
-        .orElseThrow();
-  }
-
-  /** Where all links are open, a roster change may rebuild every tree for an even load. */
-  private static List<StripeTree> createBalancedTrees(
-      Roster roster, List<Peer> relays, int laneCount) {
-    List<List<Peer>> columns =
-        Stream.<List<Peer>>generate(ArrayList::new).limit(laneCount).toList();
-    for (int index = 0; index < relays.size(); index++) {
-      columns.get(index % laneCount).add(relays.get(index));
-    }
-    return columns.stream().map(column -> StripeTree.createBalanced(roster, column)).toList();
   }
 
   /** A column that lost most of its relays would overload the rest, so it has no lane. */

@@ -2,6 +2,7 @@ package org.baton.protocols.multicast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -98,14 +99,25 @@ class RoutesTest {
   }
 
   @Property(tries = 100)
-  void stripesHaveDisjointInteriorMembers(@ForAll("groups") TestGroup group) {
+  void stripesAreDisjointInALargeGroupAndEvenInASmallOne(@ForAll("groups") TestGroup group) {
     Overlay overlay = createOverlay("striped-tree", group);
+    List<List<Peer>> sourcesByStripe =
+        overlay.getWriters().stream()
+            .map(writer -> overlay.traceBlock(writer, 1).stream().map(Hop::source).toList())
+            .toList();
+    List<Peer> sources = sourcesByStripe.stream().flatMap(List::stream).toList();
 
-    assertThat(
-            overlay.getWriters().stream()
-                .flatMap(
-                    writer -> overlay.traceBlock(writer, 1).stream().map(Hop::source).distinct()))
-        .doesNotHaveDuplicates();
+    if (!Roster.isFullyConnected(group.getMembers().size())) {
+      assertThat(sourcesByStripe.stream().flatMap(it -> it.stream().distinct()))
+          .doesNotHaveDuplicates();
+    } else if (group.voters().size() < 36) {
+      int eligibleCount = group.voters().size() - group.roles().demoted().size();
+      assertThat(sources)
+          .allMatch(
+              it ->
+                  Collections.frequency(sources, it)
+                      <= Math.ceilDiv(sources.size(), eligibleCount));
+    }
   }
 
   @Property(tries = 50)
@@ -137,6 +149,7 @@ class RoutesTest {
 
   @ParameterizedTest
   @CsvSource({
+    "striped-tree, 20, 10, 19, 2, 1.0",
     "striped-tree, 32, 0, 18, 2, 1.2",
     "striped-tree, 400, 0, 18, 4, 1.3",
     "striped-tree, 400, 30, 24, 5, 2.0",

@@ -1,0 +1,68 @@
+package org.baton.core.leaf;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import org.baton.core.StubContext;
+import org.baton.spi.Roster;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 leads nine nodes. */
+class LeafTableTest {
+  private static final Roster ROSTER = StubContext.createRoster(9);
+
+  private final LeafTable table = new LeafTable();
+
+  @Test
+  void atMostAThirdAreLeavesAndTheLeaderIsNone() {
+    recordLateNodes(0, 1, 2, 3, 4, 5);
+
+    assertThat(table.listLeafIds()).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
+  void lateNodeReplacesALeafThatIsOnTime() {
+    recordLateNodes(0, 2, 3, 4);
+    recordLateNodes(500, 2, 4, 5);
+
+    assertThat(table.listLeafIds()).containsExactly(2L, 4L, 5L);
+  }
+
+  @Test
+  void parentIsALeafIfSeveralWaitForItAndItWaitsForNoSlowParent() {
+    recordDelays(0, List.of(new Delay(6, 5)));
+    assertThat(table.listLeafIds()).isEmpty();
+
+    recordDelays(5, List.of(new Delay(7, 5), new Delay(5, 4), new Delay(8, 4)));
+    assertThat(table.listLeafIds()).containsExactly(4L);
+  }
+
+  @Test
+  void leafThatIsLateAgainSoonStaysTwiceAsLong() {
+    recordLateNodes(0, 2);
+    assertThat(listLeavesAt(1900)).containsExactly(2L);
+    assertThat(listLeavesAt(2100)).isEmpty();
+
+    recordLateNodes(2200, 2);
+    assertThat(listLeavesAt(6100)).containsExactly(2L);
+    assertThat(listLeavesAt(6300)).isEmpty();
+
+    recordLateNodes(20_000, 2);
+    assertThat(listLeavesAt(22_100)).isEmpty();
+  }
+
+  private List<Long> listLeavesAt(long millis) {
+    table.removeExpiredLeaves(ROSTER, MILLISECONDS.toNanos(millis));
+    return table.listLeafIds();
+  }
+
+  private void recordLateNodes(long millis, long... nodeIds) {
+    recordDelays(millis, Arrays.stream(nodeIds).mapToObj(id -> new Delay(id, id)).toList());
+  }
+
+  private void recordDelays(long millis, List<Delay> delays) {
+    table.recordDelays(delays, ROSTER, MILLISECONDS.toNanos(millis), MILLISECONDS.toNanos(25));
+  }
+}
