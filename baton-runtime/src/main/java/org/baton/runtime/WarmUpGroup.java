@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
@@ -35,15 +35,14 @@ import org.slf4j.Logger;
 final class WarmUpGroup implements AutoCloseable {
   private static final Logger LOG = PlainTextLogger.getLogger(WarmUpGroup.class);
 
-  /** Three coordinators, a member that shares blocks, and one that reads them. */
-  private static final List<String> HOSTS = List.of("a", "b", "c", "c", "c");
+  /** Three delegates and two followers, one of which takes over when the founder leaves. */
+  private static final List<String> HOSTS = List.of("a", "b", "c", "a", "b");
 
   /** Enough to compile the methods that run for each message, block or frame. */
-  private static final int ROUND_COUNT = 240;
+  private static final int ROUND_COUNT = 80;
 
   private static final int MAX_ATTEMPTS = 3;
   private static final int SWAP_COUNT = 3;
-  private static final int MAX_RUN_LENGTH = 40;
   private static final long STEP_TIMEOUT_SECONDS = 60;
   private static final Duration COMPILER_IDLE_TIME = Duration.ofMillis(300);
   private static final int MAX_COMPILER_CHECKS = 30;
@@ -52,7 +51,7 @@ final class WarmUpGroup implements AutoCloseable {
   private final MemberConfig template;
   private final Supplier<Application> applications;
   private final Supplier<ByteBuffer> payloads;
-  private final Path credentialsDirectory = Files.createTempDirectory("baton-warm-up");
+  private final Path directory = Files.createTempDirectory("baton-warm-up");
   private final List<Member> members = new ArrayList<>();
 
   private WarmUpGroup(
@@ -86,7 +85,7 @@ final class WarmUpGroup implements AutoCloseable {
 
   private void run() throws InterruptedException {
     if (isSecure()) {
-      Baton.createCredentials(credentialsDirectory, name);
+      Baton.createCredentials(directory, name);
     }
     for (String host : HOSTS) {
       startMember(host);
@@ -96,6 +95,7 @@ final class WarmUpGroup implements AutoCloseable {
       sendRounds();
       await(swap);
     }
+    await(members.getFirst().leave());
     members.removeFirst().close();
     sendRounds();
   }
@@ -103,12 +103,11 @@ final class WarmUpGroup implements AutoCloseable {
   @Override
   public void close() throws IOException {
     members.forEach(Member::close);
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(credentialsDirectory)) {
-      for (Path file : files) {
-        Files.delete(file);
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList().reversed()) {
+        Files.delete(path);
       }
     }
-    Files.delete(credentialsDirectory);
   }
 
   /** Waits, for a limited time, until the JIT compiler has worked off its queue. */
@@ -130,13 +129,17 @@ final class WarmUpGroup implements AutoCloseable {
         MemberConfig.builder(name, "127.0.0.1:0")
             .name("warm-up-" + members.size())
             .host(host)
-            .compression(template.compression())
-            .memoryOnly();
+            .compression(template.compression());
+    if (template.dataDirectory().isPresent()) {
+      builder.dataDirectory(directory.resolve("data-" + members.size())).archiveMembers(1);
+    } else {
+      builder.memoryOnly();
+    }
     template
         .sharedMemoryDirectory()
         .ifPresentOrElse(builder::sharedMemoryDirectory, builder::disableSharedMemory);
     if (isSecure()) {
-      builder.credentials(Credentials.inDirectory(credentialsDirectory, "member"));
+      builder.credentials(Credentials.inDirectory(directory, "member"));
     } else {
       builder.disableSecurity();
     }
@@ -159,7 +162,7 @@ final class WarmUpGroup implements AutoCloseable {
     }
     SwapRequest request = SwapRequest.of(specs.toArray(ModuleSpec[]::new));
     return isSecure()
-        ? Credentials.inDirectory(credentialsDirectory, "operator").sign(name, request)
+        ? Credentials.inDirectory(directory, "operator").sign(name, request)
         : request;
   }
 
@@ -167,7 +170,7 @@ final class WarmUpGroup implements AutoCloseable {
     for (int round = 0; round < ROUND_COUNT / (SWAP_COUNT + 1); round++) {
       List<Future<SendResult>> results = new ArrayList<>();
       for (Member member : members) {
-        for (int count = round % MAX_RUN_LENGTH; count > 0; count--) {
+        for (int count = round * round; count > 0; count--) {
           member.offer(payloads.get());
         }
         results.add(member.multicast(payloads.get()));
