@@ -114,7 +114,7 @@ final class LocalGroup implements AfterEachCallback {
   }
 
   Member startMember(RecordingApplication application, String bindAddress) {
-    MemberConfig config = createConfig(bindAddress);
+    MemberConfig config = createBuilder(bindAddress).build();
     Member member =
         applications.isEmpty() ? Baton.found(config, application) : Baton.join(config, application);
     configs.put(application, config);
@@ -147,14 +147,20 @@ final class LocalGroup implements AfterEachCallback {
     return configs.get(member).dataDirectory().orElseThrow();
   }
 
-  /** Adds a member that {@link #pauseMember} can stop. */
+  /** Adds a member that {@link #pauseMember} can stop, because it is a node of its own. */
   RecordingApplication addPausableMember() {
-    return addMemberWithLoader(JarModuleLoader::new);
+    return addMemberWithLoader(JarModuleLoader::new, MemberConfig.Builder::disableSharedMemory);
   }
 
   RecordingApplication addMemberWithLoader(Function<MemberConfig, ModuleLoader> loaderFactory) {
+    return addMemberWithLoader(loaderFactory, UnaryOperator.identity());
+  }
+
+  private RecordingApplication addMemberWithLoader(
+      Function<MemberConfig, ModuleLoader> loaderFactory,
+      UnaryOperator<MemberConfig.Builder> ownSettings) {
     RecordingApplication application = new RecordingApplication();
-    MemberConfig config = createConfig("127.0.0.1:0");
+    MemberConfig config = ownSettings.apply(createBuilder("127.0.0.1:0")).build();
     Member member =
         RuntimeMember.start(
             config,
@@ -183,7 +189,7 @@ final class LocalGroup implements AfterEachCallback {
     return resume;
   }
 
-  private MemberConfig createConfig(String bindAddress) {
+  private MemberConfig.Builder createBuilder(String bindAddress) {
     List<String> seeds =
         applications.stream()
             .filter(it -> !it.termination.isDone())
@@ -195,8 +201,7 @@ final class LocalGroup implements AfterEachCallback {
         .apply(
             dataRoot == null ? builder.memoryOnly() : builder.dataDirectory(dataRoot.resolve(name)))
         .name(name)
-        .seeds(seeds)
-        .build();
+        .seeds(seeds);
   }
 
   private Member register(RecordingApplication application, Member member) {

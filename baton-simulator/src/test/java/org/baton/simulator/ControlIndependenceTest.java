@@ -213,9 +213,8 @@ final class ControlIndependenceTest {
         });
   }
 
-  /** A member that reads shared memory learns of a block only from the leader or from a slot. */
   @Test
-  void turnPassesThroughTheReadersOfSharedMemory() {
+  void turnPassesBetweenNodesWithFollowers() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(12).withHostCount(3),
@@ -223,7 +222,7 @@ final class ControlIndependenceTest {
           swapToTurnPassing(cluster, 1, 0, ONSET);
           cluster.runFor(Duration.ofSeconds(3));
           assertThat(isTurnPassingActive(cluster)).isTrue();
-          assertThat(cluster.sumCounter("blocks_from_shared_memory")).isPositive();
+          assertThat(cluster.listDelegates()).hasSizeLessThan(12);
           assertThat(cluster.sumCounter("ordering_deadlines_missed")).isZero();
         });
   }

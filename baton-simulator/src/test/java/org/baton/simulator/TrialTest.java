@@ -37,7 +37,7 @@ final class TrialTest {
   }
 
   @Test
-  void lostProbeDoesNotHideLaterOnesFromTheReadersOfSharedMemory() {
+  void lostProbesFailNoTrialBetweenNodesWithFollowers() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(6).withHostCount(2),

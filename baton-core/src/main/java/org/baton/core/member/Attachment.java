@@ -40,6 +40,7 @@ final class Attachment {
   private final Runnable onChoiceChanged;
   private final Runnable sendTask;
   private final FollowerLinks links;
+  private final StallDetector stallDetector = new StallDetector();
   private final List<Long> unusableNodeIds = new ArrayList<>();
   private @Nullable NodeMemory memory;
   private volatile @Nullable Follower follower;
@@ -68,7 +69,7 @@ final class Attachment {
 
   /** A member that shares no memory needs nobody to tell it its node. */
   void start() {
-    if (local.self().sharedMemoryId() == 0 || !platform.sharesNodes()) {
+    if (local.self().sharedMemoryId() == 0) {
       selectedNodeId = local.self().id();
       adoptMemory(InProcessNode.attachPrivately(selectedNodeId));
     }
@@ -148,7 +149,9 @@ final class Attachment {
     }
   }
 
-  void endTurn() {
+  /** The protocol thread runs again within {@code sleepNanos}. */
+  void endTurn(long sleepNanos) {
+    stallDetector.recordTurn(sleepNanos);
     Follower current = follower;
     if (current != null) {
       current.endHandover();
@@ -214,10 +217,12 @@ final class Attachment {
       if (delegation.isDelegate() && attached.isDelegateSignalled()) {
         platform.getProtocolExecutor().execute(() -> {});
       }
+      boolean isStalled = stallDetector.pollIsStalled(platform.nanoTime());
+      attached.setHeartbeatEnabled(!isStalled);
       if (lifecycle.getTermination() == null) {
         long timeoutNanos = current.poll();
         Node node = consumer.findNode();
-        return node == null
+        return node == null || isStalled
             ? timeoutNanos
             : Math.min(timeoutNanos, succession.poll(node, platform.nanoTime()));
       }

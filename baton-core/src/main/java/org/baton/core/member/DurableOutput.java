@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import org.baton.api.ArchiveMember;
 import org.baton.api.Departure;
 import org.baton.core.archive.DurabilityGate;
 import org.baton.core.delivery.AcceptanceMonitor;
@@ -73,6 +74,10 @@ final class DurableOutput implements DurabilityGate.Output {
   void setMajority(boolean hasMajority) {
     sendQueue.setMajority(hasMajority);
     status.setMajority(hasMajority);
+  }
+
+  void setArchiveMembers(List<ArchiveMember> members) {
+    status.setArchiveMembers(members);
   }
 
   /** Hands the slots since the last call to the delivery thread. */

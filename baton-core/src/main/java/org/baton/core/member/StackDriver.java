@@ -131,7 +131,9 @@ final class StackDriver implements Network.Receiver {
     }
     Termination cause = lifecycle.getTermination();
     if (cause == null) {
-      return Math.min(stack.getSleepNanos(), delegation.getSleepNanos());
+      long sleepNanos = Math.min(stack.getSleepNanos(), delegation.getSleepNanos());
+      attachment.endTurn(sleepNanos);
+      return sleepNanos;
     }
     shutDown = true;
     status.setMajority(false);
@@ -198,7 +200,7 @@ final class StackDriver implements Network.Receiver {
           nowNanos);
     }
     consumer.endBatch();
-    attachment.endTurn();
+
     if (modules.archive().areModulesDurable()) {
       modules.preparer().drainFinishedSwaps(swapRequests::finish);
     }

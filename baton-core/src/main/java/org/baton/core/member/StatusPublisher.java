@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.baton.api.ArchiveMember;
 import org.baton.api.ArchiveStatus;
 import org.baton.api.Departure;
 import org.baton.api.Member;
@@ -47,6 +48,7 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   private volatile long orderedIndex;
   private volatile List<Departure> finalDepartures = List.of();
   private volatile boolean hasMajority;
+  private volatile List<ArchiveMember> archiveMembers = List.of();
   private @Nullable GroupState state;
   private View view = INITIAL_STATUS.view();
   private boolean stale = true;
@@ -70,6 +72,10 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
 
   void setMajority(boolean value) {
     hasMajority = value;
+  }
+
+  void setArchiveMembers(List<ArchiveMember> members) {
+    archiveMembers = members;
   }
 
   void setOrderedIndex(long index) {
@@ -118,8 +124,24 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
         Math.max(published.orderedIndex(), orderedIndex),
         published.swaps(),
         published.departures(),
-        published.archive(),
+        getArchiveStatus(published.archive()),
         published.counters());
+  }
+
+  /** Adds what changes while a follower's protocol thread sleeps. */
+  private ArchiveStatus getArchiveStatus(ArchiveStatus published) {
+    List<ArchiveMember> states = archiveMembers;
+    if (states.isEmpty()
+        || !states.stream().map(ArchiveMember::member).toList().equals(published.members())) {
+      return published;
+    }
+    return new ArchiveStatus(
+        published.generation(),
+        published.members(),
+        Math.max(published.durableIndex(), orderedIndex),
+        published.restart(),
+        published.pendingRestart(),
+        states);
   }
 
   /** See {@link Member#resolve}. Thread-safe. */

@@ -77,8 +77,11 @@ final class StreamConsumer {
       case StreamRecord.Durable durable -> onDurable(durable);
       case StreamRecord.Majority(long validNanos) ->
           majorityDeadlineNanos = publishedNanos + validNanos;
-      case StreamRecord.Status latest -> status = latest;
       case StreamRecord.Linked(List<Peer> members) -> linkedMembers = members;
+      case StreamRecord.Status latest -> {
+        status = latest;
+        output.setArchiveMembers(latest.archiveMembers());
+      }
       case StreamRecord.Closed closed -> onClosed(closed);
     }
   }

@@ -33,6 +33,7 @@ public final class NodeMemory implements AutoCloseable {
   private volatile Head cachedHead;
   private volatile MemberList cachedMembers = new MemberList(0, List.of());
   private volatile LongSupplier task = () -> INITIAL_HEARTBEAT_INTERVAL_NANOS;
+  private volatile boolean isHeartbeatEnabled = true;
   private int openPinCount;
   private boolean closed;
 
@@ -127,6 +128,11 @@ public final class NodeMemory implements AutoCloseable {
   public void setNodeThreadTask(LongSupplier newTask) {
     task = newTask;
     wakeNodeThread();
+  }
+
+  /** Without heartbeats, this member appears paused although its node thread runs. */
+  public void setHeartbeatEnabled(boolean enabled) {
+    isHeartbeatEnabled = enabled;
   }
 
   public void wakeNodeThread() {
@@ -290,7 +296,9 @@ public final class NodeMemory implements AutoCloseable {
   }
 
   private long runNodeThread() {
-    self.set(Layout.HEARTBEAT, region.getHostNanos());
+    if (isHeartbeatEnabled) {
+      self.set(Layout.HEARTBEAT, region.getHostNanos());
+    }
     return task.getAsLong();
   }
 

@@ -73,11 +73,6 @@ public interface Platform {
    */
   NodeMemory createNodeMemory();
 
-  /** Temporary: whether the members of a host share a node. */
-  default boolean sharesNodes() {
-    return Boolean.getBoolean("baton.sharedNodes");
-  }
-
   /**
    * Attaches to a node that a member with this member's {@link org.baton.api.Peer#sharedMemoryId}
    * created. Empty if it is missing, closed or full, or has no living member. Blocks. {@link

@@ -1,13 +1,10 @@
 package org.baton.core.state;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.baton.api.Departure;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
-import org.baton.api.Roles;
 import org.baton.spi.Roster;
 
 /**
@@ -43,20 +40,11 @@ public record GroupState(
         .withPositions(OverlayPositions.listIdsByPosition(membership.nodes()));
   }
 
-  /** Returns the roster of single members. Those of a demoted node are all demoted. */
+  /** Returns the roster of single members. */
   public Roster createMemberRoster(Peer self) {
-    Set<Long> demotedIds = new HashSet<>();
-    for (Peer delegate : membership.roles().demoted()) {
-      demotedIds.addAll(membership.findNodeOf(delegate.id()).orElseThrow().voterIds());
-    }
-    List<Peer> demoted =
-        membership.voters().stream().filter(it -> demotedIds.contains(it.id())).toList();
+
     return new Roster(
-        self,
-        membership.voters(),
-        membership.learners(),
-        new Roles(membership.roles().coordinators(), demoted),
-        getArchiveMembers());
+        self, membership.voters(), membership.learners(), membership.roles(), getArchiveMembers());
   }
 
   private List<Peer> getArchiveMembers() {

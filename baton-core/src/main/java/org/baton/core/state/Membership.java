@@ -1,6 +1,8 @@
 package org.baton.core.state;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.Departure;
@@ -13,7 +15,7 @@ import org.baton.api.Roles;
  * @param epoch increases whenever {@code voters} or {@code learners} change
  * @param voters the view that applications see
  * @param learners joiners that receive the log but do not vote until they have a snapshot
- * @param roles the roles of nodes, each of which its delegate stands for
+ * @param roles the delegates of the coordinating nodes, and the members of the demoted ones
  * @param departures the most recent removals, oldest first
  * @param nodes the voting nodes, then the others
  */
@@ -64,8 +66,10 @@ public record Membership(
 
   /** Returns the distinct nodes of {@code members} in their order, skipping departed members. */
   public List<Peer> listNodesOf(List<Peer> members) {
+    Map<Long, Node> nodesByMemberId = new HashMap<>();
+    nodes.forEach(node -> node.listMemberIds().forEach(id -> nodesByMemberId.put(id, node)));
     return members.stream()
-        .flatMap(member -> findNodeOf(member.id()).stream())
+        .flatMap(member -> Stream.ofNullable(nodesByMemberId.get(member.id())))
         .map(Node::toPeer)
         .distinct()
         .toList();

@@ -140,12 +140,18 @@ final class MembershipRules {
     if (candidates.isEmpty()) {
       candidates.add(lastResort);
     }
+    Set<Long> demotedMemberIds = new HashSet<>();
+    for (Node node : current.nodes()) {
+      if (node.voting() && !candidates.contains(node.toPeer())) {
+        demotedMemberIds.add(node.delegate().id());
+        demotedMemberIds.addAll(node.voterIds());
+      }
+    }
     Roles roles =
         new Roles(
             selectCoordinators(candidates).stream().map(delegates::get).toList(),
-            delegates.keySet().stream()
-                .filter(node -> !candidates.contains(node))
-                .map(delegates::get)
+            current.listMembers().stream()
+                .filter(member -> demotedMemberIds.contains(member.id()))
                 .toList());
     return roles.equals(current.roles()) ? current : copyWith(current, roles, current.nodes());
   }

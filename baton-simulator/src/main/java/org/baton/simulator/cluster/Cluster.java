@@ -306,7 +306,7 @@ public final class Cluster {
 
   /** Returns the lowest index with the same network interface. A network fault affects them all. */
   int getInterfaceIndex(int nodeIndex) {
-    if (isInOwnContainer(nodeIndex) || !members.getFirst().getProcess().sharesNodes()) {
+    if (isInOwnContainer(nodeIndex)) {
       return nodeIndex;
     }
     int first = nodeIndex % settings.hostCount();

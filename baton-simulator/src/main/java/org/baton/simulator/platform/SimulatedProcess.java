@@ -25,7 +25,6 @@ import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Platform;
-import org.baton.core.platform.SharedMemory;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.stack.HandlerTimeBudget;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final SerialExecutor deliveryThread;
   private final SerialExecutor resultThread;
   private final SerialExecutor backgroundThread;
-  private @Nullable SharedMemory sharedMemory;
+
   private final SerialExecutor nodeThread;
   private final List<NodeMemory> nodeMemories = new ArrayList<>();
   private @Nullable StackMember member;
@@ -69,9 +68,6 @@ public final class SimulatedProcess implements Platform, Network {
 
   /** While this is in the future, it is the time that the running handler has reached. */
   private long handlerEndNanos;
-
-  /** The stack reads the clock once per iteration. */
-  private long stackClockNanos;
 
   private long maxStallNanos;
   private @Nullable Runnable interruption;
@@ -323,7 +319,7 @@ public final class SimulatedProcess implements Platform, Network {
       }
       busyUntilNanos = getThreadNanos() + 1000 + random.nextLong(20_000 + maxStallNanos);
       if (!shutDown) {
-        stackClockNanos = nanoTime();
+
         setAlarm(running.runOnce());
       }
     } catch (AbandonedThreadError _) {
@@ -433,15 +429,6 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public Optional<Disk> getDisk() {
     return Optional.ofNullable(disk).map(NodeDisk::getFiles);
-  }
-
-  @Override
-  public Optional<SharedMemory> getSharedMemory() {
-    if (sharedMemory == null && self.sharedMemoryId() != 0 && !sharesNodes()) {
-      sharedMemory =
-          world.getHostMemory(self.sharedMemoryId()).attach(allocator, () -> stackClockNanos);
-    }
-    return Optional.ofNullable(sharedMemory);
   }
 
   @Override

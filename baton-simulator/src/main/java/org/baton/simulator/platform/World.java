@@ -17,7 +17,7 @@ public final class World {
   private final SeededRandom random;
   private final Trace trace;
   private final SimulatedNetwork network;
-  private final Map<Long, HostMemory> hostMemories = new HashMap<>();
+
   private final Map<Long, InProcessNode> nodesById = new HashMap<>();
   private final ByteInterner interner = new ByteInterner();
   private volatile @Nullable HandlerGuard activeGuard;
@@ -49,15 +49,6 @@ public final class World {
 
   public SeededRandom splitRandom() {
     return random.split();
-  }
-
-  /** It loses entries as often as the network loses frames. */
-  HostMemory getHostMemory(long sharedMemoryId) {
-    return hostMemories.computeIfAbsent(
-        sharedMemoryId,
-        _ ->
-            new HostMemory(
-                splitRandom(), () -> network.getConditions().lossRate(), findInterner()));
   }
 
   /** Small chunks make short runs reuse memory. A world with costs carries real data rates. */
