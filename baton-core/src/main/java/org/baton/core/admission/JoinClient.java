@@ -19,6 +19,7 @@ import org.baton.core.node.OwnNode;
 import org.baton.core.platform.Network;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 public final class JoinClient {
   private static final Logger LOG = PlainTextLogger.getLogger(JoinClient.class);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
-  private static final long SEARCH_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long SEARCH_DELAY_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
   private static final long TIMEOUT_SECONDS = 30;
   private static final int RETRIES_PER_WARNING = 50;
 

@@ -1,7 +1,5 @@
 package org.baton.core.admission;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +7,12 @@ import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.state.Joiner;
 import org.baton.core.state.Membership;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.service.Clock;
 
 /** The joiners that have lately applied to the leader. */
 public final class PendingJoiners {
-  private static final long APPLICATION_EXPIRY_NANOS = SECONDS.toNanos(1);
+  private static final long APPLICATION_EXPIRY_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
   private static final int MAX_ADMISSIONS_PER_VIEW = 256;
 
   private record Entry(Joiner joiner, long appliedNanos) {}

@@ -1,7 +1,6 @@
 package org.baton.core.diagnostics;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.baton.core.diagnostics.Diagnostics.Coverage;
 import org.baton.core.health.GroupHealth;
 import org.baton.core.health.HealthInspector;
 import org.baton.core.system.ChannelIds;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Clock;
@@ -24,7 +24,7 @@ final class HealthQueries {
   /** The leader has this long to answer before the standbys are asked. */
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
 
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long TIMEOUT_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
 
   sealed interface HealthQueryMessage {}
 

@@ -5,6 +5,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,13 @@ public final class LeaderTask {
   private record Leadership(GroupState state, Roster roster) {}
 
   private final BiConsumer<GroupState, Roster> periodicAction;
+  private final Clock clock;
   private final Timer timer;
   private @Nullable Leadership leadership;
 
   public LeaderTask(ModuleContext context, BiConsumer<GroupState, Roster> periodicAction) {
     this.periodicAction = periodicAction;
+    this.clock = context.require(Clock.SERVICE);
     this.timer = new Timer(context, this::runTick);
   }
 
@@ -46,7 +49,7 @@ public final class LeaderTask {
   }
 
   private void runTick() {
-    timer.schedule(TimingConfig.DEFAULT.getTickIntervalNanos());
+    timer.schedule(TimingConfig.DEFAULT.getNanosUntilTick(clock.getNanos()));
     runIfLeader(periodicAction);
   }
 }

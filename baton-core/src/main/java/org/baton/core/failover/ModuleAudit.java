@@ -1,8 +1,5 @@
 package org.baton.core.failover;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +15,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Installation;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 
@@ -26,8 +24,10 @@ import org.baton.spi.Roster;
  * and verification, so they cost time and never a promise; a lasting one is rolled back.
  */
 final class ModuleAudit {
-  private static final long FAULT_DURATION_NANOS = SECONDS.toNanos(2);
-  private static final long MAX_CHECKPOINT_GAP_NANOS = MILLISECONDS.toNanos(150);
+  private static final long FAULT_DURATION_NANOS =
+      TimingConfig.DEFAULT.getMinEvictionSilenceNanos();
+  private static final long MAX_CHECKPOINT_GAP_NANOS =
+      TimingConfig.DEFAULT.getHeartbeatIntervalNanos() * 3 / 2;
 
   private final Replacement replacement;
   private final PeerLiveness liveness;

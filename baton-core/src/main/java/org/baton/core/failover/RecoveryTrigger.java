@@ -99,7 +99,7 @@ final class RecoveryTrigger {
         setScope(requiredScope);
       }
     }
-    long tickNanos = timing.getTickIntervalNanos();
+    long tickNanos = timing.getNanosUntilTick(clock.getNanos());
     if (scope == Scope.ALL_NODES) {
       timer.schedule(tickNanos);
       recoverIfStalled(progress, timing);

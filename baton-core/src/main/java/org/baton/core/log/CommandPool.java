@@ -1,11 +1,10 @@
 package org.baton.core.log;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.state.Command;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.service.Clock;
 
@@ -18,7 +17,7 @@ final class CommandPool {
   private static final int MAX_BYTES = 192 << 10;
 
   private static final Codec<Command> CODEC = Codec.of(Command.class);
-  private static final long EXPIRY_NANOS = MILLISECONDS.toNanos(400);
+  private static final long EXPIRY_NANOS = 4 * TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   private record Entry(long deadlineNanos, int byteCount) {}
 

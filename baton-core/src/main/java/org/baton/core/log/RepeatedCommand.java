@@ -1,15 +1,14 @@
 package org.baton.core.log;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.function.Consumer;
 import org.baton.core.state.Command;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 
 /** Submits a command that its sender derives again and again, no more often than is useful. */
 public final class RepeatedCommand {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long INTERVAL_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   private final Clock clock;
   private final Consumer<Command> submitter;

@@ -1,7 +1,5 @@
 package org.baton.core.member;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +20,7 @@ import org.baton.core.node.OwnNode;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies the stack's status to where any thread can read it. */
 final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   /** The counters change without a notification. */
-  private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_AGE_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   private static final MemberStatus INITIAL_STATUS =
       new MemberStatus(

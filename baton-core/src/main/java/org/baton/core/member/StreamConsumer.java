@@ -1,7 +1,6 @@
 package org.baton.core.member;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.Roster;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +29,7 @@ final class StreamConsumer {
   private static final Logger LOG = PlainTextLogger.getLogger(StreamConsumer.class);
 
   /** An admission shows a running majority. The node's next lease follows within this time. */
-  private static final long INITIAL_LEASE_NANOS = SECONDS.toNanos(1);
+  private static final long INITIAL_LEASE_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
 
   private final Peer self;
   private final LongSupplier clock;

@@ -1,9 +1,8 @@
 package org.baton.core.relay;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.time.Duration;
 import org.baton.core.log.SlotExchange;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
@@ -14,7 +13,8 @@ import org.baton.spi.service.Timer;
  */
 final class ProposalPacer {
   /** A full window admits another slot after this long, whose votes replace any that were lost. */
-  private static final long FULL_WINDOW_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long FULL_WINDOW_INTERVAL_NANOS =
+      TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   private final long batchIntervalNanos;
   private final SlotExchange log;

@@ -1,9 +1,9 @@
 package org.baton.core.relay;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
@@ -12,7 +12,7 @@ import org.baton.spi.service.Clock;
  * decision, because the nodes of a loaded or distant group differ by more.
  */
 final class RelayTimeout {
-  private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_LATENCY_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
 
   /**
    * The estimate before the first sample is pessimistic, because a large group may be congested.

@@ -1,7 +1,5 @@
 package org.baton.core.replacement;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -20,6 +18,7 @@ import org.baton.core.state.Installation;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
@@ -37,7 +36,7 @@ final class RunningModules {
   private static final Logger LOG = PlainTextLogger.getLogger(RunningModules.class);
 
   /** An instance retires after this long even if a member lags, because repair serves that one. */
-  private static final long MAX_OVERLAP_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_OVERLAP_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
   private record Retiring(Installation installation, long slotIndex, long sinceNanos) {}
 

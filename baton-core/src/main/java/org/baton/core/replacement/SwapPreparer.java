@@ -1,7 +1,6 @@
 package org.baton.core.replacement;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +22,7 @@ import org.baton.core.state.Installation;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * keeps the group's modules loaded, because it may have to take over its node.
  */
 public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
-  private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(1500);
+  private static final long OUTAGE_NANOS = TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
   private static final int MAX_PROPOSAL_BYTES = 12 << 10;
   private static final Codec<SwapProposal> PROPOSAL_CODEC = Codec.of(SwapProposal.class);
 

@@ -1,7 +1,6 @@
 package org.baton.core.restart;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
@@ -27,6 +26,7 @@ import org.baton.core.state.ViewRecord;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -46,7 +46,7 @@ import org.slf4j.Logger;
  */
 public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private static final Logger LOG = PlainTextLogger.getLogger(RestartModule.class);
-  private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
+  private static final long ROUND_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
   private static final long ENTERED_ROUND_NANOS = SECONDS.toNanos(1);
   private static final int ROUNDS_PER_WARNING = 100;
 

@@ -1,7 +1,5 @@
 package org.baton.core.restart;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -16,11 +14,12 @@ import org.baton.api.Peer;
 import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.timing.TimingConfig;
 
 /** The recent statuses of the group's members, this one included, and their highest record. */
 final class StatusTable {
   /** Above the interval at which a stalled member inquires. */
-  private static final long EXPIRY_NANOS = MILLISECONDS.toNanos(2500);
+  private static final long EXPIRY_NANOS = TimingConfig.DEFAULT.getMaxEvictionSilenceNanos();
 
   /** A status, and when it was heard. */
   record Entry(Peer member, RestartStatus status, long heardNanos) {}

@@ -1,12 +1,12 @@
 package org.baton.core.stack;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.baton.core.timing.TimingConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ public final class HandlerTimeBudget {
   public static final long MAX_HANDLER_NANOS = MILLISECONDS.toNanos(700);
 
   /** How often the stack must run during a suspension. */
-  static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
 
   private static final long MAX_EXCESS_NANOS = MILLISECONDS.toNanos(100);
 
@@ -36,7 +36,7 @@ public final class HandlerTimeBudget {
   private static final long EXTENSION_THRESHOLD_NANOS = MILLISECONDS.toNanos(500);
 
   /** The deadline for the removal of a crashed member. */
-  private static final long MAX_EXTENSION_NANOS = SECONDS.toNanos(5);
+  private static final long MAX_EXTENSION_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
 
   /** A charge decreases by 1 ns in this many nanoseconds without an excess or a suspension. */
   private static final int DECAY_DIVISOR = 10;

@@ -1,6 +1,5 @@
 package org.baton.core.system;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
 import org.baton.core.platform.Platform;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -24,7 +24,7 @@ import org.baton.spi.service.WallClock;
  * no pause: leaving it out would let them postpone every timeout.
  */
 public final class ClockModule implements ProtocolModule, Clock {
-  private static final long MAX_OVERSLEEP_NANOS = MILLISECONDS.toNanos(20);
+  private static final long MAX_OVERSLEEP_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
   private static final long MAX_SLEEP_NANOS = SECONDS.toNanos(1);
 
   /**

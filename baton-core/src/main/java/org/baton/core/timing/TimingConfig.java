@@ -45,6 +45,11 @@ public record TimingConfig(
     return getHeartbeatIntervalNanos() / 5;
   }
 
+  /** Returns the time until the next tick, which all periodic tasks share to save wake-ups. */
+  public long getNanosUntilTick(long nowNanos) {
+    return getTickIntervalNanos() - nowNanos % getTickIntervalNanos();
+  }
+
   /** Returns how long an event may wait to be handled together with later ones: 2 ms. */
   public long getBatchDelayNanos() {
     return getTickIntervalNanos() / 10;

@@ -1,7 +1,5 @@
 package org.baton.core.transfer;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +11,7 @@ import org.baton.core.delivery.EpochStart;
 import org.baton.core.state.Membership;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes snapshots for joiners, and keeps each one while a joiner is reading it. */
 final class SnapshotDonor {
   /** Longer than any pause that a joiner survives, and than its interval between retries. */
-  static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  static final long IDLE_TIMEOUT_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
 
   private static final class Entry {
     final Content content;

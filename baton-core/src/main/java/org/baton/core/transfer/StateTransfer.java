@@ -19,6 +19,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -38,7 +39,8 @@ public final class StateTransfer implements ProtocolModule {
   static final int MAX_REFUSALS = 8;
 
   private static final Logger LOG = PlainTextLogger.getLogger(StateTransfer.class);
-  private static final long MIN_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long MIN_STALL_TIMEOUT_NANOS =
+      TimingConfig.DEFAULT.getMinEvictionSilenceNanos();
   private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(128);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 

@@ -9,7 +9,7 @@ import org.baton.core.failover.LeaderTask;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
 import org.baton.core.liveness.PeerLiveness;
-import org.baton.core.log.RepeatedCommand;
+import org.baton.core.log.GroupLog;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.state.Command;
@@ -24,6 +24,8 @@ import org.baton.spi.service.Clock;
 
 /** Keeps the view current. On the leader, it submits the checkpoints and the view changes. */
 public final class ViewModule implements ProtocolModule, Group.Events {
+  private final Clock clock;
+  private final GroupLog log;
   private final PeerLiveness liveness;
   private final Statuses statuses;
   private final PendingJoiners joiners;
@@ -31,17 +33,19 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final ViewPlanner planner;
   private final Departures departures;
   private final LeaderTask leaderTask;
-  private final RepeatedCommand checkpoint;
+  private long checkpointPeriodIndex = -1;
 
   public ViewModule(ModuleContext context, LocalMember local) {
+    this.clock = context.require(Clock.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
-    this.joiners = new PendingJoiners(context.require(Clock.SERVICE));
+    this.joiners = new PendingJoiners(clock);
     this.operatorEviction = new OperatorEviction(context);
     this.planner = new ViewPlanner(context, local, joiners, operatorEviction);
     this.departures = new Departures(context);
     this.leaderTask = new LeaderTask(context, this::submitCommands);
-    this.checkpoint = new RepeatedCommand(context);
+
     context.subscribe(Group.SERVICE, this);
     context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
   }
@@ -79,12 +83,20 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   }
 
   private void submitCommands(GroupState state, Roster roster) {
+    long periodIndex = clock.getNanos() / liveness.getTiming().getHeartbeatIntervalNanos();
+    if (periodIndex > checkpointPeriodIndex) {
+      checkpointPeriodIndex = periodIndex;
+      submitCheckpoint(roster);
+    }
+    planner.changeView(state, roster);
+  }
+
+  private void submitCheckpoint(Roster roster) {
     long stableSlot =
         roster.getMembers().stream()
             .mapToLong(node -> statuses.findLastStatus(node).map(Status::executedSlot).orElse(0L))
             .min()
             .orElseThrow();
-    checkpoint.submit(new Command.Checkpoint(stableSlot, !liveness.listSilentNodes().isEmpty()));
-    planner.changeView(state, roster);
+    log.submit(new Command.Checkpoint(stableSlot, !liveness.listSilentNodes().isEmpty()));
   }
 }
