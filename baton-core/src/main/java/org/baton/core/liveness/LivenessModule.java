@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.baton.api.Peer;
@@ -45,7 +46,12 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private @Nullable Roster roster;
   private Set<Peer> subjects = Set.of();
   private long epoch;
+
+  /** As of the last renewal of the lease. */
+  private Map<Long, Long> silences = Map.of();
+
   private long leaseStartNanos = PeerState.NEVER;
+
   private boolean isRemoved;
 
   public LivenessModule(ModuleContext context, LocalMember local) {
@@ -67,6 +73,19 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     context.provide(PeerLiveness.SERVICE, this);
   }
 
+  /** Returns, by node id, the silences that a new delegate continues. An outage has ended them. */
+  public Map<Long, Long> saveSilences() {
+    boolean isOutage =
+        !silences.isEmpty()
+            && platform.nanoTime() - leaseStartNanos > getTiming().getMaxHealthySilenceNanos();
+    return isOutage ? Map.of() : silences;
+  }
+
+  public void restoreSilences(Map<Long, Long> saved, Roster savedRoster) {
+
+    table.restoreSilences(saved, savedRoster.getMembers());
+  }
+
   @Override
   public void onState(GroupState state, Roster newRoster) {
     if (newRoster != roster) {
@@ -86,9 +105,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   public void setSubjects(List<Peer> nodes) {
     Set<Peer> previous = subjects;
     subjects = new LinkedHashSet<>(nodes);
-    previous.stream()
-        .filter(node -> !subjects.contains(node))
-        .forEach(node -> table.getState(node).endSilence());
+    table.retainSilences(subjects);
     Roster current = requireNonNull(roster);
     router.updateRoutes(current, subjects.containsAll(current.getMembers()));
     if (!previous.containsAll(subjects)) {
@@ -254,6 +271,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     long majorityNanos = table.getMajorityNanos();
     if (!isRemoved && majorityNanos - leaseStartNanos >= getTiming().getHeartbeatIntervalNanos()) {
       leaseStartNanos = majorityNanos;
+      silences = table.collectSilences();
       followers.recordLeaseRenewal();
       long endNanos = majorityNanos + getTiming().getMajorityLeaseNanos();
       stream.publish(new StreamRecord.Majority(endNanos - platform.nanoTime()));

@@ -82,6 +82,32 @@ final class LivenessTable {
     return isMajority(responsiveCount, excludedIds);
   }
 
+  Map<Long, Long> collectSilences() {
+    Map<Long, Long> nanosByNodeId = new LinkedHashMap<>();
+    for (PeerState state : states.values()) {
+      if (state.getSilenceNanos() > 0) {
+        nanosByNodeId.put(state.getPeer().id(), state.getSilenceNanos());
+      }
+    }
+    return nanosByNodeId;
+  }
+
+  void restoreSilences(Map<Long, Long> nanosByNodeId, List<Peer> nodes) {
+
+    for (Peer node : nodes) {
+      if (nanosByNodeId.get(node.id()) instanceof Long nanos) {
+        states.computeIfAbsent(node, PeerState::new).setSilenceNanos(nanos);
+      }
+    }
+  }
+
+  /** Only a node that is probed can be silent. */
+  void retainSilences(Set<Peer> subjects) {
+    states.values().stream()
+        .filter(state -> !subjects.contains(state.getPeer()))
+        .forEach(PeerState::endSilence);
+  }
+
   void recordProbe(Peer node, long probeNanos) {
     states.computeIfAbsent(node, PeerState::new).recordProbe(probeNanos, runningClock.getAsLong());
   }
@@ -138,10 +164,11 @@ final class LivenessTable {
     if (newMajorityNanos <= majorityNanos) {
       return false;
     }
-    boolean followsOutage = newMajorityNanos - majorityNanos > timing.getMaxHealthySilenceNanos();
+    boolean followsOutage =
+        newMajorityNanos - Math.max(majorityNanos, startNanos) > timing.getMaxHealthySilenceNanos();
     for (PeerState state : states.values()) {
       if (followsOutage) {
-        state.restartSilence();
+        state.setSilenceNanos(0);
       } else {
         state.extendSilence(majorityNanos, newMajorityNanos);
       }

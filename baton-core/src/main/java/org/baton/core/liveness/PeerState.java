@@ -119,8 +119,8 @@ final class PeerState {
     }
   }
 
-  void restartSilence() {
-    silenceNanos = 0;
+  void setSilenceNanos(long nanos) {
+    silenceNanos = nanos;
   }
 
   void endSilence() {

@@ -89,7 +89,8 @@ public final class NodeStack {
     outbox =
         stack.install(
             FixedModule.OUTBOX, context -> new OutboxModule(context, local, delegate.sends()));
-    stack.install(FixedModule.LIVENESS, context -> new LivenessModule(context, local));
+    LivenessModule liveness =
+        stack.install(FixedModule.LIVENESS, context -> new LivenessModule(context, local));
     health = stack.install(FixedModule.HEALTH, context -> new HealthModule(context, local));
     stack.install(FixedModule.FAILOVER, context -> new FailoverModule(context, local));
     views = stack.install(FixedModule.VIEW, context -> new ViewModule(context, local));
@@ -101,7 +102,8 @@ public final class NodeStack {
     DurabilityModule durability = stack.install(FixedModule.DURABILITY, DurabilityModule::new);
     stack.install(FixedModule.FLOW, context -> new FlowModule(context, local));
     recovery =
-        new RecoveryLog(log, new RecoveryLog.Modules(store, replicatedLog, delivery, durability));
+        new RecoveryLog(
+            log, new RecoveryLog.Modules(store, replicatedLog, delivery, durability, liveness));
     store.setStoreListener(log::addBlock);
     services.start();
   }

@@ -14,6 +14,7 @@ import org.baton.core.block.BlockStoreModule;
 import org.baton.core.delivery.DeliveryModule;
 import org.baton.core.delivery.SavedExecution;
 import org.baton.core.delivery.SavedState;
+import org.baton.core.liveness.LivenessModule;
 import org.baton.core.log.ReplicatedLog;
 import org.baton.core.log.SavedReplica;
 import org.baton.core.log.Slot;
@@ -43,9 +44,11 @@ final class RecoveryLog {
       BlockStoreModule store,
       ReplicatedLog log,
       DeliveryModule delivery,
-      DurabilityModule durability) {}
+      DurabilityModule durability,
+      LivenessModule liveness) {}
 
-  record SavedResults(SavedExecution execution, SavedDurability durability) {}
+  record SavedResults(
+      SavedExecution execution, SavedDurability durability, Map<Long, Long> silences) {}
 
   private final NodeLog nodeLog;
   private final LogWriter writer;
@@ -75,9 +78,13 @@ final class RecoveryLog {
       slotPositions.put(slot.index(), writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
     }
     retainSlotsOf(replica);
+    Map<Long, Long> silences = modules.liveness().saveSilences();
     if (results == null
+        || !results.silences().equals(silences)
         || results.execution().executedSlot() != modules.delivery().getExecutedSlot()) {
-      results = new SavedResults(modules.delivery().saveExecution(), modules.durability().save());
+      results =
+          new SavedResults(
+              modules.delivery().saveExecution(), modules.durability().save(), silences);
     }
     long retainedPosition = nodeLog.getFloorPosition();
     if (!slotPositions.isEmpty()) {
@@ -125,6 +132,7 @@ final class RecoveryLog {
     results = savedResults.load(lastPositions);
     retainSlotsOf(replica);
     Roster roster = state.state().createRoster(node);
+    modules.liveness().restoreSilences(results.silences(), roster);
     modules.store().restore(roster, results.execution().lanePositions(), blocks);
     modules.durability().restore(results.durability(), state.state());
     modules
