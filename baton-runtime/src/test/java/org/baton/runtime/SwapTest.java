@@ -24,6 +24,8 @@ import org.baton.runtime.loader.JarModuleLoader;
 import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SwapTest extends GroupTestBase {
   private static final ModuleSpec SWIM = ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "swim");
@@ -125,8 +127,12 @@ class SwapTest extends GroupTestBase {
     assertOutcome(initiator, SwapRequest.of(SWIM), SwapRecord.State.COMPLETED, "");
   }
 
-  @Test
-  void handlerThatBlocksOnAllMembersIsAbandonedAndRolledBack() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handlerThatBlocksOnAllNodesIsAbandonedAndRolledBack(boolean sharesMemory) throws Exception {
+    if (!sharesMemory) {
+      group.settings = builder -> builder.disableSecurity().disableSharedMemory();
+    }
     List<RecordingApplication> members = group.startMembers(3);
     Member sender = members.getLast().getMember();
     assertOutcome(sender, SwapRequest.of(BlockingSequencer.SPEC), SwapRecord.State.COMPLETED, "");
@@ -147,7 +153,8 @@ class SwapTest extends GroupTestBase {
     assertSameDeliveries(members, 3000);
     for (RecordingApplication member : members) {
       MemberStatus status = member.getMember().getStatus();
-      assertThat(status.counters().get("threads_abandoned")).isPositive();
+      assertThat(status.counters().get("threads_abandoned") > 0)
+          .isEqualTo(!sharesMemory || member.equals(members.getFirst()));
       assertThat(status.modules()).doesNotContain(BlockingSequencer.SPEC);
       assertThat(status.departures()).isEmpty();
     }

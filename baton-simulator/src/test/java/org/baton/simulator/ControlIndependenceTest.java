@@ -222,7 +222,7 @@ final class ControlIndependenceTest {
           swapToTurnPassing(cluster, 1, 0, ONSET);
           cluster.runFor(Duration.ofSeconds(3));
           assertThat(isTurnPassingActive(cluster)).isTrue();
-          assertThat(cluster.listDelegates()).hasSizeLessThan(12);
+          assertThat(cluster.listDelegates()).hasSize(3);
           assertThat(cluster.sumCounter("ordering_deadlines_missed")).isZero();
         });
   }

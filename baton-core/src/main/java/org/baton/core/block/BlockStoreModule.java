@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.baton.api.Peer;
@@ -67,7 +66,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Counters.Counter duplicateBlocks;
   private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
   private final Set<Lane> lanesWithUnorderedBlocks = new LinkedHashSet<>();
-  private Consumer<BlockId> storeListener = _ -> {};
+  private BlockLog blockLog = _ -> {};
 
   /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
   private Set<Long> adoptedWriterIds = Set.of();
@@ -124,6 +123,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       return;
     }
     batch.setWriter(writerPeer);
+    if (writerPeer.equals(self) && !blockLog.hasSpace()) {
+      return;
+    }
     Block wrapped = Block.wrap(self.id(), runs, batch.getTimestampMicros(), allocator);
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
@@ -311,9 +313,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         writer.getWrittenPosition(), receivedCount, pushedCount, storedBytes, retainedBytes);
   }
 
-  /** {@code listener} learns of each new block, before anything depends on it. */
-  public void setStoreListener(Consumer<BlockId> listener) {
-    storeListener = listener;
+  public void setBlockLog(BlockLog log) {
+    blockLog = log;
   }
 
   /** Returns null if the block is missing, or has been released. */
@@ -372,6 +373,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   private void onFrame(Peer source, BlockFrame header, ByteBuf body) {
+    if (!blockLog.hasSpace()) {
+      return;
+    }
     switch (header) {
       case BlockFrame.Append _ -> writer.append(Block.parse(body).toUncompressed(allocator));
       case BlockFrame.Push push -> onPush(source, push, body);
@@ -500,7 +504,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     repair.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();
-    storeListener.accept(block.getId());
+    blockLog.addBlock(block);
     if (lane.store(entry)) {
       lanesWithUnorderedBlocks.add(lane);
       events.onBlocksHeld();

@@ -152,7 +152,7 @@ final class StatusReporter implements FailureDetector.Events {
         archives.getDurablePoint().position().slotIndex(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
-        retentionBytes,
+        Math.min(retentionBytes, members.getRetentionBytes()),
         replacement.isRunningCurrentModules(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         replacement.listFaults(),

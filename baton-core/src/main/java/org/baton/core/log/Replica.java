@@ -259,8 +259,11 @@ final class Replica {
     return round.epoch() < epoch ? Round.firstOf(epoch) : round;
   }
 
+  /** Only the round's owner decides. Any other node that did would not pass its votes on. */
   private void countVotes(boolean includesOwnVote) {
-    learnDecision(new Position(getPromisedRound(), tally.getMajorityIndex()));
+    if (ownsPromisedRound()) {
+      learnDecision(new Position(getPromisedRound(), tally.getMajorityIndex()));
+    }
     observer.onVotes(includesOwnVote);
   }
 }

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * node keeps it, because its id names that node.
  */
 final class Attachment {
+  /** A member that can read from archives pins at most this fraction of the node's memory. */
+  private static final int BACKLOG_DIVISOR = 8;
+
   private final LocalMember local;
   private final Platform platform;
   private final StreamConsumer consumer;
@@ -183,6 +186,7 @@ final class Attachment {
     memory = opened;
     consumer.setNodeId(opened.getNodeId());
     if (opened.isShared()) {
+      port.backlog().capMemory(opened.getLogCapacityBytes() / BACKLOG_DIVISOR);
       // Future slots may refer to the oldest record.
       LogReader reader = opened.openReader(opened.getState().start());
       if (reader == null) {

@@ -109,12 +109,10 @@ final class Delegation {
     }
     current.node().flushFrames();
     records.forEach(record -> consumer.accept(record, startNanos));
-    if (log.isEnabled()) {
-      current
-          .follower()
-          .orElseThrow()
-          .skipRecords(log.getWriter().getEnd(), log.getFloorPosition(), startNanos);
-    }
+    current
+        .follower()
+        .ifPresent(
+            it -> it.skipRecords(log.getWriter().getEnd(), log.getFloorPosition(), startNanos));
   }
 
   /** Only saves the work of a turn, whose commit would fail. */
@@ -142,7 +140,7 @@ final class Delegation {
   }
 
   private NodeStack startTerm(NodeMemory memory, LogWriter writer, Optional<Follower> follower) {
-    NodeLog log = new NodeLog(memory, writer);
+    NodeLog log = new NodeLog(memory, writer, local.counters());
     var delegate =
         new DelegatePort(local.self().id(), port.report(), port.sendQueue(), port.library().get());
     LocalMember nodeSide = local.withSelf(Node.createPeer(memory.getNodeId(), local.self()));

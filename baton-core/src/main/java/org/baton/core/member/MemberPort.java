@@ -6,4 +6,7 @@ import org.baton.core.transfer.JarLibrary;
 
 /** What a member's connection to its node uses of the rest of the member. */
 record MemberPort(
-    Supplier<MemberReport> report, SendQueue sendQueue, Supplier<JarLibrary> library) {}
+    Supplier<MemberReport> report,
+    SendQueue sendQueue,
+    SlotBacklog backlog,
+    Supplier<JarLibrary> library) {}

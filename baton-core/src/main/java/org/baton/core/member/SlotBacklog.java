@@ -147,6 +147,13 @@ final class SlotBacklog implements CatchUpPort {
     return position != null && Math.max(position.slotIndex(), readSlot) < gapEndSlot;
   }
 
+  /** Lowers the limit, unless slots may not be dropped. */
+  synchronized void capMemory(long limitBytes) {
+    if (maxBytes < Long.MAX_VALUE) {
+      maxBytes = Math.min(maxBytes, limitBytes);
+    }
+  }
+
   /** Keeps every later slot in memory, so that the gap closes. */
   synchronized void stopDropping() {
     maxBytes = Long.MAX_VALUE;

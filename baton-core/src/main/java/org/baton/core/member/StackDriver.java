@@ -45,7 +45,12 @@ final class StackDriver implements Network.Receiver {
     this.deliveryQueue = deliveryQueue;
     this.lifecycle = lifecycle;
     this.output = new DurableOutput(local.platform()::nanoTime, sendQueue, deliveryQueue, status);
-    var port = new MemberPort(this::createReport, sendQueue, () -> getModules().library());
+    var port =
+        new MemberPort(
+            this::createReport,
+            sendQueue,
+            deliveryQueue.getBacklog(),
+            () -> getModules().library());
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
     this.stack = modules.stack();
     this.consumer = modules.node().getConsumer();

@@ -43,6 +43,7 @@ public final class InProcessNode {
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Map<Integer, Region> regionsBySlot = new HashMap<>();
   private volatile boolean isFull;
+  private volatile long logCapacityBytes = Long.MAX_VALUE / 2;
 
   /**
    * Creates a shared node, whose members all read {@code clock}. Without an {@code interner} for
@@ -85,6 +86,11 @@ public final class InProcessNode {
   /** Makes allocations fail, as on a full file system. */
   public void setFull(boolean value) {
     isFull = value;
+  }
+
+  /** Stands for a small file system. */
+  public void setLogCapacityBytes(long byteCount) {
+    logCapacityBytes = byteCount;
   }
 
   /** Returns the size of the entries that have not been overwritten or deallocated. */
@@ -150,6 +156,11 @@ public final class InProcessNode {
     }
 
     @Override
+    public long getCapacityBytes() {
+      return Layout.getSlotAddress((int) getWord(Layout.SLOT_COUNT)) + logCapacityBytes;
+    }
+
+    @Override
     public long getHostNanos() {
       return clock.getAsLong();
     }
@@ -185,7 +196,8 @@ public final class InProcessNode {
     @Override
     public boolean allocate(long address, long byteCount) {
       long reserveEnd = Layout.getChunkAddress(ChunkAllocator.RESERVED_CHUNK_COUNT, chunkBytes);
-      return !isFull || address < reserveEnd;
+      long logEnd = Layout.getChunkAddress(0, chunkBytes) + logCapacityBytes;
+      return address < reserveEnd || (!isFull && address < logEnd);
     }
 
     @Override

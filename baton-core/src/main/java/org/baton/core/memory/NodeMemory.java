@@ -74,6 +74,15 @@ public final class NodeMemory implements AutoCloseable {
     return region.isShared();
   }
 
+  /** Returns the space that the members' rings leave for the log. */
+  public long getLogCapacityBytes() {
+    long chunkBytes = region.getChunkBytes();
+    return Math.clamp(
+        region.getCapacityBytes() - Layout.getSlotAddress(getSlotCount()),
+        ChunkAllocator.RESERVED_CHUNK_COUNT * chunkBytes,
+        Layout.CHUNK_COUNT * chunkBytes);
+  }
+
   /** Costs one read while the state is unchanged. */
   public NodeState getState() {
     return readHead().state();

@@ -25,6 +25,9 @@ public interface NodeRegion {
   /** Returns the unit in which the log allocates the data area. */
   int getChunkBytes();
 
+  /** Returns how many bytes can be allocated in all, unless another program takes some. */
+  long getCapacityBytes();
+
   /** Reads a monotonic clock that all members of the node share. */
   long getHostNanos();
 

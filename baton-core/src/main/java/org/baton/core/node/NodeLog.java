@@ -6,18 +6,26 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.baton.core.block.Block;
+import org.baton.core.block.BlockLog;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.system.Counters;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.service.BlockId;
+import org.slf4j.Logger;
 
 /**
  * The delegate's side of the node's log. It is <b>enabled</b> only while another process is
  * attached, so a lone member copies and encodes nothing.
  */
-public final class NodeLog {
+public final class NodeLog implements BlockLog {
+  private static final Logger LOG = PlainTextLogger.getLogger(NodeLog.class);
+
+  private static final double DECAY_PER_BLOCK = 0.99;
+
   /**
    * The group has removed a member that was silent for this long, so the log need not wait for it.
    */
@@ -26,6 +34,7 @@ public final class NodeLog {
   private final NodeMemory memory;
   private final LogWriter writer;
   private final long delegateId;
+  private final Counters.Counter shortageCount;
 
   /** The blocks that the store may still retain, in the order of their positions. */
   private final SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
@@ -33,9 +42,16 @@ public final class NodeLog {
   private final ArrayDeque<BlockId> unloggedBlocks = new ArrayDeque<>();
   private long recoveryPosition = Long.MAX_VALUE;
   private boolean enabled;
+  private boolean hasSpace = true;
+
+  // Decayed sums of the sizes of blocks, as the store and as the log hold them.
+  private double storedBytes = 1;
+  private double loggedBytes = 1;
+
   private boolean needsWakeUp;
 
-  public NodeLog(NodeMemory memory, LogWriter writer) {
+  public NodeLog(NodeMemory memory, LogWriter writer, Counters counters) {
+    this.shortageCount = counters.register("node_memory_shortages");
     this.memory = memory;
     this.writer = writer;
     this.delegateId = writer.getState().delegateId();
@@ -76,18 +92,54 @@ public final class NodeLog {
     return true;
   }
 
-  void beginTurn() {
+  @Override
+  public boolean hasSpace() {
+    return hasSpace || !enabled;
+  }
+
+  /** The block that exhausts the memory goes to its reserve. */
+  @Override
+  public void addBlock(Block block) {
+    if (blockPositions.containsKey(block.getId())) {
+      return;
+    }
+    storedBytes = DECAY_PER_BLOCK * storedBytes + block.getByteCount();
+    loggedBytes = DECAY_PER_BLOCK * loggedBytes + block.getSharedByteCount();
+    if (!enabled) {
+      unloggedBlocks.add(block.getId());
+    } else if (!tryAppendBlock(block)) {
+      LOG.warn(
+          "the shared memory directory is full; this node takes no blocks until its log of {} bytes shrinks",
+          writer.getEnd() - writer.getStart());
+      shortageCount.increment();
+      hasSpace = false;
+      blockPositions.put(
+          block.getId(),
+          writer.append(RecordTypes.BLOCK, block.getSharedByteCount(), block::writeShared));
+    }
+  }
+
+  /** Returns how many stored bytes fill half of the memory. The rest is for what is in flight. */
+  long getRetentionBytes() {
+    return enabled
+        ? (long) (memory.getLogCapacityBytes() * storedBytes / loggedBytes / 2)
+        : Long.MAX_VALUE;
+  }
+
+  /** The log stays disabled, and applicants give up, unless all retained blocks fit into it. */
+  void beginTurn(BlockStoreModule store) {
     enabled = memory.hasOtherMembers();
+    while (enabled && !unloggedBlocks.isEmpty()) {
+      Block block = store.findBlock(unloggedBlocks.element());
+      enabled = block == null || tryAppendBlock(block);
+      if (enabled) {
+        unloggedBlocks.remove();
+      }
+    }
   }
 
   void wakeFollowersAfterCommit() {
     needsWakeUp = true;
-  }
-
-  void addBlock(BlockId id) {
-    if (!blockPositions.containsKey(id)) {
-      unloggedBlocks.add(id);
-    }
   }
 
   /** A predecessor has appended this block. Called in the order of the positions. */
@@ -99,34 +151,37 @@ public final class NodeLog {
     return requireNonNull(blockPositions.get(id), () -> id + " is not in the node's log");
   }
 
-  /** Appends the blocks of {@code store} that the log lacks, and forgets the released ones. */
-  void appendBlocks(BlockStoreModule store) {
+  void forgetReleasedBlocks(BlockStoreModule store) {
     while (!blockPositions.isEmpty()
         && store.findBlock(blockPositions.firstEntry().getKey()) == null) {
       blockPositions.pollFirstEntry();
     }
-    for (; !unloggedBlocks.isEmpty(); unloggedBlocks.remove()) {
-      Block block = store.findBlock(unloggedBlocks.element());
-      if (block != null) {
-        if (!enabled) {
-          return;
-        }
-        blockPositions.put(
-            block.getId(),
-            writer.append(RecordTypes.BLOCK, block.getSharedByteCount(), block::writeShared));
-      }
+    while (!unloggedBlocks.isEmpty() && store.findBlock(unloggedBlocks.element()) == null) {
+      unloggedBlocks.remove();
     }
   }
 
   /** Gives up the records that every reader has pinned for itself, and that no successor needs. */
   void truncate() {
+    long maxSilenceNanos =
+        hasSpace ? MAX_READER_SILENCE_NANOS : TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
     long position = Math.min(getFloorPosition(), recoveryPosition);
     for (MemberSlot member : memory.listMembers()) {
-      if (member.getMemberId() == delegateId
-          || member.getSilenceNanos() < MAX_READER_SILENCE_NANOS) {
+      if (member.getMemberId() == delegateId || member.getSilenceNanos() < maxSilenceNanos) {
         position = Math.min(position, member.getAcknowledgedPosition());
       }
     }
     writer.truncate(position);
+    hasSpace =
+        hasSpace || writer.tryAppend(RecordTypes.PADDING, 0, _ -> {}) != NodeMemory.NO_POSITION;
+  }
+
+  private boolean tryAppendBlock(Block block) {
+    long position =
+        writer.tryAppend(RecordTypes.BLOCK, block.getSharedByteCount(), block::writeShared);
+    if (position != NodeMemory.NO_POSITION) {
+      blockPositions.put(block.getId(), position);
+    }
+    return position != NodeMemory.NO_POSITION;
   }
 }

@@ -40,6 +40,9 @@ public interface NodeMembers {
    */
   long getReleasedSlot();
 
+  /** Returns the size of the stored blocks that the shared memory can retain for followers. */
+  long getRetentionBytes();
+
   /** Tells whether the delegate is known to be this node's only voter in {@code epoch}. */
   boolean isDelegateSoleVoter(long epoch);
 

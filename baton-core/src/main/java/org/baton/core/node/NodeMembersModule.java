@@ -169,6 +169,11 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
   }
 
   @Override
+  public long getRetentionBytes() {
+    return nodeLog.getRetentionBytes();
+  }
+
+  @Override
   public boolean isDelegateSoleVoter(long epoch) {
     return epoch == soleVoterEpoch;
   }

@@ -104,7 +104,7 @@ public final class NodeStack {
     recovery =
         new RecoveryLog(
             log, new RecoveryLog.Modules(store, replicatedLog, delivery, durability, liveness));
-    store.setStoreListener(log::addBlock);
+    store.setBlockLog(log);
     services.start();
   }
 
@@ -115,7 +115,7 @@ public final class NodeStack {
 
   /** Continues from the predecessor's last commit, instead of {@link #enter}. */
   public void recover() {
-    log.beginTurn();
+    log.beginTurn(store);
     recovery.restoreModules(self, network.getAllocator());
     stack.getServices().runPending();
     replicatedLog.resume();
@@ -124,13 +124,13 @@ public final class NodeStack {
 
   /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
   public List<StreamRecord> runOnce() {
-    log.beginTurn();
+    log.beginTurn(store);
     if (log.getWriter().pollSignal()) {
       stack.advanceClock();
       members.pollFollowers(outbox::addRun);
     }
     stack.runOnce();
-    log.appendBlocks(store);
+    log.forgetReleasedBlocks(store);
     if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
       recovery.saveChanges();
     } else {

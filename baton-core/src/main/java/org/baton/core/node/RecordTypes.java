@@ -22,6 +22,9 @@ public final class RecordTypes {
   static final int STATE = 18;
   static final int RESULTS = 19;
 
+  /** Has no content. A delegate appends it to find out whether memory is free. */
+  static final int PADDING = 7;
+
   private RecordTypes() {}
 
   public static boolean isStream(int type) {

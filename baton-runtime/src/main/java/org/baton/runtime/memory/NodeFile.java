@@ -3,6 +3,7 @@ package org.baton.runtime.memory;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
@@ -73,6 +74,10 @@ final class NodeFile {
       Linux.excludeFromCoreDumps(mapping);
       return mapping;
     }
+  }
+
+  long readFileSystemSize() throws IOException {
+    return Files.getFileStore(requireNonNull(path.getParent())).getTotalSpace();
   }
 
   synchronized boolean allocateRange(long offset, long byteCount) {

@@ -1,0 +1,84 @@
+package org.baton.simulator;
+import org.baton.api.Departure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.baton.core.memory.InProcessNode;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes whose shared memory is full, or much smaller than {@code retentionBytes}. */
+class NodeMemoryLimitTest {
+  private static final Workload.Settings LOAD = new Workload.Settings(300, 1, 1, 8000, 0, 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodeWaitsWhileAPausedFollowerPinsAllOfItsMemory(int hostCount) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(hostCount),
+        cluster -> {
+          cluster.forbidEvictions();
+          InProcessNode memory = getFirstNode(cluster);
+          cluster.getWorkload().start(LOAD);
+          cluster.runFor(Duration.ofSeconds(1));
+
+          memory.setFull(true);
+          cluster.getFaults().pause(cluster.getMembers().get(3), Duration.ofSeconds(1));
+          cluster.runFor(Duration.ofSeconds(1));
+          memory.setFull(false);
+          cluster.runFor(Duration.ofSeconds(2));
+
+          assertThat(cluster.sumCounter("node_memory_shortages")).isPositive();
+        });
+  }
+
+  @Test
+  void joinerCreatesItsOwnNodeIfTheRetainedBlocksDoNotFit() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(3).withHostCount(3),
+        cluster -> {
+          cluster.forbidEvictions();
+          getFirstNode(cluster).setFull(true);
+          cluster.getWorkload().start(LOAD);
+          cluster.runFor(Duration.ofSeconds(1));
+
+          SimulatedMember joiner = cluster.getFaults().join();
+          Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(5));
+
+          assertThat(cluster.sumCounter("is_delegate")).isEqualTo(4);
+        });
+  }
+
+  @Test
+  void slowFollowerIsEvictedAloneFromASmallMemory() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(3),
+        cluster -> {
+          getFirstNode(cluster).setLogCapacityBytes(3 << 20);
+          SimulatedMember slow = cluster.getMembers().get(3);
+          cluster.getWorkload().start(LOAD);
+
+          cluster.getFaults().slowConsumer(slow, Duration.ofMillis(50), Duration.ofSeconds(8));
+          cluster.runFor(Duration.ofSeconds(8));
+
+          assertThat(Scripts.getLeader(cluster).getStatus().departures()).extracting(Departure::member).containsExactly(slow.getSelf());
+          assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
+        });
+  }
+
+  private static InProcessNode getFirstNode(Cluster cluster) {
+    return cluster
+        .getWorld()
+        .findNode(cluster.getMembers().getFirst().getSelf().id())
+        .orElseThrow();
+  }
+}
