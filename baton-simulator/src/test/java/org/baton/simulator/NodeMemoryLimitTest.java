@@ -1,9 +1,9 @@
 package org.baton.simulator;
-import org.baton.api.Departure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.baton.api.Departure;
 import org.baton.core.memory.InProcessNode;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -70,7 +70,9 @@ class NodeMemoryLimitTest {
           cluster.getFaults().slowConsumer(slow, Duration.ofMillis(50), Duration.ofSeconds(8));
           cluster.runFor(Duration.ofSeconds(8));
 
-          assertThat(Scripts.getLeader(cluster).getStatus().departures()).extracting(Departure::member).containsExactly(slow.getSelf());
+          assertThat(Scripts.getLeader(cluster).getStatus().departures())
+              .extracting(Departure::member)
+              .containsExactly(slow.getSelf());
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
         });
   }

@@ -154,9 +154,7 @@ class SharedNodeTest {
               followers.getFirst().swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(order)));
           cluster.runFor(Duration.ofMillis(400));
 
-          assertThat(followers.getFirst().getStatus().counters())
-              .containsEntry("swap_phase", 1L)
-              ;
+          assertThat(followers.getFirst().getStatus().counters()).containsEntry("swap_phase", 1L);
           assertThat(cluster.await(result).state()).isEqualTo(SwapRecord.State.COMPLETED);
         });
   }
