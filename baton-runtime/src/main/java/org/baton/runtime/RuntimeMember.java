@@ -38,7 +38,7 @@ import org.baton.core.platform.Platform;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;
-import org.baton.runtime.memory.MappedSharedMemory;
+import org.baton.runtime.memory.NodeDirectory;
 import org.baton.transport.TcpNetwork;
 import org.slf4j.Logger;
 
@@ -83,13 +83,14 @@ final class RuntimeMember implements ManagedMember {
     Compressors.loadLibraries();
     TcpNetwork network = TcpNetwork.bind(config);
     FileDisk disk = null;
-    Optional<MappedSharedMemory> sharedMemory =
-        config.sharedMemoryDirectory().flatMap(directory -> openSharedMemory(directory, config));
     try {
       disk = config.dataDirectory().map(RuntimeMember::openDisk).orElse(null);
-      Peer self =
-          createIdentity(
-              config, network.getPort(), sharedMemory.map(MappedSharedMemory::getId).orElse(0L));
+      long sharedMemoryId =
+          config
+              .sharedMemoryDirectory()
+              .map(path -> NodeDirectory.computeSharedMemoryId(path, config.group(), config.host()))
+              .orElse(0L);
+      Peer self = createIdentity(config, network.getPort(), sharedMemoryId);
       ProtocolLoop loop = new ProtocolLoop(network);
       JarReleaseDetector jars = new JarReleaseDetector(loader);
       RuntimePlatform platform =
@@ -97,8 +98,7 @@ final class RuntimeMember implements ManagedMember {
               self,
               network,
               disk,
-              sharedMemory,
-              config.sharedMemoryDirectory().filter(_ -> self.sharedMemoryId() != 0),
+              config.sharedMemoryDirectory().filter(_ -> sharedMemoryId != 0),
               jars,
               loop);
       StackMember stackMember = createMember.apply(self, platform);
@@ -110,7 +110,6 @@ final class RuntimeMember implements ManagedMember {
       return member;
     } catch (RuntimeException | Error e) {
       network.close();
-      sharedMemory.ifPresent(MappedSharedMemory::close);
       if (disk != null) {
         RuntimePlatform.unlock(disk);
       }
@@ -123,17 +122,6 @@ final class RuntimeMember implements ManagedMember {
       return FileDisk.open(directory);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the data directory " + directory + ": " + e, e);
-    }
-  }
-
-  private static Optional<MappedSharedMemory> openSharedMemory(
-      Path directory, MemberConfig config) {
-    try {
-      return Optional.of(MappedSharedMemory.open(directory, config.group(), config.host()));
-    } catch (IOException | UnsupportedOperationException e) {
-      LOG.warn(
-          "cannot share memory in {}, so blocks go over the network: {}", directory, e.toString());
-      return Optional.empty();
     }
   }
 

@@ -26,11 +26,9 @@ import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
 import org.baton.core.platform.Platform.ThreadRole;
-import org.baton.core.platform.SharedMemory;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.disk.FileDisk;
-import org.baton.runtime.memory.MappedSharedMemory;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.transport.TcpNetwork;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +44,6 @@ final class RuntimePlatform implements Platform {
 
   private final TcpNetwork network;
   private final @Nullable FileDisk disk;
-  private final Optional<MappedSharedMemory> sharedMemory;
   private final NodeDirectory nodeDirectory;
   private final ModuleLoader moduleLoader;
   private final ProtocolLoop protocolLoop;
@@ -60,11 +57,9 @@ final class RuntimePlatform implements Platform {
       Peer self,
       TcpNetwork network,
       @Nullable FileDisk disk,
-      Optional<MappedSharedMemory> sharedMemory,
       Optional<Path> sharedMemoryDirectory,
       ModuleLoader moduleLoader,
       ProtocolLoop loop) {
-    this.sharedMemory = sharedMemory;
     this.disk = disk;
     this.network = network;
     this.moduleLoader = moduleLoader;
@@ -166,11 +161,6 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
-  public Optional<SharedMemory> getSharedMemory() {
-    return sharedMemory.map(SharedMemory.class::cast);
-  }
-
-  @Override
   public NodeMemory createNodeMemory() {
     return nodeDirectory.createNode();
   }
@@ -198,7 +188,6 @@ final class RuntimePlatform implements Platform {
     resultExecutor.stopIdleThreads();
     nodeDirectory.close();
     network.close();
-    sharedMemory.ifPresent(MappedSharedMemory::close);
     if (disk != null) {
       closeDisk(disk);
     }

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.baton.cli.daemon.SyntheticLoad;
-import org.baton.runtime.memory.HostDirectory;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.scenario.run.MemberJvmOptions;
 import org.baton.transport.security.CredentialGenerator;
@@ -191,7 +190,6 @@ public final class ClusterCommand {
   private static void deleteSharedMemory() throws IOException {
     Path parent = Path.of("/dev/shm");
     if (Files.isDirectory(parent)) {
-      HostDirectory.deleteAbandoned(parent);
       NodeDirectory.deleteAbandoned(parent);
     }
   }

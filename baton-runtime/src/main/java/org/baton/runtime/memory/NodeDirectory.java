@@ -1,12 +1,16 @@
 package org.baton.runtime.memory;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ThreadFactory;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.NodeMemory;
@@ -17,6 +21,16 @@ import org.slf4j.Logger;
 public final class NodeDirectory implements AutoCloseable {
   private static final Logger LOG = PlainTextLogger.getLogger(NodeDirectory.class);
   private static final String PREFIX = "baton-node-";
+
+  /**
+   * Covers the file's layout and the log's records. Members with different versions do not share.
+   */
+  private static final int FORMAT_VERSION = 2;
+
+  /** A container's default of 64 MiB would hold less than a second of a loaded group's messages. */
+  private static final long MIN_FILE_SYSTEM_BYTES = 256 << 20;
+
+  private static final Path CLOCK_OFFSETS = Path.of("/proc/self/timens_offsets");
 
   private final Optional<Path> directory;
   private final long memberId;
@@ -29,6 +43,37 @@ public final class NodeDirectory implements AutoCloseable {
     this.directory = directory.filter(_ -> Linux.IS_AVAILABLE);
     this.memberId = memberId;
     this.threadFactory = threadFactory;
+  }
+
+  /**
+   * Returns a {@link org.baton.api.Peer#sharedMemoryId}. It is equal for the members of one group,
+   * host and user that see the same directory and the same monotonic clock.
+   */
+  public static long computeSharedMemoryId(Path directory, String group, String host) {
+    try {
+      if (!Linux.IS_AVAILABLE) {
+        throw new IOException("shared memory requires Linux on x86-64 or AArch64");
+      }
+      Object fileKey = Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
+      if (!Files.isWritable(directory)
+          || directory.toFile().getTotalSpace() < MIN_FILE_SYSTEM_BYTES) {
+        throw new IOException(
+            "it is read-only, or smaller than " + (MIN_FILE_SYSTEM_BYTES >> 20) + " MiB");
+      }
+      List<Object> identity =
+          List.of(
+              FORMAT_VERSION,
+              group,
+              host,
+              NodeFile.getUserId(),
+              Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")),
+              Files.exists(CLOCK_OFFSETS) ? Files.readAllLines(CLOCK_OFFSETS) : List.of(),
+              fileKey);
+      return UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8)).getMostSignificantBits();
+    } catch (IOException e) {
+      logPrivateNode(directory, e);
+      return 0;
+    }
   }
 
   /** Deletes this user's files in {@code directory} that no running member uses. */
@@ -52,10 +97,7 @@ public final class NodeDirectory implements AutoCloseable {
         MappedRegion region = new MappedRegion(NodeFile.create(getPath(memberId)), threadFactory);
         return register(NodeMemory.attach(region, memberId, memberId));
       } catch (IOException e) {
-        LOG.warn(
-            "cannot share memory in {}, so this member uses the network by itself: {}",
-            directory.get(),
-            e.toString());
+        logPrivateNode(directory.get(), e);
       }
     }
     return register(InProcessNode.attachPrivately(memberId));
@@ -82,6 +124,13 @@ public final class NodeDirectory implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     attachments.forEach(NodeMemory::close);
+  }
+
+  private static void logPrivateNode(Path directory, IOException cause) {
+    LOG.warn(
+        "cannot share memory in {}, so this member is a node by itself: {}",
+        directory,
+        cause.toString());
   }
 
   private synchronized NodeMemory register(NodeMemory memory) {

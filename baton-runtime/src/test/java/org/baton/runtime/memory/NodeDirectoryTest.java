@@ -34,6 +34,22 @@ class NodeDirectoryTest {
   }
 
   @Test
+  void sharedMemoryIdNamesTheDirectoryTheGroupAndTheHost() throws IOException {
+    Path alias = Files.createSymbolicLink(directory.resolve("alias"), directory);
+    Path other = Files.createDirectory(directory.resolve("other"));
+
+    assertThat(NodeDirectory.computeSharedMemoryId(directory, "group", "host"))
+        .isEqualTo(NodeDirectory.computeSharedMemoryId(alias, "group", "host"))
+        .isNotIn(
+            0L,
+            NodeDirectory.computeSharedMemoryId(other, "group", "host"),
+            NodeDirectory.computeSharedMemoryId(directory, "other", "host"),
+            NodeDirectory.computeSharedMemoryId(directory, "group", "other"));
+    Files.delete(other);
+    assertThat(NodeDirectory.computeSharedMemoryId(other, "group", "host")).isZero();
+  }
+
+  @Test
   void writerWakesEveryFollower() throws InterruptedException {
     LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
     List<CountDownLatch> readRecords = new ArrayList<>();

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.SwapRequest;
 import org.baton.checker.FaultLog;
-import org.baton.runtime.memory.HostDirectory;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.Report;
@@ -96,11 +95,10 @@ final class GroupRun {
     }
   }
 
-  /** Killed members leave their host's segments behind. */
+  /** Killed members leave their node's file behind. */
   private static void deleteAbandonedSharedMemory() throws IOException {
     Path directory = Path.of("/dev/shm");
     if (Files.isDirectory(directory)) {
-      HostDirectory.deleteAbandoned(directory);
       NodeDirectory.deleteAbandoned(directory);
     }
   }
