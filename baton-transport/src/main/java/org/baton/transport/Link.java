@@ -143,6 +143,9 @@ final class Link implements Connector.Listener {
     }
     if (previous != null || probeDeadlineNanos - System.nanoTime() > 0) {
       table.scheduleProbes();
+      if (priority == Priority.BULK) {
+        table.notifyReceiver(receiver -> receiver.onBulkFramesLost(peer));
+      }
     }
     adoptConnection(candidate);
     if (previous != null && previous.needsReplacement()) {

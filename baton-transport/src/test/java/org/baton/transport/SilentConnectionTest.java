@@ -33,6 +33,7 @@ class SilentConnectionTest {
 
       assertThat(proxy.getConnectionCount()).isEqualTo(2);
       assertThat(sender.downPeers).isEmpty();
+      assertThat(sender.lossyPeers).containsExactly(proxy.peer);
       receiver.sendBulk(sender.peer, new byte[1], new byte[0]);
       cluster.pollUntil(() -> sender.frames.size() == 1);
     }

@@ -19,6 +19,7 @@ final class TestNode implements Network.Receiver {
   final Peer peer;
   final List<Frame> frames = new ArrayList<>();
   final List<Peer> downPeers = new ArrayList<>();
+  final List<Peer> lossyPeers = new ArrayList<>();
   final List<String> refusals = new ArrayList<>();
 
   /** Runs before a frame is recorded. */
@@ -64,6 +65,11 @@ final class TestNode implements Network.Receiver {
   @Override
   public void onPeerDown(Peer downPeer) {
     downPeers.add(downPeer);
+  }
+
+  @Override
+  public void onBulkFramesLost(Peer lossyPeer) {
+    lossyPeers.add(lossyPeer);
   }
 
   @Override

@@ -58,6 +58,9 @@ public interface Network {
     /** The peer's address refused a connection, or another incarnation answered there. */
     void onPeerDown(Peer peer);
 
+    /** The bulk connection to the peer was replaced, which may have lost the latest frames. */
+    default void onBulkFramesLost(Peer peer) {}
+
     /** The peer refused the handshake, for example for its group name, version or certificate. */
     void onHandshakeRefused(Peer peer, String reason);
   }
