@@ -9,11 +9,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.MemberConfig;
+import org.baton.api.Peer;
 import org.baton.api.Termination;
+import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.Frame;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Members whose backlog is several times {@code retentionBytes}. The load is 1 MB/s. */
 class CatchUpTest {
   private static final int RETENTION_BYTES = 4 << 20;
+  private static final Workload.Settings LOAD = new Workload.Settings(200, 1, 1, 10_000, 0, 0);
   private static final Duration FAULT_DURATION = Duration.ofSeconds(20);
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
@@ -65,6 +70,41 @@ class CatchUpTest {
           }
 
           assertCatchesUp(cluster, laggard);
+        });
+  }
+
+  @ParameterizedTest(name = "{0} per host")
+  @ValueSource(ints = {1, 2})
+  void nodeWithoutBlocksPinsNoMemoryOfOthers(int membersPerHost) {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(8 * membersPerHost)
+            .withHostCount(8)
+            .withBuffers(2 << 20, 4 * RETENTION_BYTES),
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getWorkload().start(LOAD);
+          SimulatedMember laggard = selectNonArchiving(cluster);
+          String host = laggard.getSelf().host();
+          Peer nowhere = new Peer(0, "", "", "nowhere:0");
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              it ->
+                  it.priority() == Network.Priority.BULK && it.destination().host().equals(host)
+                      ? new Frame(it.source(), nowhere, it.priority(), it.header(), it.body())
+                      : it);
+          cluster.runFor(Duration.ofSeconds(8));
+          assertThat(cluster.listRunning())
+              .filteredOn(it -> !it.getSelf().host().equals(host))
+              .map(it -> it.getProcess().getRetainedBytes())
+              .allMatch(byteCount -> byteCount < RETENTION_BYTES);
+          long orderedIndex = Scripts.getLeader(cluster).getStatus().orderedIndex();
+
+          network.setInterceptor(it -> it);
+
+          awaitCondition(
+              cluster, () -> laggard.getApplication().getLastIndex() > orderedIndex, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(cluster.sumCounter("history_blocks_fetched")).isGreaterThan(500);
         });
   }
 
@@ -113,7 +153,7 @@ class CatchUpTest {
             .withBuffers(2 << 20, RETENTION_BYTES)
             .withArchive(new ClusterSettings.Archive(3, 1 << 20, historyBytes)),
         cluster -> {
-          cluster.getWorkload().start(new Workload.Settings(200, 1, 1, 10_000, 0, 0));
+          cluster.getWorkload().start(LOAD);
           script.accept(cluster);
         });
   }

@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
@@ -30,6 +30,7 @@ final class DeliveryFilter {
     final Block block;
     final BitSet orderedRuns = new BitSet();
     int unresolvedRunCount;
+    boolean isDelivered;
 
     OpenBlock(Block block) {
       this.block = block;
@@ -54,13 +55,16 @@ final class DeliveryFilter {
     }
   }
 
-  private final Consumer<BlockId> resolvedBlocks;
+  private final BiConsumer<BlockId, Boolean> resolvedBlocks;
   private final LongObjectHashMap<Sender> senders = new LongObjectHashMap<>();
   private final Map<BlockId, OpenBlock> partlyOrderedBlocks = new LinkedHashMap<>();
   private long orderedIndex;
 
-  /** {@code resolvedBlocks} receives each block once the filter no longer refers to it. */
-  DeliveryFilter(Consumer<BlockId> resolvedBlocks) {
+  /**
+   * {@code resolvedBlocks} receives each block once the filter no longer refers to it, and whether
+   * a run of it is known to be delivered.
+   */
+  DeliveryFilter(BiConsumer<BlockId, Boolean> resolvedBlocks) {
     this.resolvedBlocks = resolvedBlocks;
   }
 
@@ -208,6 +212,7 @@ final class DeliveryFilter {
   private void deliver(
       Sender sender, OpenBlock source, int runIndex, List<ExecutedSlot.DeliveredRun> output) {
     int messageCount = source.block.getMessageCount(runIndex);
+    source.isDelivered = true;
     sender.lastSequence += messageCount;
     orderedIndex += messageCount;
     output.add(new ExecutedSlot.DeliveredRun(sender.peer, source.block, runIndex));
@@ -216,7 +221,7 @@ final class DeliveryFilter {
 
   private void resolve(OpenBlock source) {
     if (--source.unresolvedRunCount == 0) {
-      resolvedBlocks.accept(source.block.getId());
+      resolvedBlocks.accept(source.block.getId(), source.isDelivered);
     }
   }
 }

@@ -2,7 +2,6 @@ package org.baton.core.delivery;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,8 +42,8 @@ import org.slf4j.Logger;
 public final class DeliveryModule implements ProtocolModule, Group {
   private static final Logger LOG = PlainTextLogger.getLogger(DeliveryModule.class);
 
-  /** A block that no slot after {@code slotIndex} refers to. */
-  private record ResolvedBlock(long slotIndex, BlockId id) {}
+  /** A node keeps this part of {@code retentionBytes} for nodes that can use the archives. */
+  private static final int RETENTION_DIVISOR = 16;
 
   /** What changes together as commands are executed. */
   private record Current(EpochStart epochStart, GroupState state, Roster roster) {}
@@ -57,11 +56,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final Events events;
   private final DeliveryFilter filter;
   private final Map<Long, Long> lanePositions = new HashMap<>();
-  private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
+  private final BlockReleaser releaser;
   private @Nullable Current current;
   private Optional<EpochStart.RestartNotice> restartNotice = Optional.empty();
   private long executedSlot;
   private long stableSlot;
+  private long commonSlot;
 
   /** The state that has removed this node. */
   private @Nullable GroupState finalState;
@@ -73,7 +73,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.events = context.getNotifier(Group.SERVICE);
-    this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
+    this.releaser = new BlockReleaser(lanes, local.config().retentionBytes() / RETENTION_DIVISOR);
+    this.filter =
+        new DeliveryFilter((id, isDelivered) -> releaser.addBlock(id, executedSlot, isDelivered));
     context.subscribe(GroupLog.SERVICE, this::executeDecidedSlots);
     context.provide(Group.SERVICE, this);
   }
@@ -118,6 +120,16 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return filter.listPartlyOrderedBlocks();
   }
 
+  /** Returns the last slot that only lagging nodes need. A successor does not inherit it. */
+  public long getExpiredSlot() {
+    return releaser.getExpiredSlot();
+  }
+
+  /** Tells whether a retained block belongs to such a slot. */
+  public boolean isExpired(BlockId id) {
+    return releaser.isExpired(id);
+  }
+
   public SavedState saveState() {
     Current saved = requireNonNull(current);
     return new SavedState(
@@ -148,7 +160,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     for (BlockId id : blockIds) {
       boolean isCut = id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L);
       if (isCut ? !openIds.contains(id) : !roster.isVoter(id.writerId())) {
-        resolvedBlocks.add(new ResolvedBlock(executedSlot, id));
+        releaser.addBlock(id, executedSlot, false);
       }
     }
     events.onEpoch(saved.epochStart());
@@ -280,6 +292,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     for (Command command : slot.commands()) {
       if (command instanceof Command.Checkpoint checkpoint) {
         stableSlot = Math.max(stableSlot, checkpoint.stableSlot());
+        commonSlot = checkpoint.commonSlot();
         log.discardBefore(stableSlot);
         events.onCheckpoint(checkpoint);
       }
@@ -361,13 +374,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   private void releaseBlocks() {
-    long releasableSlot = Math.min(stableSlot, members.getReleasedSlot());
-    List<BlockId> blocks = new ArrayList<>();
-    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= releasableSlot) {
-      blocks.add(resolvedBlocks.remove().id());
-    }
-    if (!blocks.isEmpty()) {
-      lanes.release(blocks);
-    }
+    long releasedSlot = members.getReleasedSlot();
+    releaser.releaseBlocks(Math.min(stableSlot, releasedSlot), Math.min(commonSlot, releasedSlot));
   }
 }

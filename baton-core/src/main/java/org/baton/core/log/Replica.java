@@ -71,11 +71,11 @@ final class Replica {
     votable = boundary;
   }
 
-  SavedReplica save() {
+  SavedReplica save(long minBaseIndex) {
     return new SavedReplica(
         getPromisedRound(),
         firstProposerId,
-        log.getBase(),
+        log.getPosition(Math.max(log.getBase().index(), minBaseIndex)),
         executed,
         log.getDecidedIndex(),
         log.getLastIndex());

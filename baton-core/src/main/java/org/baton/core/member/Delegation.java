@@ -142,7 +142,12 @@ final class Delegation {
   private NodeStack startTerm(NodeMemory memory, LogWriter writer, Optional<Follower> follower) {
     NodeLog log = new NodeLog(memory, writer, local.counters());
     var delegate =
-        new DelegatePort(local.self().id(), port.report(), port.sendQueue(), port.library().get());
+        new DelegatePort(
+            local.self().id(),
+            port.report(),
+            port.sendQueue(),
+            port.library().get(),
+            port.archives().get());
     LocalMember nodeSide = local.withSelf(Node.createPeer(memory.getNodeId(), local.self()));
     NodeStack node = new NodeStack(nodeSide, delegate, log, guard);
     term = new Term(log, node, follower);

@@ -8,6 +8,7 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.ProtocolStack;
 import org.baton.core.block.Lanes;
+import org.baton.core.history.HistoryModule;
 import org.baton.core.node.MemberReport;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.NodeStack;
@@ -50,7 +51,8 @@ final class StackDriver implements Network.Receiver {
             this::createReport,
             sendQueue,
             deliveryQueue.getBacklog(),
-            () -> getModules().library());
+            () -> getModules().library(),
+            () -> getModules().history().map(HistoryModule::getBlockFetcher));
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
     this.stack = modules.stack();
     this.consumer = modules.node().getConsumer();
@@ -116,6 +118,12 @@ final class StackDriver implements Network.Receiver {
           stack.onPeerDown(peer);
           delegation.findNode().ifPresent(node -> node.onPeerDown(peer));
         });
+  }
+
+  @Override
+  public void onBulkFramesLost(Peer peer) {
+    lifecycle.runGuarded(
+        () -> delegation.findNode().ifPresent(node -> node.onBulkFramesLost(peer)));
   }
 
   @Override

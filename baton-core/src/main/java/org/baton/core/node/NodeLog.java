@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockLog;
 import org.baton.core.block.BlockStoreModule;
@@ -151,12 +152,11 @@ public final class NodeLog implements BlockLog {
     return requireNonNull(blockPositions.get(id), () -> id + " is not in the node's log");
   }
 
-  void forgetReleasedBlocks(BlockStoreModule store) {
-    while (!blockPositions.isEmpty()
-        && store.findBlock(blockPositions.firstEntry().getKey()) == null) {
+  void forgetReleasedBlocks(Predicate<BlockId> isReleased) {
+    while (!blockPositions.isEmpty() && isReleased.test(blockPositions.firstEntry().getKey())) {
       blockPositions.pollFirstEntry();
     }
-    while (!unloggedBlocks.isEmpty() && store.findBlock(unloggedBlocks.element()) == null) {
+    while (!unloggedBlocks.isEmpty() && isReleased.test(unloggedBlocks.element())) {
       unloggedBlocks.remove();
     }
   }

@@ -98,6 +98,10 @@ final class NodeNetwork implements Network {
     refusingMembers.removeIf(member -> directory.findNodeOf(member).isEmpty());
   }
 
+  Optional<Peer> findNodeOf(Peer member) {
+    return directory.findNodeOf(member);
+  }
+
   boolean hasSuccessor(Peer node) {
     return directory.listCandidates(node, LINKED_MEMBER_COUNT).size() > 1;
   }

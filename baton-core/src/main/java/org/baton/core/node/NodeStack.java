@@ -22,6 +22,7 @@ import org.baton.core.health.HealthInspector;
 import org.baton.core.health.HealthModule;
 import org.baton.core.liveness.LivenessModule;
 import org.baton.core.log.ReplicatedLog;
+import org.baton.core.platform.Network;
 import org.baton.core.relay.RelayModule;
 import org.baton.core.replacement.ReplacementModule;
 import org.baton.core.replacement.SwappableServices;
@@ -43,6 +44,7 @@ public final class NodeStack {
   private final NodeNetwork network;
   private final NodeLog log;
   private final RecoveryLog recovery;
+  private final Optional<ArchiveRepair> archiveRepair;
   private final ReplicatedLog replicatedLog;
   private final NodeMembersModule members;
   private final StreamPublisher stream;
@@ -104,6 +106,10 @@ public final class NodeStack {
     recovery =
         new RecoveryLog(
             log, new RecoveryLog.Modules(store, replicatedLog, delivery, durability, liveness));
+    archiveRepair =
+        delegate
+            .archives()
+            .map(it -> new ArchiveRepair(it, store, delivery, local.platform()::nanoTime));
     store.setBlockLog(log);
     services.start();
   }
@@ -129,8 +135,13 @@ public final class NodeStack {
       stack.advanceClock();
       members.pollFollowers(outbox::addRun);
     }
+    archiveRepair.ifPresent(ArchiveRepair::storeFetchedBlocks);
     stack.runOnce();
-    log.forgetReleasedBlocks(store);
+    if (archiveRepair.isPresent() && delivery.getEpochStart().isPresent()) {
+      archiveRepair.get().fetchIfStalled(replicatedLog.getDecidedIndex());
+    }
+    replicatedLog.setExpiredSlot(delivery.getExpiredSlot());
+    log.forgetReleasedBlocks(id -> delivery.isExpired(id) || store.findBlock(id) == null);
     if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
       recovery.saveChanges();
     } else {
@@ -154,6 +165,12 @@ public final class NodeStack {
 
   public void onPeerDown(Peer peer) {
     network.recordRefusal(peer).ifPresent(stack::onPeerDown);
+  }
+
+  /** See {@link Network.Receiver#onBulkFramesLost}. */
+  public void onBulkFramesLost(Peer member) {
+    stack.advanceClock();
+    network.findNodeOf(member).ifPresent(_ -> outbox.onRunsDropped());
   }
 
   /** Takes a request of the delegate's own member. */

@@ -136,10 +136,13 @@ public record OverloadSettings(
 
   ClusterSettings createClusterSettings() {
     ClusterSettings settings = ClusterSettings.of(memberCount).withHostCount(hosts.size());
+    // The heap has no room for a history, so laggards must not drop their slots either.
     return hasArchive
-        ? settings.withArchive(
-            new ClusterSettings.Archive(
-                MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS, SNAPSHOT_INTERVAL_BYTES))
+        ? settings
+            .withBuffers(settings.sendBufferBytes(), 4 * settings.retentionBytes())
+            .withArchive(
+                new ClusterSettings.Archive(
+                    MemberConfig.AUTOMATIC_ARCHIVE_MEMBERS, SNAPSHOT_INTERVAL_BYTES, 0))
         : settings;
   }
 
