@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.baton.api.Peer;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
@@ -18,14 +19,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failovers, evictions and the majority, with one member per node. */
 final class LivenessTest {
-  /** The checker demands the removal of each of the 36 crashed members within 5 s. */
-  @Test
-  void removesTwelveSuccessiveSetsOfCoordinatorsWithin5Seconds() {
+  /** The checker demands the removal of each of the 48 crashed members within 5 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesSixteenSuccessiveSetsOfCoordinatorsWithin5Seconds(boolean hasArchive) {
+    ClusterSettings settings = ClusterSettings.of(99);
     Scripts.assertPasses(
-        75,
+        1,
+        hasArchive ? settings.withArchive(new ClusterSettings.Archive(3, 256 << 20)) : settings,
         cluster -> {
           cluster.forbidEvictions();
-          for (int setIndex = 0; setIndex < 12; setIndex++) {
+          for (int setIndex = 0; setIndex < 16; setIndex++) {
             cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
             Scripts.awaitCondition(
                 cluster, () -> !cluster.listCoordinators().isEmpty(), Duration.ofSeconds(1));

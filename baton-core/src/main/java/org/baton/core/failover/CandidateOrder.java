@@ -12,8 +12,11 @@ import org.baton.spi.Roster;
  * ones, and last the learners, which never lead.
  */
 final class CandidateOrder {
-  /** This many nodes observe the demoted ones, so that each next leader knows their silences. */
-  private static final int WITNESS_COUNT = 16;
+  /** The first nodes observe the demoted ones, so that each next leader knows their silences. */
+  private static final int FIRST_WITNESS_COUNT = 12;
+
+  /** So does a stable random sample, which outlasts a series of failed leaders. */
+  private static final int SAMPLED_WITNESS_COUNT = 8;
 
   /**
    * In any majority of the nodes, one has a running neighbor after it and none before it, if each
@@ -52,7 +55,11 @@ final class CandidateOrder {
   }
 
   List<Peer> listWitnessedNodes() {
-    return ownIndex < WITNESS_COUNT
+    long lowerIdCount =
+        roster.getVoters().stream()
+            .filter(voter -> voter.id() < roster.getSelf().id() && roster.isEligible(voter))
+            .count();
+    return ownIndex < FIRST_WITNESS_COUNT || lowerIdCount < SAMPLED_WITNESS_COUNT
         ? roster.getVoters().stream().filter(voter -> !roster.isEligible(voter)).toList()
         : List.of();
   }

@@ -77,7 +77,8 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     }
     switch (message) {
       case HealthMessage.Report(Status status) -> {
-        if (isCoordinator(roster) && statuses.recordStatus(source, status)) {
+        // A candidate records them too, so that its first slot as the leader can evict.
+        if (statuses.recordStatus(source, status) && isCoordinator(roster)) {
           onStatus(source, status);
         }
       }

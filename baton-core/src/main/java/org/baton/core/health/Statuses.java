@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.spi.Service;
 
-/** What the nodes have reported to this one. Only a coordinator has fresh statuses. */
+/** What the nodes have reported in answer to this one's probes. */
 public interface Statuses {
   Service<Statuses, Service.None, Service.None> SERVICE =
       Service.of(Statuses.class, Service.None.class, Service.None.class);

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import org.baton.api.Restart;
 import org.baton.core.archive.Archives;
 import org.baton.core.health.Statuses;
+import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
@@ -29,6 +30,7 @@ import org.baton.spi.ModuleContext;
  * former archive members.
  */
 final class ViewChanger {
+  private final PeerLiveness liveness;
   private final Archives archives;
   private final ArchivePolicy policy;
   private final RepeatedCommand viewCommand;
@@ -39,6 +41,7 @@ final class ViewChanger {
   private long seenRevision;
 
   ViewChanger(ModuleContext context) {
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.policy = new ArchivePolicy(context.require(Statuses.SERVICE), archives);
     this.viewCommand = new RepeatedCommand(context);
@@ -137,7 +140,7 @@ final class ViewChanger {
         : Optional.empty();
   }
 
-  /** Learners that became ready after the view was prepared wait for the next one. */
+  /** Later promotions and removals wait for the next view, or a series of them would starve all. */
   private Optional<Command> planView(
       Command.ChangeView change,
       List<Long> archiveIds,
@@ -146,8 +149,11 @@ final class ViewChanger {
     DurableView prepared = durability.getPreparedView().orElse(null);
     if (prepared != null && listIds(prepared.archiveMembers()).equals(archiveIds)) {
       Set<Long> preparedIds = collectIds(prepared.voters());
-      Command.ChangeView preparedChange = restrict(change, preparedIds::contains, _ -> true);
-      if (listVotersAfter(preparedChange, membership).equals(preparedIds)) {
+      Command.ChangeView preparedChange =
+          restrict(
+              change, preparedIds::contains, removal -> !preparedIds.contains(removal.memberId()));
+      if (listVotersAfter(preparedChange, membership).equals(preparedIds)
+          && liveness.hasMajorityWithout(preparedChange.listRemovedIds())) {
         return planCommit(preparedChange, prepared, durability, membership);
       }
     }
