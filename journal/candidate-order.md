@@ -1,5 +1,7 @@
 # Who replaces the coordinators
 
+[One liveness table](liveness.md) has replaced these rules. Their tests remain.
+
 When all three coordinators fail, an ordinary voter must open a round. Each candidate connects to every member, so there must be few.
 But any minority may have crashed too, and a candidate must still start within about 2 s, or a [removal](eviction.md) exceeds 5 s.
 

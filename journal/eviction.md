@@ -1,5 +1,7 @@
 # Eviction
 
+[One liveness table](liveness.md) has replaced these rules. Their tests remain.
+
 ## Problem
 
 A crashed member must leave the view within 5 s, a pause of 1 s must never evict, and overload must not shrink the
