@@ -12,6 +12,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.checker.Invariant;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -24,6 +25,7 @@ public enum TakeoverSituation {
   TAKEOVER,
   TAKEOVER_OF_LEADER,
   HANDOFF,
+  LEAVE_OF_NODE,
   SWAP,
   SWAP_ON_LEADER;
 
@@ -43,7 +45,9 @@ public enum TakeoverSituation {
     } else {
       cluster.getStepFaults().pauseAfter(work.member(), stepCount, PAUSE);
     }
-    Scripts.awaitCondition(cluster, work.isDone(), Duration.ofSeconds(10));
+    if (!cluster.runUntil(work.isDone(), Duration.ofSeconds(10))) {
+      throw cluster.abort(Invariant.NO_DEADLOCK.getKey(), this + " is not done after 10 s");
+    }
     return cluster.getTotals().get("faults", crashes ? "crash_at_step" : "pause_at_step") == 1;
   }
 
@@ -75,6 +79,10 @@ public enum TakeoverSituation {
       case HANDOFF -> {
         cluster.getFaults().leave(delegate);
         yield new Work(delegate, () -> !delegate.isRunning());
+      }
+      case LEAVE_OF_NODE -> {
+        listFollowers(cluster, delegate).forEach(cluster.getFaults()::leave);
+        yield HANDOFF.start(cluster);
       }
       case SWAP -> new Work(delegate, swapModules(cluster));
       case SWAP_ON_LEADER -> new Work(leader, swapModules(cluster));

@@ -34,6 +34,7 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
   private ArchivePosition archivedPosition = ArchivePosition.ORIGIN;
 
   private long epochBoundarySlot;
+  private long durableEpoch;
   private @Nullable GroupState state;
 
   /** Null in a memory-only group. */
@@ -48,7 +49,8 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
   }
 
   public SavedDurability save() {
-    return new SavedDurability(position, archivedPosition, List.copyOf(heldSlots), reports.save());
+    return new SavedDurability(
+        position, archivedPosition, durableEpoch, List.copyOf(heldSlots), reports.save());
   }
 
   /** Called before the first notification of the {@link Group}. */
@@ -58,6 +60,8 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
     archivedPosition = saved.archivedPosition();
     heldSlots.addAll(saved.heldSlots());
     reports.restore(saved.reports());
+    durableEpoch = saved.durableEpoch();
+    events.onEpochDurable(durableEpoch);
   }
 
   @Override
@@ -120,7 +124,8 @@ public final class DurabilityModule implements ProtocolModule, Archives, Group.E
     long releasedSlot = position.slotIndex();
     releaseSlots(durability == null ? 0 : reports.getSyncedSlot(durability));
     if (releasedSlot <= epochBoundarySlot && position.slotIndex() > epochBoundarySlot) {
-      events.onEpochDurable(current.getEpoch());
+      durableEpoch = current.getEpoch();
+      events.onEpochDurable(durableEpoch);
     }
   }
 

@@ -8,6 +8,7 @@ import org.baton.core.state.Command;
 public record SavedDurability(
     ArchivePosition position,
     ArchivePosition archivedPosition,
+    long durableEpoch,
     List<HeldSlot> heldSlots,
     Reports reports) {
 

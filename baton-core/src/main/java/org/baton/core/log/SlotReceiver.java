@@ -101,6 +101,10 @@ final class SlotReceiver {
       repair.request(source, lastSent.index() + 1);
     } else if (!wasKnown) {
       repair.recordAnswer(source);
+      if (!isElection && source.equals(state.getExpectedProposer())) {
+        // The proposer may be waiting for this vote, and would ask again only with its next slot.
+        events.onSlot(lastSent.index(), source, false);
+      }
     }
   }
 }

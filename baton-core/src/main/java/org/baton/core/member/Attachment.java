@@ -211,12 +211,12 @@ final class Attachment {
       LongConsumer takeOver =
           term ->
               lifecycle.executeOnProtocolThread(() -> delegation.takeOver(opened, current, term));
-      var succession = new Succession(opened, local.self().id(), takeOver);
-      opened.setNodeThreadTask(() -> runNodeThread(opened, current, succession));
+      var trigger = new TakeoverTrigger(opened, local.self().id(), takeOver);
+      opened.setNodeThreadTask(() -> runNodeThread(opened, current, trigger));
     }
   }
 
-  private long runNodeThread(NodeMemory attached, Follower current, Succession succession) {
+  private long runNodeThread(NodeMemory attached, Follower current, TakeoverTrigger trigger) {
     try {
       if (delegation.isDelegate() && attached.isDelegateSignalled()) {
         platform.getProtocolExecutor().execute(() -> {});
@@ -228,7 +228,7 @@ final class Attachment {
         Node node = consumer.findNode();
         return node == null || isStalled
             ? timeoutNanos
-            : Math.min(timeoutNanos, succession.poll(node, platform.nanoTime()));
+            : Math.min(timeoutNanos, trigger.poll(node, platform.nanoTime()));
       }
     } catch (Throwable failure) {
       lifecycle.fail(failure);

@@ -93,7 +93,7 @@ final class Delegation {
   void runOnce() {
     endTermIfDeposed();
     while (!formerTerms.isEmpty()
-        && formerTerms.element().lastSlot() <= port.report().get().consumedSlot()) {
+        && formerTerms.element().lastSlot() <= port.report().get().releasedSlot()) {
       formerTerms.remove().node().releaseBlocks();
     }
     Term current = term;

@@ -411,7 +411,11 @@ public final class FaultInjector {
     String key = effect + " " + nodes;
     if (busyTargets.add(key)) {
       start.run();
-      count(name, nodes + " for " + duration);
+      count(
+          name,
+          cluster.getMembers().stream().filter(it -> nodes.contains(it.getIndex())).toList()
+              + " for "
+              + duration);
       List<Integer> affectedNodes = nodes.isEmpty() ? listAllNodes() : nodes;
       record(effect.start, updateDepths(effect, affectedNodes, 1));
       scheduleLift(

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import javax.tools.ToolProvider;
+import org.baton.simulator.TakeoverScripts;
 import org.baton.simulator.cluster.Violation;
 
 /** A private copy of all of Baton's classes, in which one class has a planted bug. */
@@ -27,7 +28,10 @@ final class MutatedStack implements AutoCloseable {
     @Override
     public List<String> apply(Long seed, String searchName) {
       List<Violation> violations = Search.valueOf(searchName).runSeed(seed);
-      return violations.stream().allMatch(Violation::isInvariant)
+      return violations.stream()
+              .allMatch(
+                  it ->
+                      it.isInvariant() || it.check().equals(TakeoverScripts.RESUMED_INSTANCE_CHECK))
           ? violations.stream().map(Violation::toString).toList()
           : List.of();
     }

@@ -36,6 +36,36 @@ enum PlantedBug {
       "Math.min(stableSlot, members.getConsumedSlot())",
       "members.getConsumedSlot()"),
 
+  SEND_BEFORE_COMMIT(
+      "member/Delegation",
+      "if (!log.commit()) {",
+      "current.node().flushFrames(); if (!log.commit()) {"),
+  COMMIT_IGNORES_TERM(
+      "memory/Head",
+      "return region.compareAndSetWord(Layout.HEAD, word, nextWord) ? next : null;",
+      "if (!region.compareAndSetWord(Layout.HEAD, word, nextWord)) { region.setWord(Layout.HEAD, nextWord); } return next;"),
+  SUCCESSOR_FORGETS_PROMISE(
+      "log/Replica",
+      "promise(saved.promisedRound());",
+      "promise(clampToEpoch(log.getLast().round()));"),
+  SUCCESSOR_FORGETS_UNDECIDED_SLOTS(
+      "log/ReplicatedLog",
+      "replica.restore(saved, slots);",
+      "replica.restore(saved, slots.stream().filter(it -> it.index() <= saved.decidedIndex()).toList());"),
+  SUCCESSOR_FORGETS_SENDER_SEQUENCES(
+      "delivery/DeliveryFilter", "saved.lastSequences().get(rank)", "0"),
+  SUCCESSOR_TAKES_SLOTS_AS_DURABLE(
+      "archive/DurabilityModule", "heldSlots.addAll(saved.heldSlots());", ""),
+  SUCCESSOR_REUSES_SEGMENT(
+      "memory/LogWriter",
+      "loadSegments(head);",
+      "loadSegments(head); if (getEnd() > getStart()) { long usedBytes = SEGMENT_HEADER_BYTES + getEnd() - region.readHeader(segmentAddress); appendAddress = segmentAddress + usedBytes; remainingSegmentBytes = region.getChunkBytes() - usedBytes; }"),
+  SUCCESSOR_RESUMES_INSTANCES(
+      "replacement/ReplacementModule", "node.term() < members.getTerm()", "false"),
+  SENDER_DOES_NOT_REPEAT_RUNS("member/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
+  VOTE_WITHOUT_ACKNOWLEDGEMENT(
+      "node/AcknowledgementCounter", "position > request.logPosition", "position > 0"),
+
   DELIVERY_BEFORE_DURABILITY(
       "archive/DurabilityModule",
       "heldSlots.element().position().slotIndex() <= syncedSlot",
@@ -63,6 +93,17 @@ enum PlantedBug {
   Search getSearch() {
     return switch (this) {
       case DELIVERY_BEFORE_DURABILITY, MINORITY_OF_ARCHIVES_SUFFICES -> Search.ARCHIVE_SEEDS;
+      case SUCCESSOR_FORGETS_PROMISE -> Search.TAKEOVER_AFTER_PROMISE;
+      case COMMIT_IGNORES_TERM -> Search.TAKEOVER_AT_EACH_STEP;
+      case SEND_BEFORE_COMMIT,
+          SUCCESSOR_FORGETS_UNDECIDED_SLOTS,
+          SUCCESSOR_FORGETS_SENDER_SEQUENCES,
+          SUCCESSOR_REUSES_SEGMENT,
+          SENDER_DOES_NOT_REPEAT_RUNS,
+          VOTE_WITHOUT_ACKNOWLEDGEMENT ->
+          Search.TAKEOVER_SEEDS;
+      case SUCCESSOR_TAKES_SLOTS_AS_DURABLE -> Search.TAKEOVER_ARCHIVE_SEEDS;
+      case SUCCESSOR_RESUMES_INSTANCES -> Search.TAKEOVER_IN_TRIAL;
       case NEW_ARCHIVES_COUNT_BEFORE_RECORD -> Search.POWER_LOSS_IN_ARCHIVE_CHANGE;
       case RESTART_MARGIN_WITHOUT_STALE_DIRECTORY -> Search.RESTORED_DIRECTORY;
       case REPLAY_BEFORE_COPY -> Search.POWER_LOSS_IN_REPLAY;

@@ -3,6 +3,9 @@ package org.baton.simulator.mutation;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.simulator.Scripts;
+import org.baton.simulator.TakeoverScripts;
+import org.baton.simulator.TakeoverSituation;
+import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Violation;
@@ -15,6 +18,11 @@ enum Search {
   LEADER_CHURN_SEEDS,
   HARSH_SEEDS,
   ARCHIVE_SEEDS,
+  TAKEOVER_SEEDS,
+  TAKEOVER_ARCHIVE_SEEDS,
+  TAKEOVER_IN_TRIAL,
+  TAKEOVER_AT_EACH_STEP,
+  TAKEOVER_AFTER_PROMISE,
   RESTORED_DIRECTORY,
   POWER_LOSS_IN_REPLAY,
   POWER_LOSS_IN_ARCHIVE_CHANGE;
@@ -28,11 +36,29 @@ enum Search {
       case LEADER_CHURN_SEEDS -> runProfile(seed, settings, Profile.LEADER_CHURN);
       case HARSH_SEEDS -> runProfile(seed, settings, Profile.HARSH);
       case ARCHIVE_SEEDS -> runProfile(seed, settings.withArchive(seed), Profile.HARSH);
+      case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
+      case TAKEOVER_ARCHIVE_SEEDS ->
+          runProfile(seed, drawSharedNodes(seed).withArchive(seed), Profile.HARSH);
+      case TAKEOVER_IN_TRIAL -> runOnThreeNodes(seed, TakeoverScripts::countInstanceStarts);
+      case TAKEOVER_AFTER_PROMISE -> runOnThreeNodes(seed, TakeoverScripts::deposeAfterPromise);
+      case TAKEOVER_AT_EACH_STEP ->
+          runOnThreeNodes(1, cluster -> TakeoverSituation.PROPOSAL.stopAfter(cluster, seed, false));
       case RESTORED_DIRECTORY -> runScript(seed, PowerLossScripts::restartWithRestoredDirectory);
       case POWER_LOSS_IN_REPLAY -> runScript(seed, PowerLossScripts::losePowerInReplay);
       case POWER_LOSS_IN_ARCHIVE_CHANGE ->
           runScript(seed, PowerLossScripts::losePowerInArchiveChange);
     };
+  }
+
+  /** Three nodes of two members. */
+  private static RunSettings drawSharedNodes(long seed) {
+    return RunSettings.draw(seed, 2 * MEMBER_COUNT).withMembersPerHost(2);
+  }
+
+  private static List<Violation> runOnThreeNodes(long seed, Consumer<Cluster> script) {
+    return new Simulation(seed, ClusterSettings.of(6).withHostCount(3), null)
+        .run(Scripts.addLoad(script))
+        .violations();
   }
 
   /** Skips the seeds of other profiles, which would only make the search slower. */
@@ -52,8 +78,15 @@ enum Search {
 
   int getMaxSeed() {
     return switch (this) {
-      case LEADER_CHURN_SEEDS, HARSH_SEEDS, ARCHIVE_SEEDS -> 2000;
-      case RESTORED_DIRECTORY, POWER_LOSS_IN_REPLAY, POWER_LOSS_IN_ARCHIVE_CHANGE -> 20;
+      case LEADER_CHURN_SEEDS, HARSH_SEEDS, ARCHIVE_SEEDS, TAKEOVER_SEEDS, TAKEOVER_ARCHIVE_SEEDS ->
+          2000;
+      case TAKEOVER_AT_EACH_STEP -> 200;
+      case TAKEOVER_IN_TRIAL,
+          TAKEOVER_AFTER_PROMISE,
+          RESTORED_DIRECTORY,
+          POWER_LOSS_IN_REPLAY,
+          POWER_LOSS_IN_ARCHIVE_CHANGE ->
+          20;
     };
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A delegate's silence counts only while this member is running itself. A host that is paused or
  * slow as a whole therefore keeps its delegate.
  */
-final class Succession {
+final class TakeoverTrigger {
   /** How often the standby, and any follower that suspects the delegate, looks at its heartbeat. */
   private static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
 
@@ -42,7 +42,7 @@ final class Succession {
   private long suspectedNanos;
 
   /** {@code takeoverHandler} receives the term to end, again and again until it has ended. */
-  Succession(NodeMemory memory, long selfId, LongConsumer takeoverHandler) {
+  TakeoverTrigger(NodeMemory memory, long selfId, LongConsumer takeoverHandler) {
     this.memory = memory;
     this.selfId = selfId;
     this.takeoverHandler = takeoverHandler;

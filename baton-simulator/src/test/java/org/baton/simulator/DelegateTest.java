@@ -1,0 +1,206 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.View;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.ProgressCheck;
+import org.baton.simulator.cluster.SimulatedApplication;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Takeovers within a node. All times are virtual. */
+final class DelegateTest {
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  enum Stop {
+    PAUSE,
+    CRASH,
+    SILENT_CRASH,
+    LEAVE
+  }
+
+  /** With one or two hosts, no slot is decided without the successor. */
+  @ParameterizedTest
+  @CsvSource({"6,1,sequencer", "6,2,multi-paxos", "12,3,rotating-sequencer", "20,5,multi-paxos"})
+  void takeoverDelaysNoMemberByMoreThan250Milliseconds(
+      int memberCount, int hostCount, String order) {
+    ClusterSettings settings =
+        ClusterSettings.of(memberCount)
+            .withHostCount(hostCount)
+            .withModules(List.of(ModuleSpec.of(ModuleKind.TOTAL_ORDER, order)));
+    for (Stop stop : Stop.values()) {
+      IntStream.range(0, hostCount)
+          .forEach(
+              hostIndex ->
+                  Scripts.assertPasses(
+                      1,
+                      settings,
+                      cluster ->
+                          assertThat(
+                                  measureMaxLatency(
+                                      cluster, cluster.listDelegates().get(hostIndex), stop))
+                              .as("%s on host %d", stop, hostIndex)
+                              .isLessThan(Duration.ofMillis(250))));
+    }
+  }
+
+  @Test
+  void successiveTakeoversChangeNoViewAndRetainNoMemory() {
+    assertPasses(
+        4,
+        1,
+        cluster -> {
+          SimulatedMember creator = cluster.listDelegates().getFirst();
+          View view = creator.getApplication().getView();
+          for (int count = 0; count < 50; count++) {
+            cluster.getFaults().pause(cluster.listDelegates().getFirst(), Duration.ofMillis(200));
+            cluster.runFor(Duration.ofMillis(300));
+          }
+          cluster.getWorkload().stop();
+          cluster.runFor(PAUSE);
+          assertThat(cluster.sumCounter("takeovers")).isEqualTo(50);
+          assertThat(cluster.sumCounter("recoveries_opened")).isZero();
+          assertThat(creator.getApplication().getView()).isEqualTo(view);
+          // A delivery thread keeps its last decompressed blocks.
+          assertThat(cluster.listActive())
+              .allMatch(it -> it.getProcess().getRetainedBytes() < 8 << 10);
+          assertThat(
+                  cluster
+                      .getWorld()
+                      .findNode(creator.getSelf().id())
+                      .orElseThrow()
+                      .countStoredBytes())
+              .isLessThan(1 << 20);
+        });
+  }
+
+  /** The delegate is always the last to run again. */
+  @ParameterizedTest
+  @ValueSource(ints = {90, 300, 900})
+  void hostThatIsSlowAsAWholeKeepsItsDelegate(int pauseMillis) {
+    assertPasses(
+        9,
+        3,
+        cluster -> {
+          SimulatedMember delegate = cluster.listDelegates().getLast();
+          List<SimulatedMember> followers = TakeoverSituation.listFollowers(cluster, delegate);
+          Duration pause = Duration.ofMillis(pauseMillis);
+          for (int count = 0; count < 10; count++) {
+            followers.forEach(follower -> cluster.getFaults().pause(follower, pause));
+            cluster.getFaults().pause(delegate, pause.plusMillis(30));
+            cluster.runFor(pause.plusMillis(60));
+          }
+          cluster.runFor(PAUSE);
+          assertThat(cluster.sumCounter("takeovers")).isZero();
+        });
+  }
+
+  @Test
+  void nodesFindEachOtherWithoutTheirDelegatesAndStandbys() {
+    assertPasses(
+        12,
+        2,
+        cluster -> {
+          List<SimulatedMember> crashed =
+              cluster.listDelegates().stream()
+                  .flatMap(
+                      it -> Stream.of(it, TakeoverSituation.listFollowers(cluster, it).getFirst()))
+                  .toList();
+          crashed.forEach(member -> cluster.getFaults().crash(member, true));
+          // This member is a node of its own, and would tell both successors of each other.
+          cluster.getFaults().crash(cluster.getMembers().get(6), true);
+          SimulatedMember sender = cluster.listActive().getLast();
+          long sequence = sender.send(new byte[8]);
+          Scripts.awaitCondition(cluster, () -> sender.getAcceptedSequence() >= sequence, PAUSE);
+        });
+  }
+
+  @Test
+  void evictedNodeIsToldAlthoughEveryDelegateHasChanged() {
+    assertPasses(
+        7,
+        1,
+        cluster -> {
+          Scripts.disableRetransmission(cluster);
+          SimulatedMember isolated = cluster.getMembers().getLast();
+          cluster.getFaults().partition(List.of(isolated), false, TIMEOUT);
+          Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, isolated), TIMEOUT);
+          cluster.getFaults().crash(cluster.listDelegates().getFirst(), true);
+          Scripts.awaitCondition(cluster, () -> !isolated.isRunning(), TIMEOUT);
+        });
+  }
+
+  @Test
+  void deposedDelegateDeliversTheBlocksOfItsTerm() {
+    assertPasses(
+        6,
+        3,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster
+              .getFaults()
+              .blockConsumer(cluster.listDelegates().getLast(), PAUSE.multipliedBy(3));
+          for (int count = 0; count < 4; count++) {
+            cluster.runFor(Duration.ofMillis(500));
+            cluster
+                .listDelegates()
+                .forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(200)));
+          }
+          cluster.runFor(PAUSE.multipliedBy(2));
+          assertThat(cluster.sumCounter("takeovers")).isEqualTo(12);
+        });
+  }
+
+  @Test
+  void successorKeepsThePromise() {
+    assertPasses(6, 3, TakeoverScripts::deposeAfterPromise);
+  }
+
+  @Test
+  void successorResumesNoModuleInstance() {
+    assertPasses(6, 2, TakeoverScripts::countInstanceStarts);
+  }
+
+  private static void assertPasses(int memberCount, int hostCount, Consumer<Cluster> script) {
+    Scripts.assertPasses(1, ClusterSettings.of(memberCount).withHostCount(hostCount), script);
+  }
+
+  private static Duration measureMaxLatency(Cluster cluster, SimulatedMember delegate, Stop stop) {
+    List<SimulatedApplication> others =
+        cluster.listActive().stream()
+            .filter(it -> !it.equals(delegate))
+            .map(SimulatedMember::getApplication)
+            .toList();
+    cluster.forbidEvictions();
+    cluster.getWorkload().start(Workload.Settings.steady(1000));
+    cluster.runFor(Duration.ofMillis(300));
+    others.forEach(SimulatedApplication::takeMaxLatencyNanos);
+    switch (stop) {
+      case PAUSE -> cluster.getFaults().pause(delegate, PAUSE);
+      case CRASH, SILENT_CRASH -> cluster.getFaults().crash(delegate, stop == Stop.SILENT_CRASH);
+      case LEAVE -> cluster.getFaults().leave(delegate);
+    }
+    cluster.runFor(Duration.ofMillis(400));
+    cluster.getWorkload().stop();
+    cluster.runFor(PAUSE);
+    new ProgressCheck(cluster).awaitConvergence();
+    assertThat(cluster.sumCounter("takeovers")).isEqualTo(1);
+    long maxNanos =
+        others.stream().mapToLong(SimulatedApplication::takeMaxLatencyNanos).max().orElseThrow();
+    return Duration.ofNanos(maxNanos);
+  }
+}
