@@ -2,6 +2,7 @@ package org.baton.blackbox;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.baton.blackbox.Event.Accepted;
@@ -23,7 +24,12 @@ final class Checker {
         Check.PROGRESS,
         new History("all records", List.of()),
         "no client finished with an accepted message");
-    histories.forEach(history -> new IncarnationChecks(history, violations).runChecks());
+    Set<Long> leaverIds =
+        histories.stream()
+            .filter(History::hasLeft)
+            .map(History::getMemberId)
+            .collect(Collectors.toSet());
+    histories.forEach(history -> new IncarnationChecks(history, leaverIds, violations).runChecks());
     Sequence sequence = new Sequence(histories, violations);
     MessageChecks messageChecks = new MessageChecks(histories, sequence, violations);
     messageChecks.runChecks();

@@ -9,9 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,12 +24,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.baton.api.ArchiveMember;
 import org.baton.api.Artifact;
 import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
+import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
+import org.baton.api.PendingRestart;
 import org.baton.api.Resolution;
 import org.baton.api.Termination;
 import org.baton.blackbox.Event.Accepted;
@@ -38,6 +44,7 @@ import org.baton.blackbox.Event.Resolved;
 import org.baton.blackbox.Event.Sent;
 import org.baton.blackbox.Event.Settled;
 import org.baton.blackbox.Event.Started;
+import org.baton.blackbox.Event.StatusChanged;
 import org.baton.blackbox.Event.Terminated;
 import org.baton.blackbox.Event.TimedOut;
 import org.baton.blackbox.Event.Unknown;
@@ -56,10 +63,27 @@ final class Client implements Callable<Integer> {
   static final String GROUP = "blackbox";
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  private static final int BURST_MESSAGE_COUNT = 3000;
+  private static final long STATUS_INTERVAL_MILLIS = 50;
+
   /** The lines that a driver writes to standard input. */
   enum Instruction {
     SWAP,
+    SWAP_JAR,
+    /** Leaves, and joins again. */
     LEAVE,
+    /** Leaves, and does not join again. */
+    SHUT_DOWN,
+    /** Forces the pending restart, and makes no request afterwards. */
+    FORCE_RESTART,
+    /** Takes 3 ms for each message, for 8 s. */
+    SLOW_DOWN,
+    /** Blocks one callback for 4 s. */
+    BLOCK_BRIEFLY,
+    /** Blocks one callback for 14 s. */
+    BLOCK,
+    /** Sends {@link #BURST_MESSAGE_COUNT} messages without a pause. */
+    SEND_BURST,
     REPORT_ACCEPTED,
     FINISH
   }
@@ -93,8 +117,25 @@ final class Client implements Callable<Integer> {
       description = "Mean milliseconds between the swap requests of all clients. Default: 2000.")
   int swapIntervalMillis = 2000;
 
-  @Option(names = "--join", description = "Join even with index 0, which otherwise calls found.")
-  boolean join;
+  @Option(names = "--seeds", split = ",", description = "HOST:PORT,... Default: --addresses.")
+  List<String> seeds;
+
+  @Option(names = "--host", description = "The failure domain. Default: the host of its address.")
+  String host;
+
+  @Option(names = "--shared-memory", description = "The directory. Default: /dev/shm.")
+  Path sharedMemoryDirectory;
+
+  @Option(names = "--state-mib", description = "A snapshot has up to 3 MiB more. Default: 0.")
+  int stateMebibytes;
+
+  @Option(names = "--archive-members", description = "How many. Default: as in Baton.")
+  Integer archiveMembers;
+
+  @Option(
+      names = "--retention-mib",
+      description = "Sets retentionBytes, and sendBufferBytes to an eighth. Default: as in Baton.")
+  Integer retentionMebibytes;
 
   @Option(names = "--jar", description = "The jar of examples/chain-order, to swap it in too.")
   Path moduleJar;
@@ -105,6 +146,8 @@ final class Client implements Callable<Integer> {
   private final Queue<Instruction> instructions = new ConcurrentLinkedQueue<>();
   private final Set<MessageId> unresolvedIds = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean reportAccepted = new AtomicBoolean();
+  private final ConsumerDelay consumerDelay = new ConsumerDelay();
+  private boolean shuttingDown;
   private Random random;
   private SwapRequests swapRequests;
   private long endMillis;
@@ -122,6 +165,9 @@ final class Client implements Callable<Integer> {
     if (swapIntervalMillis <= 0) {
       throw new IllegalArgumentException(
           "--swap-interval " + swapIntervalMillis + " must be positive");
+    }
+    if (stateMebibytes < 0) {
+      throw new IllegalArgumentException("--state-mib " + stateMebibytes + " is negative");
     }
     random = new Random(seed * addresses.size() + index);
     swapRequests =
@@ -141,9 +187,10 @@ final class Client implements Callable<Integer> {
                         offset ->
                             unresolvedIds.add(
                                 new MessageId(id.senderId(), id.sequence() + offset))));
-    Event outcome = runIncarnation(index == 0 && !join);
+    Event outcome = runIncarnation(index == 0);
     while (outcome instanceof Terminated(Termination termination)
-        && termination.cause() != Termination.Cause.FAILED) {
+        && termination.cause() != Termination.Cause.FAILED
+        && !shuttingDown) {
       outcome = runIncarnation(false);
     }
     System.err.println("client " + index + ": " + outcome);
@@ -157,7 +204,8 @@ final class Client implements Callable<Integer> {
     Consumer<Event> log = event -> publishEntry(recorder.append(event));
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> log.accept(new Anomaly(thread.getName() + " threw " + failure)));
-    Incarnation incarnation = new Incarnation(log);
+    Incarnation incarnation =
+        new Incarnation(new ReplicatedState((long) stateMebibytes << 20), consumerDelay, log);
     Member member =
         found ? Baton.found(createConfig(), incarnation) : Baton.join(createConfig(), incarnation);
     log.accept(new Started(index, member.getSelf()));
@@ -187,6 +235,8 @@ final class Client implements Callable<Integer> {
     Requests requests = incarnation.requests.join();
     long swapMillis = drawSwapTime();
     boolean sentFinalMessage = false;
+    long statusMillis = Entry.readClock();
+    StatusChanged status = null;
     for (; incarnation.termination == null; Waits.sleepMillis(10)) {
       long now = Entry.readClock();
       if (now > endMillis + TIMEOUT.toMillis()) {
@@ -194,17 +244,20 @@ final class Client implements Callable<Integer> {
       }
       requests.pollOffers(false);
       if (!member.whenJoined().isDone()) {
+        forceRestartIfInstructed(member, requests);
         continue;
       }
+      if (member.whenJoined().isCompletedExceptionally()) {
+        continue;
+      }
+      // Precedes the first swap request, so the records have the first modules of a generation.
+      if (now >= statusMillis) {
+        status = recordStatusChange(status, member.getStatus(), log);
+        statusMillis = now + STATUS_INTERVAL_MILLIS;
+      }
       resolveIds(member, log);
-      switch (instructions.poll()) {
-        case SWAP -> requests.requestSwap(swapRequests.drawValidRequest());
-        case LEAVE -> {
-          var _ = member.leave();
-        }
-        case REPORT_ACCEPTED -> reportAccepted.set(true);
-        case FINISH -> endMillis = now;
-        case null -> {}
+      if (!instructions.isEmpty()) {
+        executeInstruction(instructions.remove(), member, requests, now);
       }
       if (now >= endMillis || incarnation.state.isRunEnding()) {
         requests.stopRequests();
@@ -223,14 +276,71 @@ final class Client implements Callable<Integer> {
     return new Terminated(incarnation.termination);
   }
 
+  private void executeInstruction(
+      Instruction instruction, Member member, Requests requests, long nowMillis) {
+    switch (instruction) {
+      case SWAP -> requests.requestSwap(swapRequests.drawValidRequest());
+      case SWAP_JAR -> requests.requestSwap(swapRequests.createJarRequest());
+      case LEAVE, SHUT_DOWN -> {
+        shuttingDown = instruction == Instruction.SHUT_DOWN;
+        var _ = member.leave();
+      }
+      case FORCE_RESTART -> throw new IllegalStateException("FORCE_RESTART follows the join");
+      case SLOW_DOWN -> consumerDelay.startDelays(3, 8000);
+      case BLOCK_BRIEFLY -> consumerDelay.startDelays(4000, 4000);
+      case BLOCK -> consumerDelay.startDelays(14_000, 14_000);
+      case SEND_BURST ->
+          Thread.ofPlatform()
+              .daemon()
+              .start(
+                  () ->
+                      IntStream.range(0, BURST_MESSAGE_COUNT)
+                          .forEach(_ -> requests.multicastMessage()));
+      case REPORT_ACCEPTED -> reportAccepted.set(true);
+      case FINISH -> endMillis = nowMillis;
+    }
+  }
+
+  private void forceRestartIfInstructed(Member member, Requests requests) {
+    if (instructions.peek() == Instruction.FORCE_RESTART
+        && member
+            .getStatus()
+            .archive()
+            .pendingRestart()
+            .flatMap(PendingRestart::longestArchive)
+            .isPresent()) {
+      instructions.remove();
+      requests.stopRequests();
+      var _ =
+          member
+              .forceRestart()
+              .whenComplete(
+                  (restart, failure) ->
+                      System.err.println("forceRestart: " + (failure == null ? restart : failure)));
+    }
+  }
+
+  private static StatusChanged recordStatusChange(
+      StatusChanged previous, MemberStatus status, Consumer<Event> log) {
+    Map<String, ArchiveMember.State> states = new TreeMap<>();
+    status.archive().memberStates().forEach(it -> states.put(it.member().name(), it.state()));
+    boolean delegate = status.counters().getOrDefault("is_delegate", 0L) == 1;
+    StatusChanged current =
+        new StatusChanged(status.archive().generation(), delegate, states, status.modules());
+    if (!current.equals(previous)) {
+      log.accept(current);
+    }
+    if (previous == null || !states.equals(previous.archiveStatesByName())) {
+      System.err.println("archive states: " + states);
+    }
+    return current;
+  }
+
   private long drawSwapTime() {
     return Entry.readClock() + random.nextInt(2 * swapIntervalMillis * addresses.size());
   }
 
   private void resolveIds(Member member, Consumer<Event> log) {
-    if (member.whenJoined().isCompletedExceptionally()) {
-      return;
-    }
     for (MessageId id : List.copyOf(unresolvedIds)) {
       Resolution resolution = member.resolve(id);
       if (resolution != Resolution.PENDING) {
@@ -258,8 +368,15 @@ final class Client implements Callable<Integer> {
     MemberConfig.Builder builder =
         MemberConfig.builder(GROUP, addresses.get(index))
             .name("client" + index)
-            .seeds(addresses)
+            .seeds(seeds == null ? addresses : seeds)
             .credentials(Credentials.inDirectory(credentialsDirectory, "member"));
+    Optional.ofNullable(host).ifPresent(builder::host);
+    Optional.ofNullable(sharedMemoryDirectory).ifPresent(builder::sharedMemoryDirectory);
+    Optional.ofNullable(archiveMembers).ifPresent(builder::archiveMembers);
+    if (retentionMebibytes != null) {
+      long retentionBytes = (long) retentionMebibytes << 20;
+      builder.retentionBytes(retentionBytes).sendBufferBytes(Math.toIntExact(retentionBytes / 8));
+    }
     // With the default interval, a short run would never truncate its archive.
     return dataDirectory == null
         ? builder.memoryOnly().build()

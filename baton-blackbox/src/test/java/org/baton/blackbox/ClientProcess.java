@@ -15,6 +15,7 @@ import org.baton.api.View;
 import org.baton.blackbox.Event.Finished;
 import org.baton.blackbox.Event.RolesChanged;
 import org.baton.blackbox.Event.Started;
+import org.baton.blackbox.Event.StatusChanged;
 import org.baton.blackbox.Event.Terminated;
 import org.baton.blackbox.Event.ViewChanged;
 import tools.jackson.core.JacksonException;
@@ -24,6 +25,7 @@ final class ClientProcess {
   volatile Peer self;
   volatile View view;
   volatile Roles roles;
+  volatile StatusChanged status;
   volatile boolean finished;
 
   private final Process process;
@@ -54,6 +56,15 @@ final class ClientProcess {
       match.completeExceptionally(e);
     }
     return match;
+  }
+
+  void instruct(Client.Instruction instruction) {
+    var _ = instruct(instruction, _ -> false);
+  }
+
+  boolean isDelegate() {
+    StatusChanged current = status;
+    return current != null && current.delegate();
   }
 
   long getProcessId() {
@@ -89,7 +100,11 @@ final class ClientProcess {
       case Started started -> self = started.self();
       case ViewChanged change -> view = change.view();
       case RolesChanged change -> roles = change.roles();
-      case Terminated _ -> view = null;
+      case StatusChanged change -> status = change;
+      case Terminated _ -> {
+        view = null;
+        status = null;
+      }
       case Finished _ -> finished = true;
       default -> {}
     }

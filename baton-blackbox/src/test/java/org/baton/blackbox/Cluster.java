@@ -2,12 +2,17 @@ package org.baton.blackbox;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -27,10 +32,15 @@ final class Cluster implements AutoCloseable {
     }
   }
 
+  /** Resolves to the address of every network namespace, in the order of the hosts. */
+  static final String NAME_OF_ALL_HOSTS = "members.test";
+
+  final Driver.Settings settings;
+  final Hosts hosts;
   final Network network;
   final List<Integer> indexes;
 
-  private final Driver.Settings settings;
+  private final Path sharedMemoryDirectory;
   private final Path directory;
   private final ClientProcess[] clients;
   private final int[] diskNumbers;
@@ -39,10 +49,21 @@ final class Cluster implements AutoCloseable {
   Cluster(Driver.Settings settings, Path directory) throws IOException {
     this.settings = settings;
     this.directory = directory;
-    network = new Network(settings.clientCount());
-    indexes = IntStream.range(0, settings.clientCount()).boxed().toList();
+    hosts = settings.hosts();
+    network = new Network(hosts);
+    // Concurrent runs have the same group and host names, and must not share memory.
+    Path memoryFileSystem = Path.of("/dev/shm");
+    sharedMemoryDirectory =
+        Files.createTempDirectory(
+            Files.isDirectory(memoryFileSystem) ? memoryFileSystem : directory, "blackbox-");
+    indexes = IntStream.range(0, hosts.clientCount()).boxed().toList();
     clients = new ClientProcess[indexes.size()];
     diskNumbers = new int[indexes.size()];
+    Files.write(
+        directory.resolve("hosts"),
+        IntStream.range(0, hosts.hostCount())
+            .mapToObj(host -> Network.formatHost(host) + " " + NAME_OF_ALL_HOSTS)
+            .toList());
     Baton.createCredentials(directory.resolve("credentials"), Client.GROUP);
   }
 
@@ -65,6 +86,29 @@ final class Cluster implements AutoCloseable {
         .toList();
   }
 
+  List<Integer> listArchiveMembers() {
+    Set<String> names =
+        Stream.of(clients)
+            .flatMap(client -> Stream.ofNullable(client.status))
+            .findFirst()
+            .orElseThrow()
+            .archiveStatesByName()
+            .keySet();
+    return indexes.stream().filter(index -> names.contains("client" + index)).toList();
+  }
+
+  Path getSharedMemoryDirectory(int index) {
+    return sharedMemoryDirectory.resolve("host" + hosts.getHost(index));
+  }
+
+  void signalClients(List<Integer> clientIndexes, String signal) {
+    Network.runProgram(
+        Stream.concat(
+                Stream.of("sh", "-c", "kill -" + signal + " \"$@\"", "sh"),
+                clientIndexes.stream().map(index -> "" + clients[index].getProcessId()))
+            .toList());
+  }
+
   void killClients(Collection<Integer> victims) {
     victims.forEach(index -> clients[index].killProcess());
     victims.forEach(index -> clients[index].awaitExit());
@@ -80,6 +124,10 @@ final class Cluster implements AutoCloseable {
   }
 
   void startClient(int index) {
+    startClient(index, network.getAddresses());
+  }
+
+  void startClient(int index, List<String> seeds) {
     List<String> command = new ArrayList<>(network.getCommandPrefix(index));
     Collections.addAll(
         command,
@@ -92,6 +140,7 @@ final class Cluster implements AutoCloseable {
         "-Xmx512m",
         "-XX:MaxDirectMemorySize=5g",
         "-Djava.io.tmpdir=" + directory,
+        "-Djdk.net.hosts.file=" + directory.resolve("hosts"),
         "-Dorg.slf4j.simpleLogger.showDateTime=true",
         "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
         "-cp",
@@ -101,6 +150,9 @@ final class Cluster implements AutoCloseable {
         "--driven",
         "--index=" + index,
         "--addresses=" + String.join(",", network.getAddresses()),
+        "--seeds=" + String.join(",", seeds),
+        "--host=host" + hosts.getHost(index),
+        "--shared-memory=" + getSharedMemoryDirectory(index),
         "--credentials=" + directory.resolve("credentials"),
         "--output=" + directory.resolve("records"),
         "--seconds=86400",
@@ -115,11 +167,9 @@ final class Cluster implements AutoCloseable {
     if (settings.archive()) {
       command.add("--data=" + getDataDirectory(index));
     }
-    // Only a used data directory makes a second call of found safe.
-    if (clients[index] != null && (!settings.archive() || diskNumbers[index] > 0)) {
-      command.add("--join");
-    }
+    command.addAll(settings.clientOptions());
     try {
+      Files.createDirectories(getSharedMemoryDirectory(index));
       clients[index] = new ClientProcess(command, directory.resolve("client" + index + ".log"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -135,20 +185,29 @@ final class Cluster implements AutoCloseable {
     awaitCondition("a common view of all clients", this::haveCommonView);
   }
 
-  void awaitEvent(int index, Client.Instruction instruction, Predicate<Event> matcher) {
-    boolean matched =
-        clients[index]
-            .instruct(instruction, matcher)
-            .orTimeout(Client.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-            .handle((_, failure) -> failure == null)
-            .join();
-    if (!matched) {
-      throw new StalledException("the effect of " + instruction + " at client " + index);
+  Event awaitEvent(int index, Client.Instruction instruction, Predicate<Event> matcher) {
+    return awaitMatch(index, instruction, clients[index].instruct(instruction, matcher));
+  }
+
+  /** Instructs all of {@code clientIndexes} at once, and waits for a matching event from each. */
+  void awaitEvents(
+      List<Integer> clientIndexes, Client.Instruction instruction, Predicate<Event> matcher) {
+    Map<Integer, CompletableFuture<Event>> matches = new TreeMap<>();
+    clientIndexes.forEach(
+        index -> matches.put(index, clients[index].instruct(instruction, matcher)));
+    matches.forEach((index, match) -> awaitMatch(index, instruction, match));
+  }
+
+  void awaitClients(
+      List<Integer> clientIndexes, String description, Predicate<ClientProcess> condition) {
+    if (!Waits.waitUntil(
+        Client.TIMEOUT, () -> clientIndexes.stream().map(this::getClient).allMatch(condition))) {
+      throw new StalledException(description + " at the clients " + clientIndexes);
     }
   }
 
   void finishRun() {
-    var _ = clients[0].instruct(Client.Instruction.FINISH, _ -> false);
+    clients[0].instruct(Client.Instruction.FINISH);
     awaitCondition("the end of the run", () -> Stream.of(clients).allMatch(c -> c.finished));
   }
 
@@ -156,6 +215,16 @@ final class Cluster implements AutoCloseable {
   public void close() {
     killClients(indexes.stream().filter(index -> clients[index] != null).toList());
     network.close();
+    Network.runProgram(List.of("rm", "-r", sharedMemoryDirectory.toString()));
+  }
+
+  private static Event awaitMatch(
+      int index, Client.Instruction instruction, CompletableFuture<Event> match) {
+    try {
+      return match.orTimeout(Client.TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+    } catch (CompletionException _) {
+      throw new StalledException("the effect of " + instruction + " at client " + index);
+    }
   }
 
   private void awaitCondition(String description, BooleanSupplier condition) {
@@ -175,6 +244,10 @@ final class Cluster implements AutoCloseable {
         && view.members().size() == clients.length
         && Stream.of(clients)
             .allMatch(
-                c -> view.equals(c.view) && c.roles != null && view.members().contains(c.self));
+                c ->
+                    view.equals(c.view)
+                        && c.roles != null
+                        && c.status != null
+                        && view.members().contains(c.self));
   }
 }

@@ -3,6 +3,7 @@ package org.baton.blackbox;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import org.baton.blackbox.Event.Resolved;
 import org.baton.blackbox.Event.Restarted;
 import org.baton.blackbox.Event.Restored;
 import org.baton.blackbox.Event.Sent;
+import org.baton.blackbox.Event.StatusChanged;
 import org.baton.blackbox.Event.SwapChanged;
 import org.baton.blackbox.Event.SwapReturned;
 import org.baton.blackbox.Event.Terminated;
@@ -184,6 +186,22 @@ final class Corruptions {
     Stream<Entry> replay =
         founder.entries().stream().takeWhile(e -> !(e.event() instanceof Restarted));
     histories.add(new History("crashed", Stream.concat(replay, Stream.of(lost)).toList()));
+    return histories;
+  }
+
+  /** Makes every status lack its modules, as if the restart from disk had lost the swaps. */
+  List<History> removeModulesFromStatuses() {
+    for (History history : histories) {
+      history
+          .entries()
+          .replaceAll(
+              entry ->
+                  entry.event() instanceof StatusChanged status
+                      ? new Entry(
+                          entry.millis(),
+                          new StatusChanged(status.generation(), false, Map.of(), List.of()))
+                      : entry);
+    }
     return histories;
   }
 

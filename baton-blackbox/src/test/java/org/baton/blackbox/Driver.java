@@ -3,7 +3,6 @@ package org.baton.blackbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -21,25 +20,29 @@ final class Driver {
    * @param rate messages per second from all clients together
    * @param archive whether the clients have data directories
    * @param moduleJar the example module's jar, or null to swap only built-in modules
+   * @param clientOptions further options for every {@link Client}
    */
   record Settings(
-      long seed, int clientCount, int rate, boolean archive, List<Fault> faults, Path moduleJar) {}
+      long seed,
+      Hosts hosts,
+      int rate,
+      boolean archive,
+      List<Fault> faults,
+      Path moduleJar,
+      List<String> clientOptions) {}
 
   private Driver() {}
 
-  /** Selects 5 to 9 clients, and permutations of all faults unless {@code onlyFault} is given. */
-  static Settings drawSettings(
-      long seed, int rate, boolean archive, int faultCount, Fault onlyFault, Path moduleJar) {
+  /** Returns {@code faultCount} faults, from consecutive permutations of {@code kinds}. */
+  static List<Fault> drawFaults(long seed, List<Fault> kinds, int faultCount) {
     Random random = new Random(seed);
-    List<Fault> faults =
-        new ArrayList<>(Collections.nCopies(onlyFault == null ? 0 : faultCount, onlyFault));
+    List<Fault> faults = new ArrayList<>();
     while (faults.size() < faultCount) {
-      List<Fault> permutation = Arrays.asList(Fault.values());
+      List<Fault> permutation = new ArrayList<>(kinds);
       Collections.shuffle(permutation, random);
-      permutation.stream().filter(fault -> archive || !fault.needsArchive()).forEach(faults::add);
+      faults.addAll(permutation);
     }
-    return new Settings(
-        seed, 5 + Math.floorMod(seed, 5), rate, archive, faults.subList(0, faultCount), moduleJar);
+    return faults.subList(0, faultCount);
   }
 
   /** Runs the schedule in an empty {@code directory}, which keeps the logs and records. */
@@ -53,14 +56,15 @@ final class Driver {
       for (Fault fault : settings.faults()) {
         long faultSeed = random.nextLong();
         Waits.sleepMillis(random.nextInt(1500));
-        if (fault.needsPacketLoss() && !cluster.network.canDropPackets()) {
-          System.out.println("skipping " + fault + ": 'unshare -Urn ip link add' is unavailable");
+        List<Requirement> unmet = fault.listUnmetRequirements(cluster);
+        if (!unmet.isEmpty()) {
+          System.out.println("skipping " + fault + ", which needs " + unmet);
           continue;
         }
         long startMillis = recorder.append(new FaultStarted(fault)).millis();
-        List<Integer> disturbed =
-            new FaultInjector(cluster, recorder, faultSeed).injectFault(fault);
+        List<Integer> disturbed = cluster.indexes;
         try {
+          disturbed = new FaultInjector(cluster, recorder, faultSeed).injectFault(fault);
           cluster.awaitRecovery();
         } finally {
           recorder.append(new Disturbed(Set.copyOf(disturbed), startMillis));

@@ -2,7 +2,9 @@ package org.baton.blackbox;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.baton.api.ArchiveMember;
 import org.baton.api.MessageId;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -36,6 +38,14 @@ sealed interface Event {
   record SwapReturned(SwapRecord swap) implements Event {}
 
   record SwapFailed(String id, String cause) implements Event {}
+
+  /** A part of the status of a member in the view has changed. */
+  record StatusChanged(
+      long generation,
+      boolean delegate,
+      Map<String, ArchiveMember.State> archiveStatesByName,
+      List<ModuleSpec> modules)
+      implements Event {}
 
   /** The client itself saw a breach of the API's contract. */
   record Anomaly(String description) implements Event {}

@@ -10,8 +10,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.blackbox.Event.Started;
+import org.baton.blackbox.Event.Terminated;
 
 /** The record of one incarnation, or of the driver. */
 record History(String name, List<Entry> entries) {
@@ -40,6 +42,11 @@ record History(String name, List<Entry> entries) {
 
   boolean contains(Class<? extends Event> type) {
     return findFirst(type).isPresent();
+  }
+
+  boolean hasLeft() {
+    return streamEvents(Terminated.class)
+        .anyMatch(e -> e.termination().cause() == Termination.Cause.LEFT);
   }
 
   /** Returns 0 for the driver, and for a client that was killed before it had a member. */

@@ -30,15 +30,18 @@ final class Incarnation implements Application {
   /** Each member answers one in this many messages from within its callback. */
   private static final int REPLY_INTERVAL = 100;
 
-  final ReplicatedState state = new ReplicatedState();
+  final ReplicatedState state;
   final CompletableFuture<Requests> requests = new CompletableFuture<>();
   volatile View view;
   volatile Termination termination;
 
   private final Consumer<Event> log;
+  private final ConsumerDelay delay;
   private final AtomicBoolean inCallback = new AtomicBoolean();
 
-  Incarnation(Consumer<Event> log) {
+  Incarnation(ReplicatedState state, ConsumerDelay delay, Consumer<Event> log) {
+    this.state = state;
+    this.delay = delay;
     this.log = log;
   }
 
@@ -56,6 +59,7 @@ final class Incarnation implements Application {
         delivery,
         () -> {
           state.applyDelivery(delivery);
+          delay.delayCallback();
           if (ThreadLocalRandom.current().nextInt(REPLY_INTERVAL) == 0) {
             requests.join().multicastMessage();
           }

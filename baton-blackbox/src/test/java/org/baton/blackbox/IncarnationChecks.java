@@ -28,10 +28,13 @@ import org.baton.blackbox.Event.ViewChanged;
 /** The checks that need only one record. */
 final class IncarnationChecks {
   private final History history;
+  private final Set<Long> leaverIds;
   private final Violations violations;
 
-  IncarnationChecks(History history, Violations violations) {
+  /** {@code leaverIds} are the members that have left voluntarily, and voted for their removal. */
+  IncarnationChecks(History history, Set<Long> leaverIds, Violations violations) {
     this.history = history;
+    this.leaverIds = leaverIds;
     this.violations = violations;
   }
 
@@ -105,8 +108,11 @@ final class IncarnationChecks {
             next,
             "has a removed member");
         if (view != null) {
-          long keptCount = members.stream().filter(nextMembers::contains).count();
-          require(2 * keptCount > members.size(), Check.VIEW_MAJORITY, next, "follows", view);
+          long voterCount =
+              members.stream()
+                  .filter(id -> nextMembers.contains(id) || leaverIds.contains(id))
+                  .count();
+          require(2 * voterCount > members.size(), Check.VIEW_MAJORITY, next, "follows", view);
           require(next.id() > view.id(), Check.SAME_CALLBACKS, next, "follows", view);
         }
         members.stream().filter(id -> !nextMembers.contains(id)).forEach(removed::add);

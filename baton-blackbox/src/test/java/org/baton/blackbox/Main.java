@@ -1,5 +1,7 @@
 package org.baton.blackbox;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +26,9 @@ public final class Main {
 
   @Command(name = "check", description = "Checks the records under a directory.")
   int checkDirectory(@Parameters(paramLabel = "DIRECTORY") Path directory) throws IOException {
-    return printVerdict(History.readDirectory(directory));
+    List<History> histories = History.readDirectory(directory);
+    RemovalTimes.describeRemovals(histories).forEach(System.out::println);
+    return printVerdict(histories);
   }
 
   @Command(name = "run", description = "Runs and checks one schedule on this machine.")
@@ -32,15 +36,30 @@ public final class Main {
       @Option(names = "--seed", defaultValue = "1") long seed,
       @Option(names = "--rate", defaultValue = "1000", description = "Messages per second.")
           int rate,
-      @Option(names = "--faults", defaultValue = "24", description = "How many.") int faultCount,
-      @Option(names = "--only", description = "Repeats this fault: ${COMPLETION-CANDIDATES}.")
-          Fault onlyFault,
+      @Option(names = "--clients", description = "How many. Default: by the seed.")
+          Integer clientCount,
+      @Option(names = "--hosts", description = "How many. Default: by the seed.") Integer hostCount,
+      @Option(names = "--faults", description = "How many. Default: one of each kind.")
+          Integer faultCount,
+      @Option(names = "--only", split = ",", description = "The kinds: ${COMPLETION-CANDIDATES}.")
+          List<Fault> onlyFaults,
+      @Option(names = "--client-option", description = "Such as --client-option=--state-mib=64.")
+          List<String> clientOptions,
       @Option(names = "--jar", description = "As for client.") Path moduleJar,
       @Option(names = "--memory-only") boolean memoryOnly,
       @Parameters(paramLabel = "DIRECTORY", description = "A new directory.") Path directory)
       throws IOException {
+    List<Fault> kinds = requireNonNullElse(onlyFaults, List.of(Fault.values()));
+    Hosts hosts = Hosts.selectHosts(seed, clientCount, hostCount);
     Driver.Settings settings =
-        Driver.drawSettings(seed, rate, !memoryOnly, faultCount, onlyFault, moduleJar);
+        new Driver.Settings(
+            seed,
+            hosts,
+            rate,
+            !memoryOnly,
+            Driver.drawFaults(seed, kinds, requireNonNullElse(faultCount, kinds.size())),
+            moduleJar,
+            requireNonNullElse(clientOptions, List.of()));
     System.out.println(settings);
     return printVerdict(
         Driver.runSchedule(settings, Files.createDirectory(directory.toAbsolutePath())));

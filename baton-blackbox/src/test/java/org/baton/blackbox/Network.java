@@ -12,22 +12,27 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The clients' network. Where the system permits it, each client has a network namespace, joined to
+ * The clients' network. Where the system permits it, each host has a network namespace, joined to
  * the others through a router namespace that can drop packets. Otherwise all share the loopback
  * interface. A namespace ends with the process that holds it, which ends with the driver.
  */
 final class Network implements AutoCloseable {
+  /** The port of the first client in each namespace. */
+  static final int FIRST_PORT = 7800;
+
   private final List<String> addresses = new ArrayList<>();
   private final List<Process> holders = new ArrayList<>();
   private final List<String> dropRules = new ArrayList<>();
+  private final Hosts hosts;
   private Process router;
 
-  Network(int clientCount) throws IOException {
+  Network(Hosts hosts) throws IOException {
+    this.hosts = hosts;
     String probe = "unshare -Urn ip link add veth0 type veth peer name veth1";
     if (new ProcessBuilder("sh", "-c", probe).start().onExit().join().exitValue() == 0) {
-      createNamespaces(clientCount);
+      createNamespaces();
     } else {
-      selectLoopbackPorts(clientCount);
+      selectLoopbackPorts(hosts.clientCount());
     }
   }
 
@@ -54,14 +59,14 @@ final class Network implements AutoCloseable {
 
   /** Returns the start of a command that runs a program on the network of a client. */
   List<String> getCommandPrefix(int index) {
-    return canDropPackets() ? enterNamespace(holders.get(index)) : List.of();
+    return canDropPackets() ? enterNamespace(holders.get(hosts.getHost(index))) : List.of();
   }
 
-  /** Silently drops the packets from each of {@code sources} to each of {@code destinations}. */
+  /** Silently drops packets from the hosts of {@code sources} to those of {@code destinations}. */
   void dropPackets(Collection<Integer> sources, Collection<Integer> destinations) {
     List<String> rules = new ArrayList<>();
-    for (int source : sources) {
-      for (int destination : destinations) {
+    for (int source : hosts.listHosts(sources)) {
+      for (int destination : hosts.listHosts(destinations)) {
         rules.add("from " + formatHost(source) + " to " + formatHost(destination) + " blackhole");
       }
     }
@@ -86,10 +91,10 @@ final class Network implements AutoCloseable {
     runScript(router, rules.stream().map(rule -> "ip rule " + verb + " " + rule).toList());
   }
 
-  private void createNamespaces(int clientCount) throws IOException {
+  private void createNamespaces() throws IOException {
     router = holdNamespace(List.of(), "-Urn");
     runScript(router, List.of("echo 1 > /proc/sys/net/ipv4/ip_forward"));
-    for (int index = 0; index < clientCount; index++) {
+    for (int index = 0; index < hosts.hostCount(); index++) {
       Process holder = holdNamespace(enterNamespace(router), "-n");
       holders.add(holder);
       String link = "client" + index;
@@ -107,7 +112,10 @@ final class Network implements AutoCloseable {
               "ip link set lo up",
               "ip link set uplink up",
               "ip route add default via " + gateway));
-      addresses.add(formatHost(index) + ":7800");
+    }
+    for (int client = 0; client < hosts.clientCount(); client++) {
+      addresses.add(
+          formatHost(hosts.getHost(client)) + ":" + (FIRST_PORT + client / hosts.hostCount()));
     }
   }
 
@@ -123,7 +131,7 @@ final class Network implements AutoCloseable {
     }
   }
 
-  private static String formatHost(int index) {
+  static String formatHost(int index) {
     return "198.19." + index + ".2";
   }
 

@@ -27,7 +27,9 @@ class PromisesTest {
 
   @BeforeAll
   static void runSchedule() throws IOException {
-    histories = runInNewDirectory(new Driver.Settings(1, 5, 300, true, FAULTS, null));
+    histories =
+        runInNewDirectory(
+            new Driver.Settings(1, new Hosts(5, 5), 300, true, FAULTS, null, List.of()));
   }
 
   /** Runs under {@code target}, where the records and logs outlast a failure. */
@@ -61,6 +63,14 @@ class PromisesTest {
   void detectsADeliveredMessageThatARestartLost() {
     assertThat(Checker.checkRecords(new Corruptions(histories).addLostDelivery()).getFailedChecks())
         .contains(Check.SAME_ORDER, Check.SAME_CALLBACKS);
+  }
+
+  @Test
+  void detectsModulesThatARestartLost() {
+    assertThat(
+            Checker.checkRecords(new Corruptions(histories).removeModulesFromStatuses())
+                .getFailedChecks())
+        .contains(Check.SAME_MODULES);
   }
 
   @ParameterizedTest

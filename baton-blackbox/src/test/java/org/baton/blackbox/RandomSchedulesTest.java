@@ -1,6 +1,7 @@
 package org.baton.blackbox;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,13 +20,17 @@ class RandomSchedulesTest {
   @MethodSource("listSeeds")
   void keepsEveryPromise(long seed) throws IOException {
     Driver.Settings settings =
-        Driver.drawSettings(
+        new Driver.Settings(
             seed,
+            Hosts.selectHosts(seed, null, null),
             Integer.getInteger("blackbox.rate", 1000),
             !Boolean.getBoolean("blackbox.memoryOnly"),
-            Integer.getInteger("blackbox.faults", Fault.values().length),
+            Driver.drawFaults(
+                seed,
+                List.of(Fault.values()),
+                Integer.getInteger("blackbox.faults", Fault.values().length)),
             null,
-            null);
+            List.of());
     PromisesTest.assertNoViolation(PromisesTest.runInNewDirectory(settings));
   }
 }

@@ -6,9 +6,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.baton.api.Snapshot;
 import org.baton.api.View;
 import org.baton.blackbox.Event.Delivered;
@@ -19,11 +20,17 @@ import org.baton.blackbox.Event.Restored;
  * final message.
  */
 final class ReplicatedState {
-  private static final int MAX_PADDING_BYTES = 3 << 20;
+  private static final int MAX_EXTRA_BYTES = 3 << 20;
+  private static final int CHUNK_BYTES = 1 << 16;
 
   private final Set<Long> finishedSenders = ConcurrentHashMap.newKeySet();
+  private final long minSnapshotBytes;
   private long hash;
   private long callbackCount;
+
+  ReplicatedState(long minSnapshotBytes) {
+    this.minSnapshotBytes = minSnapshotBytes;
+  }
 
   static long extendHash(long hash, Delivered delivery) {
     long multiplier = 0x9E3779B97F4A7C15L;
@@ -63,7 +70,9 @@ final class ReplicatedState {
       for (long sender : senders) {
         output.writeLong(sender);
       }
-      output.write(createPadding(hashCopy));
+      for (byte[] chunk : createPadding(hashCopy)) {
+        output.write(chunk);
+      }
     };
   }
 
@@ -75,17 +84,32 @@ final class ReplicatedState {
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       finishedSenders.add(input.readLong());
     }
-    if (!Arrays.equals(input.readAllBytes(), createPadding(hash))) {
-      throw new IOException("the snapshot with the hash " + hash + " has wrong padding");
+    for (byte[] chunk : createPadding(hash)) {
+      if (!Arrays.equals(input.readNBytes(chunk.length), chunk)) {
+        throw new IOException("the snapshot with the hash " + hash + " has wrong padding");
+      }
+    }
+    if (input.read() >= 0) {
+      throw new IOException("the snapshot with the hash " + hash + " continues after its padding");
     }
     return new Restored(index, hash, callbackCount);
   }
 
-  /** Makes snapshots span several chunks, and often exceed the part that stays in memory. */
-  private static byte[] createPadding(long seed) {
-    Random random = new Random(seed);
-    byte[] padding = new byte[random.nextInt(MAX_PADDING_BYTES)];
-    random.nextBytes(padding);
-    return padding;
+  /** Returns incompressible bytes that depend on {@code seed}, generated one chunk at a time. */
+  private Iterable<byte[]> createPadding(long seed) {
+    return () -> {
+      SplittableRandom random = new SplittableRandom(seed);
+      // The extra bytes often exceed the part of a snapshot that a member keeps in memory.
+      long length = minSnapshotBytes + random.nextInt(MAX_EXTRA_BYTES);
+      return Stream.iterate(
+              length, remaining -> remaining > 0, remaining -> remaining - CHUNK_BYTES)
+          .map(
+              remaining -> {
+                byte[] chunk = new byte[(int) Math.min(remaining, CHUNK_BYTES)];
+                random.nextBytes(chunk);
+                return chunk;
+              })
+          .iterator();
+    };
   }
 }

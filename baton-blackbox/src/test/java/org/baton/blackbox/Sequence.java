@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.baton.blackbox.Event.Delivered;
+import org.baton.blackbox.Event.Restarted;
 import org.baton.blackbox.Event.Restored;
 import org.baton.blackbox.Event.Terminated;
 
@@ -35,6 +36,10 @@ final class Sequence {
   private void mergeCallbacks(History history) {
     long number = 0;
     for (Event.Callback callback : history.select(Event.Callback.class)) {
+      if (callback instanceof Restarted event && event.restart().forced()) {
+        // The driver kills this member, and the others restart without it.
+        return;
+      }
       if (callback instanceof Restored restored) {
         number = restored.callbackCount();
       } else if (!(callback instanceof Terminated)) {

@@ -1,16 +1,18 @@
 package org.baton.blackbox;
 
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.blackbox.Event.Finished;
+import org.baton.blackbox.Event.Restarted;
+import org.baton.blackbox.Event.StatusChanged;
 import org.baton.blackbox.Event.SwapChanged;
 import org.baton.blackbox.Event.SwapRequested;
 import org.baton.blackbox.Event.SwapReturned;
@@ -72,16 +74,18 @@ final class SwapChecks {
         swap.equals(expected), Check.SWAP_OUTCOME, history, swap, "differs from", expected);
   }
 
-  /** Every survivor must run the modules that the swap events last installed. */
+  /** Every generation and survivor must run the modules that the swap events last installed. */
   private void checkModules() {
     Map<ModuleKind, ModuleSpec> expected = new EnumMap<>(ModuleKind.class);
-    sequence.getCallbacks().stream()
-        .flatMap(e -> e instanceof SwapChanged(SwapRecord swap) ? Stream.of(swap) : Stream.empty())
-        .filter(
-            s ->
-                s.state() == SwapRecord.State.COMPLETED
-                    || s.state() == SwapRecord.State.ROLLED_BACK)
-        .forEach(swap -> swap.modules().forEach(module -> expected.put(module.kind(), module)));
+    for (Event.Callback callback : sequence.getCallbacks()) {
+      if (callback instanceof SwapChanged(SwapRecord swap)
+          && (swap.state() == SwapRecord.State.COMPLETED
+              || swap.state() == SwapRecord.State.ROLLED_BACK)) {
+        swap.modules().forEach(module -> expected.put(module.kind(), module));
+      } else if (callback instanceof Restarted event) {
+        checkFirstModules(event.restart().generation(), expected.values());
+      }
+    }
     for (History history : members) {
       for (Finished finished : history.select(Finished.class)) {
         finished.modules().forEach(module -> expected.putIfAbsent(module.kind(), module));
@@ -94,5 +98,22 @@ final class SwapChecks {
             expected.values());
       }
     }
+  }
+
+  /** A client records its status before it requests a swap, so one status precedes all swaps. */
+  private void checkFirstModules(long generation, Collection<ModuleSpec> expected) {
+    Set<List<ModuleSpec>> observed =
+        members.stream()
+            .flatMap(history -> history.select(StatusChanged.class).stream())
+            .filter(status -> status.generation() == generation)
+            .map(StatusChanged::modules)
+            .collect(Collectors.toSet());
+    violations.require(
+        observed.isEmpty() || observed.stream().anyMatch(modules -> modules.containsAll(expected)),
+        Check.SAME_MODULES,
+        new History("generation " + generation, List.of()),
+        observed,
+        "instead of",
+        expected);
   }
 }

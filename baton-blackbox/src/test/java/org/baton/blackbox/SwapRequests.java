@@ -14,6 +14,8 @@ import org.baton.api.SwapRequest;
 
 /** Draws swap requests of every documented kind. */
 final class SwapRequests {
+  static final String JAR_MODULE = "chain";
+
   private static final String UNKNOWN_PARAMETER = "no_such_parameter";
 
   private final Random random;
@@ -40,7 +42,7 @@ final class SwapRequests {
   /** Replaces the modules of one, two or three kinds. */
   SwapRequest drawValidRequest() {
     if (jar != null && random.nextInt(4) == 0) {
-      return SwapRequest.of(jar.selectModule(ModuleKind.TOTAL_ORDER, "chain")).withArtifacts(jar);
+      return createJarRequest();
     }
     List<ModuleKind> kinds = Arrays.asList(ModuleKind.values());
     Collections.shuffle(kinds, random);
@@ -49,6 +51,10 @@ final class SwapRequests {
             .limit(random.nextInt(kinds.size()) + 1L)
             .map(kind -> drawModule(kind))
             .toArray(ModuleSpec[]::new));
+  }
+
+  SwapRequest createJarRequest() {
+    return SwapRequest.of(jar.selectModule(ModuleKind.TOTAL_ORDER, JAR_MODULE)).withArtifacts(jar);
   }
 
   static boolean mayComplete(SwapRequest request) {
