@@ -89,9 +89,6 @@ public final class Block {
   /** Where each run starts in the uncompressed messages, followed by where the last one ends. */
   private final int[] runOffsets;
 
-  /** Saves the member that shared this block a second decompression. */
-  private volatile @Nullable Block sharedCopy;
-
   /** The compressed form of a block from shared memory. It saves the archive a compression. */
   private @Nullable ByteBuf compressedBytes;
 
@@ -340,15 +337,6 @@ public final class Block {
     return bytes;
   }
 
-  /** Takes ownership of {@code copy}. */
-  void setSharedCopy(Block copy) {
-    sharedCopy = copy;
-  }
-
-  @Nullable Block getSharedCopy() {
-    return sharedCopy;
-  }
-
   /** Returns the smallest form at hand, which stays valid until any thread releases it. */
   public Block retainSmallestForm() {
     ByteBuf source = Objects.requireNonNullElse(compressedBytes, bytes);
@@ -361,10 +349,6 @@ public final class Block {
 
   public void release() {
     bytes.release();
-    Block copy = sharedCopy;
-    if (copy != null) {
-      copy.release();
-    }
   }
 
   private int getMessagesOffset() {

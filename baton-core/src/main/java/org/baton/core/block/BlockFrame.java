@@ -10,9 +10,6 @@ sealed interface BlockFrame {
   /** A block on a multicast module's route, with the name of the module's listener. */
   record Push(long moduleId, int listenerIndex, BlockRoute route) implements BlockFrame {}
 
-  /** A block that was to be shared, but did not fit into shared memory. */
-  record Unshared() implements BlockFrame {}
-
   /** The answer to a repair request. */
   record Repair() implements BlockFrame {}
 }

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +25,9 @@ public final class BlockReader implements AutoCloseable {
 
     OpenBlock(Block block) {
       this.block = block;
-      Block source = Objects.requireNonNullElse(block.getSharedCopy(), block);
-      this.decompressed = source.isCompressed() ? source.decompressMessages() : null;
+      this.decompressed = block.isCompressed() ? block.decompressMessages() : null;
       this.messages =
-          (decompressed == null ? source.sliceMessages() : decompressed.nioBuffer().slice())
+          (decompressed == null ? block.sliceMessages() : decompressed.nioBuffer().slice())
               .asReadOnlyBuffer();
       this.unreadRunCount = block.getRunCount();
     }

@@ -1,7 +1,6 @@
 package org.baton.core.block;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -37,7 +36,6 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
-import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +45,6 @@ import org.jspecify.annotations.Nullable;
 public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes {
 
   private static final int MAX_ROUTE_RANKS = 8192;
-  private static final long TRIAL_POLL_NANOS = MILLISECONDS.toNanos(50);
 
   private final ModuleContext context;
   private final Peer self;
@@ -59,8 +56,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final LaneWriter writer;
   private final CompressionPolicy runCompression;
   private final LaneAnnouncer announcer;
-  private final SharedBlocks shared;
-  private final Timer trialPollTimer;
   private final BlockRepair repair;
   private final Links links;
   private final boolean isLive;
@@ -81,8 +76,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private long retainedBytes;
 
   /**
-   * {@code isLive} is false for a trial's store. That store evicts no shared memory and repairs no
-   * block, because a repair would hide the faults that the trial looks for.
+   * {@code isLive} is false for a trial's store. That store repairs no block, because a repair
+   * would hide the faults that the trial looks for.
    */
   public BlockStoreModule(ModuleContext context, LocalMember local, boolean isLive) {
     this.context = context;
@@ -101,9 +96,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
             Cut.class,
             (source, cut) -> demand(cut, source.id()));
     this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
-    this.shared =
-        new SharedBlocks(context, local, channel.getModuleId(), this::onFound, announcements);
-    this.trialPollTimer = new Timer(context, this::pollAllLanes);
     this.repair = new BlockRepair(context, this::onRepairRequest);
     this.links = context.require(Links.SERVICE);
     this.isLive = isLive;
@@ -176,12 +168,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
-  public void share(BlockId id) {
-    Lane.Entry entry = findEntry(id);
-    if (entry != null && !shared.shareRouted(entry.block)) {
-      channel.send(shared.getReaders(), new BlockFrame.Unshared(), entry.block.getBytes());
-    }
-  }
+  public void share(BlockId id) {}
 
   @Override
   public boolean contains(BlockId id) {
@@ -203,19 +190,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       writer.open();
     }
     repair.updateRoster(roster);
-    updateRoster(roster);
-  }
-
-  @Override
-  public void updateRoster(Roster roster) {
-
-    shared.updateRoster(roster);
-    announcer.updateRoster(roster);
-    if (isLive) {
-      shared.startEviction();
-    } else if (!shared.getReaders().isEmpty()) {
-      trialPollTimer.schedule(TRIAL_POLL_NANOS);
-    }
   }
 
   @Override
@@ -224,7 +198,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       Lane lane = lanes.get(last.writerId());
       if (lane != null && last.sequence() > lane.getHeldPosition()) {
         lane.learn(last.sequence());
-        shared.fill(lane);
         watchGap(lane, holderId);
       }
     }
@@ -296,7 +269,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public Cut getHeldCut() {
     List<BlockId> lastBlocks = new ArrayList<>();
     for (Lane lane : lanesWithUnorderedBlocks) {
-
       lastBlocks.add(new BlockId(lane.getWriterId(), lane.getHeldPosition()));
     }
     return new Cut(lastBlocks);
@@ -375,8 +347,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   /** A majority holds the ordered blocks, so a node that lacks one gets it from a neighbor. */
   private void onRoutingRoster(Roster roster, List<Peer> newLeaves) {
-
     repair.updateRoster(roster);
+    announcer.updateRoster(roster);
     isLeaf = !roster.isEligible(self);
     adoptedWriterIds =
         roster.getLeader().equals(self)
@@ -401,7 +373,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     switch (header) {
       case BlockFrame.Append _ -> writer.append(Block.parse(body).toUncompressed(allocator));
       case BlockFrame.Push push -> onPush(source, push, body);
-      case BlockFrame.Unshared _ -> onUnshared(source, body);
       case BlockFrame.Repair _ -> onRepair(source, body);
     }
   }
@@ -446,32 +417,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     }
   }
 
-  private void onUnshared(Peer source, ByteBuf body) {
-    BlockId id = Block.peekId(body);
-    Lane lane = lanes.get(id.writerId());
-    if (lane != null && lane.isMissing(id.sequence())) {
-      storeFrame(lane, body);
-      watchGap(lane, source.id());
-      pushedCount++;
-    }
-  }
-
-  private void onFound(Lane lane, Block block, boolean routed) {
-    store(lane, block);
-    receivedCount++;
-    pushedCount += routed ? 1 : 0;
-    repair.recordPush(self, lane, block.getId().sequence(), false);
-    if (lane.getHeldPosition() == lane.getKnownPosition()) {
-      watchGap(lane, 0);
-    }
-  }
-
-  /** No slot names the blocks of a trial, so its readers have to search for them. */
-  private void pollAllLanes() {
-    lanes.values().forEach(shared::searchLane);
-    trialPollTimer.schedule(TRIAL_POLL_NANOS);
-  }
-
   private void onRepair(Peer source, ByteBuf body) {
     BlockId id = Block.peekId(body);
     Lane lane = lanes.get(id.writerId());
@@ -480,7 +425,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     }
     boolean isNew = lane.isMissing(id.sequence());
     if (isNew) {
-      shared.shareRepaired(storeFrame(lane, body).block);
+      storeFrame(lane, body);
       repairedBlocks.increment();
       watchGap(lane, source.id());
       rerouteIfAdopted(id);
@@ -491,7 +436,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   private void onRepairRequest(Peer source, BlockRepair.Request request) {
-
     for (long sequence : request.sequences()) {
       Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
       if (entry != null
@@ -516,13 +460,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private Lane.Entry storeFrame(Lane lane, ByteBuf body) {
     Lane.Entry entry = store(lane, Block.parse(body));
     receivedCount++;
-    shared.fill(lane);
     return entry;
   }
 
   private Lane.Entry store(Lane lane, Block block) {
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
-
     repair.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();

@@ -20,9 +20,6 @@ public interface Lanes {
    */
   void enterEpoch(Roster roster, Map<Long, Long> lanePositions);
 
-  /** The roles changed within the epoch. */
-  void updateRoster(Roster roster);
-
   /** Starts to repair the blocks of {@code cut}, unless their routes deliver them soon. */
   void demand(Cut cut, long holderId);
 

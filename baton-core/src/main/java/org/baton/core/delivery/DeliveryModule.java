@@ -316,7 +316,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
       endEpoch(slot, before, state);
     } else if (!membership.hasSameRoster(before.state().membership())) {
       Roster roster = state.createRoster(self);
-      lanes.updateRoster(roster);
+
       publish(new Current(before.epochStart(), state, roster));
     } else if (!state.equals(before.state())) {
       publish(new Current(before.epochStart(), state, before.roster()));

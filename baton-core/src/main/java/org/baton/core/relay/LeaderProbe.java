@@ -2,17 +2,16 @@ package org.baton.core.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.core.leaf.LatenessMeter;
 import org.baton.core.relay.RelayMessage.Probe;
 import org.baton.core.relay.RelayMessage.ProbeAnswer;
-import org.baton.core.relay.RelayMessage.ProbeOverdue;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.BlockId;
@@ -34,51 +33,61 @@ final class LeaderProbe {
 
   // On a standby.
   private List<Peer> leader = List.of();
-  private Probe lastProbe = new Probe(0, Cut.EMPTY);
+  private LatenessMeter leaderLateness = new LatenessMeter();
+  private long serial;
+  private Cut probedCut = Cut.EMPTY;
   private long nextProbeNanos;
 
   // On the leader, by standby.
   private final Map<Peer, Probe> unansweredProbes = new LinkedHashMap<>();
-  private final Map<Peer, LatenessMeter> ownLateness = new HashMap<>();
+  private final Set<Peer> accusers = new HashSet<>();
 
   LeaderProbe(ModuleContext context, Channel<RelayMessage> channel, RelayTimeout timeout) {
     this.clock = context.require(Clock.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.channel = channel;
     this.timeout = timeout;
-    this.timer = new Timer(context, this::reportOverdueAnswer);
+    this.timer = new Timer(context, this::repeatOverdueProbe);
   }
 
-  /** Probes the leader from which this standby has a slot, at most once in each timeout. */
-  void probeIfDue(Peer proposer) {
-    if (!timer.isScheduled() && clock.getNanos() >= nextProbeNanos) {
-      leader = List.of(proposer);
-      lastProbe = new Probe(lastProbe.serial() + 1, lanes.getHeldCut());
+  /** This standby has a slot from {@code proposer}. */
+  void setLeader(Peer proposer) {
+    leader = List.of(proposer);
+  }
+
+  void onBlocksHeld() {
+    probeIfDue();
+    answerProbes();
+  }
+
+  /** Probes at most once in each timeout. */
+  private void probeIfDue() {
+    if (!leader.isEmpty() && !timer.isScheduled() && clock.getNanos() >= nextProbeNanos) {
+      serial++;
+      probedCut = lanes.getHeldCut();
       nextProbeNanos = clock.getNanos() + timeout.getNanos();
-      channel.send(leader, lastProbe);
+      sendProbe();
       timer.schedule(timeout.getNanos());
     }
   }
 
   void onAnswer(ProbeAnswer answer) {
-    if (answer.serial() == lastProbe.serial()) {
+    if (answer.serial() == serial) {
       timer.cancel();
     }
   }
 
   void onProbe(Peer standby, Probe probe) {
+    if (probe.isLeaderSlow()) {
+      accusers.add(standby);
+    } else {
+      accusers.remove(standby);
+    }
     unansweredProbes.put(standby, probe);
     answerProbes();
   }
 
-  void onOverdue(Peer standby, ProbeOverdue overdue) {
-    ownLateness
-        .computeIfAbsent(standby, _ -> new LatenessMeter())
-        .recordLateness(overdue.waitNanos(), clock.getNanos());
-    onProbe(standby, overdue.probe());
-  }
-
-  void answerProbes() {
+  private void answerProbes() {
     for (Peer standby : List.copyOf(unansweredProbes.keySet())) {
       Probe probe = requireNonNull(unansweredProbes.get(standby));
       if (holdsHalfOfLanes(probe.cut().lastBlocks())) {
@@ -90,25 +99,29 @@ final class LeaderProbe {
 
   /** A slow standby finds every leader late, so all of {@code standbys} must agree. */
   boolean isLeaderSlow(List<Peer> standbys) {
-    return !standbys.isEmpty()
-        && standbys.stream()
-            .map(standby -> Optional.ofNullable(ownLateness.get(standby)))
-            .allMatch(meter -> meter.isPresent() && meter.get().isSlow(clock.getNanos()));
+    return !standbys.isEmpty() && accusers.containsAll(standbys);
   }
 
   /** Forgets the leader of an earlier round. */
   void reset() {
+    leader = List.of();
     timer.cancel();
     unansweredProbes.clear();
-    ownLateness.clear();
+    accusers.clear();
+    leaderLateness = new LatenessMeter();
   }
 
-  private void reportOverdueAnswer() {
-    channel.send(leader, new ProbeOverdue(lastProbe, timeout.getNanos()));
+  private void repeatOverdueProbe() {
+    leaderLateness.recordLateness(timeout.getNanos(), clock.getNanos());
+    sendProbe();
     // A leader that stays silent is a matter for the failover.
     if (clock.getNanos() - nextProbeNanos < TimingConfig.DEFAULT.getGracePeriodNanos()) {
       timer.schedule(timeout.getNanos());
     }
+  }
+
+  private void sendProbe() {
+    channel.send(leader, new Probe(serial, probedCut, leaderLateness.isSlow(clock.getNanos())));
   }
 
   private boolean holdsHalfOfLanes(List<BlockId> lastBlocks) {

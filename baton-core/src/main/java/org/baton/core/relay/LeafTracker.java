@@ -12,15 +12,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
-import org.baton.core.delivery.ExecutedSlot;
-import org.baton.core.delivery.Group;
 import org.baton.core.leaf.Delay;
 import org.baton.core.leaf.LatenessMeter;
 import org.baton.core.leaf.LeafTable;
 import org.baton.core.leaf.Leaves;
 import org.baton.core.relay.RelayMessage.LeafList;
-import org.baton.core.state.Command;
-import org.baton.core.state.Command.Credit;
 import org.baton.core.system.Counters;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
@@ -35,7 +31,7 @@ import org.slf4j.Logger;
 /**
  * Keeps this node's routing roster. The leader names the leaves, and all others follow its list.
  */
-final class LeafTracker implements Leaves, Group.Events {
+final class LeafTracker implements Leaves {
   private static final Logger LOG = PlainTextLogger.getLogger(LeafTracker.class);
   private static final long RENEWAL_INTERVAL_NANOS = TimingConfig.DEFAULT.getStallTimeoutNanos();
 
@@ -74,7 +70,7 @@ final class LeafTracker implements Leaves, Group.Events {
     this.listSender = listSender;
     this.timer = new Timer(context, this::expireLeaves);
     this.namedLeaves = counters.register("leaves_named");
-    context.subscribe(Group.SERVICE, this);
+
     context.provide(Leaves.SERVICE, this);
   }
 
@@ -108,15 +104,6 @@ final class LeafTracker implements Leaves, Group.Events {
         && meter.isSlow(clock.getNanos());
   }
 
-  @Override
-  public void onExecuted(ExecutedSlot slot) {
-    for (Command command : slot.getCommands()) {
-      if (command instanceof Credit credit) {
-        table.setSendersThrottled(credit.isThrottled());
-      }
-    }
-  }
-
   /** {@code newRoster} has the roles that the group has ordered. */
   void updateRoster(Roster newRoster) {
     boolean wasLeader = isLeader();
@@ -143,6 +130,7 @@ final class LeafTracker implements Leaves, Group.Events {
             .recordLateness(timeout.getNanos(), clock.getNanos());
       }
     }
+    table.setSendersThrottled(timeout.areSendersThrottled());
     table.recordDelays(delays, requireNonNull(roster), clock.getNanos(), timeout.getNanos());
     List<Long> newLeafIds = table.listLeafIds();
     if (!newLeafIds.equals(leafIds)) {

@@ -29,11 +29,12 @@ sealed interface RelayMessage {
   record LeafList(long leaderId, List<Long> leafIds, boolean isRelayRequested)
       implements RelayMessage {}
 
-  /** A standby asks the leader to answer once it holds half of the lanes of {@code cut}. */
-  record Probe(long serial, Cut cut) implements RelayMessage {}
+  /**
+   * A standby asks the leader to answer once it holds half of the lanes of {@code cut}.
+   *
+   * @param isLeaderSlow recent answers were often late
+   */
+  record Probe(long serial, Cut cut, boolean isLeaderSlow) implements RelayMessage {}
 
   record ProbeAnswer(long serial) implements RelayMessage {}
-
-  /** A standby has waited another {@code waitNanos} for the answer to {@code probe}. */
-  record ProbeOverdue(Probe probe, long waitNanos) implements RelayMessage {}
 }

@@ -9,9 +9,12 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
 import org.baton.core.leaf.Delay;
 import org.baton.core.log.SlotExchange;
+import org.baton.core.state.Command;
+import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
@@ -92,7 +95,19 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     settings = newSettings;
     pacer.configure(newSettings);
     timeout.configure(newSettings, newRoster);
+    if (!newRoster.getCoordinators().contains(self)) {
+      leaderProbe.reset();
+    }
     leaves.updateRoster(newRoster);
+  }
+
+  @Override
+  public void onExecuted(ExecutedSlot slot) {
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Credit credit) {
+        timeout.recordCredit(credit);
+      }
+    }
   }
 
   @Override
@@ -115,7 +130,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
       voteReporter.expectVotes(slotIndex, List.of(self), source);
       progressReporter.recordSlot(slotIndex, source, false);
       if (requireNonNull(roster).getCoordinators().contains(self)) {
-        leaderProbe.probeIfDue(source);
+        leaderProbe.setLeader(source);
       }
     }
   }
@@ -147,7 +162,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
 
   private void onBlocksHeld() {
     progressReporter.scheduleReport();
-    leaderProbe.answerProbes();
+    leaderProbe.onBlocksHeld();
   }
 
   private void relaySlots(long firstIndex, long lastIndex, Peer source) {
@@ -227,7 +242,6 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
       case RelayMessage.Delays(List<Delay> delays) -> leaves.recordDelays(delays, timeout);
       case RelayMessage.Probe probe -> leaderProbe.onProbe(source, probe);
       case RelayMessage.ProbeAnswer answer -> leaderProbe.onAnswer(answer);
-      case RelayMessage.ProbeOverdue overdue -> leaderProbe.onOverdue(source, overdue);
     }
   }
 

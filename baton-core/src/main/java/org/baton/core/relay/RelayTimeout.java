@@ -3,33 +3,42 @@ package org.baton.core.relay;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.time.Duration;
+import org.baton.core.state.Command.Credit;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
 /**
- * How far a node may be behind the majority. The timeout follows the usual time from a slot to its
- * decision, because the nodes of a loaded or distant group differ by more.
+ * How far a node may be behind the majority. The nodes of a distant or saturated group differ by
+ * more, but a slow node must not be able to raise the timeout. See journal/leaves.md.
  */
 final class RelayTimeout {
-  private static final long MAX_LATENCY_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
-
   /**
    * The estimate before the first sample is pessimistic, because a large group may be congested.
    */
   private static final long INITIAL_NANOS_PER_MEMBER = MICROSECONDS.toNanos(100);
 
+  /** A node that limits the group's rate is late by a whole target delay of the flow control. */
+  private static final int TARGET_DELAY_DIVISOR = 3;
+
+  /** The estimate follows a lower sample at once, and a higher one by this fraction. */
+  private static final int RISE_DIVISOR = 16;
+
   private final Clock clock;
   private final long timerSlackNanos;
   private long minNanos;
+  private long queueNanos;
+
+  /** About the shortest recent time from a slot to its decision. */
   private long latencyNanos;
+
   private long sampledIndex;
   private long sampleStartNanos;
 
   /** A timer of a node may expire one {@code batchInterval} late. */
   RelayTimeout(Clock clock, Duration batchInterval) {
-    this.timerSlackNanos = batchInterval.toNanos();
     this.clock = clock;
+    this.timerSlackNanos = batchInterval.toNanos();
   }
 
   void configure(LogSettings settings, Roster roster) {
@@ -39,18 +48,21 @@ final class RelayTimeout {
     minNanos = settings.minRelayTimeoutNanos() + timerSlackNanos;
   }
 
+  long getNanos() {
+    return minNanos + 2 * latencyNanos + queueNanos;
+  }
+
   /** Returns the interval of reports and checks. */
   long getResolutionNanos() {
     return minNanos / 4;
   }
 
-  /** Forgets a slot of an earlier round. */
-  void discardSample() {
-    sampledIndex = 0;
+  void recordCredit(Credit credit) {
+    queueNanos = credit.isThrottled() ? credit.targetDelayNanos() / TARGET_DELAY_DIVISOR : 0;
   }
 
-  long getNanos() {
-    return minNanos + 2 * latencyNanos;
+  boolean areSendersThrottled() {
+    return queueNanos > 0;
   }
 
   /** One slot at a time is measured. */
@@ -61,12 +73,18 @@ final class RelayTimeout {
     }
   }
 
-  /** A sample is limited to a few timeouts, so one stall does not delay the next check much. */
   void recordDecision(long slotIndex) {
     if (sampledIndex != 0 && slotIndex >= sampledIndex) {
       sampledIndex = 0;
-      long sampleNanos = Math.min(clock.getNanos() - sampleStartNanos, 3 * getNanos());
-      latencyNanos += (Math.min(sampleNanos, MAX_LATENCY_NANOS) - latencyNanos) / 4;
+      long sampleNanos =
+          Math.min(clock.getNanos() - sampleStartNanos, TimingConfig.DEFAULT.toleratedPauseNanos());
+      latencyNanos =
+          Math.min(sampleNanos, latencyNanos + (sampleNanos - latencyNanos) / RISE_DIVISOR);
     }
+  }
+
+  /** Forgets a slot of an earlier round. */
+  void discardSample() {
+    sampledIndex = 0;
   }
 }

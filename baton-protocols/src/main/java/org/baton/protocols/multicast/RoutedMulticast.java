@@ -37,7 +37,6 @@ final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
   private Roster roster;
   private BlockRoute.RoleRanks roles;
   private WriterSelector writerSelector;
-  private boolean sharesBlocks;
 
   RoutedMulticast(
       ModuleContext context,
@@ -53,12 +52,6 @@ final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
     this.store = context.require(BlockStore.SERVICE);
     this.relay = context.listen(BlockStore.SERVICE, RELAY_ID, (block, _, _) -> onBlock(block));
     context.provide(ReliableMulticast.SERVICE, this);
-  }
-
-  /** The routes then need to reach only one member of each host. */
-  RoutedMulticast shareBlocks() {
-    sharesBlocks = true;
-    return this;
   }
 
   @Override
@@ -119,9 +112,6 @@ final class RoutedMulticast implements ProtocolModule, ReliableMulticast {
         getRoutes(route.roles()).getDestinations(route.getOrigin(roster), route.index());
     if (!destinations.isEmpty()) {
       store.forward(block, destinations, route, relay);
-    }
-    if (sharesBlocks) {
-      store.share(block);
     }
   }
 

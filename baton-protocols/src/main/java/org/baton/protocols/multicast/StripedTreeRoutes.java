@@ -2,7 +2,6 @@ package org.baton.protocols.multicast;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -25,12 +24,9 @@ public final class StripedTreeRoutes implements Routes {
   private final int ownTreeIndex;
 
   StripedTreeRoutes(Roster roster, int maxLaneCount) {
-    this(roster, createTrees(roster, maxLaneCount));
-  }
 
-  private StripedTreeRoutes(Roster roster, List<StripeTree> trees) {
     this.self = roster.getSelf();
-    this.trees = trees;
+    this.trees = createTrees(roster, maxLaneCount);
     this.writers = trees.stream().map(StripeTree::root).toList();
     this.ownTreeIndex = WriterSelector.getPreferredIndex(roster, writers, self);
   }
@@ -98,9 +94,13 @@ public final class StripedTreeRoutes implements Routes {
   }
 
   /** Creates the {@code striped-tree} module. */
-  public static final class Factory extends BuiltInFactory {
+  public static class Factory extends BuiltInFactory {
     public Factory() {
-      super(ModuleKind.RELIABLE_MULTICAST, "striped-tree", MAX_GROUP_SIZE);
+      this("striped-tree");
+    }
+
+    private Factory(String name) {
+      super(ModuleKind.RELIABLE_MULTICAST, name, MAX_GROUP_SIZE);
     }
 
     @Override
@@ -111,28 +111,10 @@ public final class StripedTreeRoutes implements Routes {
     }
   }
 
-  /** Creates the {@code host-shared} module, whose trees connect hosts. */
-  public static final class HostSharedFactory extends BuiltInFactory {
+  /** Creates the same module under its alias {@code host-shared}. */
+  public static final class HostSharedFactory extends Factory {
     public HostSharedFactory() {
-      super(ModuleKind.RELIABLE_MULTICAST, "host-shared", MAX_GROUP_SIZE);
-    }
-
-    static Routes createRoutes(Roster members, int maxLaneCount) {
-      Nodes nodes = Nodes.ofHosts(members);
-      List<StripeTree> trees = createTrees(nodes.getRoster(), maxLaneCount);
-      return new StripedTreeRoutes(
-          members,
-          IntStream.range(0, trees.size())
-              .mapToObj(index -> nodes.mapToServers(trees.get(index), index))
-              .toList());
-    }
-
-    @Override
-    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
-      int maxLaneCount = Routes.readMaxLaneCount(parameters);
-      return new RoutedMulticast(
-              context, roster, it -> createRoutes(it, maxLaneCount), WriterSelector::new)
-          .shareBlocks();
+      super("host-shared");
     }
   }
 }

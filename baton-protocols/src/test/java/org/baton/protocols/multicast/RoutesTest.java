@@ -6,9 +6,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -31,7 +28,7 @@ class RoutesTest {
         roster ->
             switch (name) {
               case "striped-tree" -> new StripedTreeRoutes(roster, 8);
-              case "host-shared" -> StripedTreeRoutes.HostSharedFactory.createRoutes(roster, 8);
+
               case "grid" -> new GridRoutes(roster, 8);
               default -> new MeshRoutes(roster);
             });
@@ -72,32 +69,6 @@ class RoutesTest {
     }
   }
 
-  @Property(tries = 50)
-  void sharedBlockCrossesTheNetworkOnceForEachHost(@ForAll("groups") TestGroup group) {
-    Overlay overlay = createOverlay("host-shared", group);
-    Roster roster = group.createRoster(group.roles().leader());
-    Set<Long> sharingHosts =
-        group.voters().stream()
-            .filter(roster::isEligible)
-            .map(Peer::sharedMemoryId)
-            .filter(id -> id != 0)
-            .collect(Collectors.toSet());
-    Function<Peer, Long> getNodeId =
-        member ->
-            sharingHosts.contains(member.sharedMemoryId()) ? member.sharedMemoryId() : member.id();
-    List<Long> expected = group.getMembers().stream().map(getNodeId).distinct().sorted().toList();
-
-    for (Peer writer : group.voters()) {
-      Stream<Peer> holders =
-          Stream.concat(
-              Stream.of(writer), overlay.traceBlock(writer, 1).stream().map(Hop::destination));
-      Stream<Long> nodeIds = holders.map(getNodeId).sorted();
-      // A writer that another instance chose is a second holder on its host.
-      assertThat(overlay.getWriters().contains(writer) ? nodeIds : nodeIds.distinct())
-          .isEqualTo(expected);
-    }
-  }
-
   @Property(tries = 100)
   void stripesAreDisjointInALargeGroupAndEvenInASmallOne(@ForAll("groups") TestGroup group) {
     Overlay overlay = createOverlay("striped-tree", group);
@@ -123,7 +94,7 @@ class RoutesTest {
   @Property(tries = 50)
   void writersAreEligible(@ForAll("groups") TestGroup group) {
     Roster roster = group.createRoster(group.roles().leader());
-    for (String name : List.of("striped-tree", "host-shared", "grid", "mesh")) {
+    for (String name : List.of("striped-tree", "grid", "mesh")) {
       Overlay overlay = createOverlay(name, group);
 
       assertThat(overlay.getWriters())

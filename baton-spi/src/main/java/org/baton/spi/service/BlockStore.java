@@ -40,11 +40,7 @@ public interface BlockStore {
    */
   void keepConnected(List<Peer> peers);
 
-  /**
-   * Gives a block that this member holds to the other members with its {@link Peer#sharedMemoryId},
-   * decompressed and through shared memory. There is no reply, because they read it only when a
-   * slot orders it.
-   */
+  /** Does nothing, because the members of a node share every block. Modules of SPI 1 call it. */
   void share(BlockId block);
 
   /** Tells whether this member has received the block. */
