@@ -8,7 +8,7 @@ public final class CostLedger {
   private static final int COST_PER_MESSAGE = 256;
 
   /** The messages after {@code startIndex} up to {@code lastIndex}. */
-  private record Entry(long startIndex, long lastIndex, long cost, long addedNanos) {}
+  private record Entry(long startIndex, long lastIndex, long cost, long addedTime) {}
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long totalCost;
@@ -20,8 +20,8 @@ public final class CostLedger {
   }
 
   /** Spreads {@code cost} evenly over the indexes from {@code firstIndex} to {@code lastIndex}. */
-  void addRange(long firstIndex, long lastIndex, long cost, long nowNanos) {
-    entries.add(new Entry(firstIndex - 1, lastIndex, cost, nowNanos));
+  void addRange(long firstIndex, long lastIndex, long cost, long time) {
+    entries.add(new Entry(firstIndex - 1, lastIndex, cost, time));
     totalCost += cost;
   }
 
@@ -36,7 +36,7 @@ public final class CostLedger {
             entry.cost()
                 * (entry.lastIndex() - paceIndex)
                 / (entry.lastIndex() - entry.startIndex());
-        entries.addFirst(new Entry(paceIndex, entry.lastIndex(), cost, entry.addedNanos()));
+        entries.addFirst(new Entry(paceIndex, entry.lastIndex(), cost, entry.addedTime()));
         totalCost += cost;
       }
     }
@@ -47,8 +47,8 @@ public final class CostLedger {
     return totalCost;
   }
 
-  /** Returns the age of the oldest range, or 0. */
-  long getAgeNanos(long nowNanos) {
-    return entries.isEmpty() ? 0 : nowNanos - entries.getFirst().addedNanos();
+  /** Returns the age of the oldest range, in the unit of {@code time}, or 0. */
+  long getAge(long time) {
+    return entries.isEmpty() ? 0 : time - entries.getFirst().addedTime();
   }
 }

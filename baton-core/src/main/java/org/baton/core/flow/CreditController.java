@@ -62,6 +62,7 @@ final class CreditController {
   void followCredit(Credit credit, long nowNanos) {
     pace.advanceTo(credit.paceIndex());
     window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
+    window.setPaceTicks(credit.paceTicks());
     creditNanos = nowNanos;
     saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
   }
@@ -92,7 +93,14 @@ final class CreditController {
             ? share * Math.ceilDiv(MAX_QUEUE_DELAY_NANOS, targetDelayNanos)
             : Long.MAX_VALUE;
     long allowance = 2 * window.getCost() / voterCount;
-    return new Credit(pace.getIndex(), targetDelayNanos, share, allowance, maxQueuedCost, load);
+    return new Credit(
+        pace.getIndex(),
+        window.getPaceTicks(),
+        targetDelayNanos,
+        share,
+        allowance,
+        maxQueuedCost,
+        load);
   }
 
   private Credit.Load classifyDemand(long totalCost) {

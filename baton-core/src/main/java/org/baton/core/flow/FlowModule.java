@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
@@ -13,6 +14,8 @@ import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.GroupLog;
 import org.baton.core.log.SlotExchange;
 import org.baton.core.node.NodeMembers;
+import org.baton.core.node.NodeStream;
+import org.baton.core.node.StreamRecord;
 import org.baton.core.state.Command;
 import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
@@ -43,6 +46,8 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private final PeerLiveness liveness;
   private final Archives archives;
   private final ReportExchange exchange;
+  private final NodeStream stream;
+  private final LateSenders lateSenders;
   private final Timer timer;
   private final TargetDelay targetDelay;
   private final LagPolicy lagPolicy = new LagPolicy();
@@ -70,6 +75,8 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.exchange = new ReportExchange(context, this::onReportsReceived);
+    this.stream = context.require(NodeStream.SERVICE);
+    this.lateSenders = new LateSenders(context, this::publishGrant);
     this.timer = new Timer(context, this::runControlLoop);
     this.targetDelay = new TargetDelay(local.config().batchInterval());
 
@@ -126,6 +133,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     List<Peer> voters = state.membership().voters();
     controller.setVoters(voters);
     lagPolicy.setGroup(voters, state.durability().isPresent());
+    lateSenders.setNodes(state.membership().nodes());
     leader = roster.getLeader();
     slotSource = roster.isEligible(slotSource) ? slotSource : leader;
     isVoter = roster.isVoter(self.id());
@@ -154,15 +162,24 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     targetDelay.recordDurable(getDurableSlot(), nowNanos);
     for (Command command : slot.getCommands()) {
       if (command instanceof Credit newCredit) {
-        credit = newCredit;
+        publishGrant(new StreamRecord.Grant(newCredit, Map.of()));
         if (!isLeader()) {
-          controller.followCredit(credit, nowNanos);
+          controller.followCredit(newCredit, nowNanos);
         }
       } else if (command instanceof Command.Checkpoint) {
+        lateSenders.recordCheckpoint(credit.paceIndex());
         assessLags(slot.getSlotIndex(), nowNanos);
       }
     }
     scheduleReport();
+  }
+
+  /** A late node executes credits that the leader's direct ones have superseded. */
+  private void publishGrant(StreamRecord.Grant grant) {
+    if (grant.credit().paceIndex() >= credit.paceIndex()) {
+      credit = grant.credit();
+      stream.publish(grant);
+    }
   }
 
   /** Schedules a report, if the leader needs one. */
@@ -223,6 +240,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     Credit next =
         controller.computeCredit(
             targetDelay.computeNanos(liveness.getMinRoundTripNanos()), nowNanos);
+    lateSenders.sendGrants(received, next);
     if (!own.isEmpty() || !received.isEmpty() || !next.equals(credit)) {
       log.submit(next);
     }
@@ -231,7 +249,8 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private List<FlowReport> listNeededReports() {
     List<FlowReport> reports =
         isVoter ? members.listReports().stream().map(FlowReport::of).toList() : List.of();
-    return credit.paceIndex() < orderedIndex || reports.stream().anyMatch(it -> it.demand() > 0)
+    return credit.paceIndex() != orderedIndex
+            || reports.stream().anyMatch(it -> it.demand() > 0 || it.isWaiting())
         ? reports
         : List.of();
   }

@@ -1,5 +1,6 @@
 package org.baton.core.flow;
 
+import org.baton.core.block.SealedRun;
 import org.baton.core.state.Command.Credit;
 
 /** Applies the leader's credit to one sender. Not thread-safe. */
@@ -7,6 +8,7 @@ public final class SendCredit {
   /** Applies until a new member has executed a credit. */
   static final Credit INITIAL_CREDIT =
       new Credit(
+          0,
           0,
           TargetDelay.MIN_NANOS,
           Window.MIN_COST,
@@ -17,11 +19,17 @@ public final class SendCredit {
   /** A sender may queue this many messages, whatever their cost. */
   private static final int MIN_QUEUED_COUNT = 64;
 
+  /** A run that so many windows have overtaken waits for its own node, not for the group. */
+  private static final long OVERDUE_TICKS = 2 * Window.TICKS_PER_WINDOW;
+
+  /** By sequence number, unlike {@link #accepted}. */
+  private final CostLedger unaccepted = new CostLedger();
+
   private final CostLedger accepted = new CostLedger();
   private Credit credit = INITIAL_CREDIT;
   private long queuedCount;
   private long queuedCost;
-  private long unacceptedCost;
+
   private long lastDemand;
   private long reportedDemand;
   private long countedDemand;
@@ -30,7 +38,8 @@ public final class SendCredit {
    * A demand reaches the leader, and returns in a credit, within about two further credits. Until
    * then the share does not reflect it, and all senders could spend the same spare window.
    */
-  public void applyCredit(Credit newCredit) {
+  public void applyCredit(Credit newCredit, long releasedSequence) {
+    unaccepted.releaseUpTo(releasedSequence);
     credit = newCredit;
     long demand = getDemand();
     countedDemand = Math.min(reportedDemand, demand);
@@ -44,28 +53,30 @@ public final class SendCredit {
     queuedCost += CostLedger.computeCost(1, byteCount);
   }
 
-  public void recordSent(int messageCount, int byteCount) {
-    long cost = CostLedger.computeCost(messageCount, byteCount);
-    queuedCount -= messageCount;
+  public void recordSent(SealedRun run) {
+    long cost = CostLedger.computeCost(run.getMessageCount(), run.getByteCount());
+    queuedCount -= run.getMessageCount();
     queuedCost -= cost;
-    unacceptedCost += cost;
+    unaccepted.addRange(run.getFirstSequence(), run.getLastSequence(), cost, credit.paceTicks());
   }
 
-  /** Sent messages of {@code cost} are among those from {@code firstIndex} to {@code lastIndex}. */
-  public void recordAccepted(long cost, long firstIndex, long lastIndex) {
-    unacceptedCost -= cost;
-    accepted.addRange(firstIndex, lastIndex, cost, 0);
+  /** The newly accepted messages are among those from {@code firstIndex} to {@code lastIndex}. */
+  public void recordAccepted(long sequence, long firstIndex, long lastIndex) {
+    accepted.addRange(firstIndex, lastIndex, unaccepted.releaseUpTo(sequence), 0);
     accepted.releaseUpTo(credit.paceIndex());
   }
 
   /** Returns the cost that may be sent now. A positive value allows at least one message. */
   public long getAvailableCost() {
     long limit = Math.min(credit.share(), 2 * countedDemand + credit.allowance());
-    return Math.max(limit, 1) - unacceptedCost - accepted.getTotalCost();
+    return Math.max(limit, 1) - unaccepted.getTotalCost() - accepted.getTotalCost();
   }
 
+  /** An overdue sender claims no share, which would be lost to the senders that can use it. */
   public long getDemand() {
-    return queuedCost + unacceptedCost + accepted.getTotalCost();
+    return unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS
+        ? 0
+        : queuedCost + unaccepted.getTotalCost() + accepted.getTotalCost();
   }
 
   public boolean isQueueFull() {

@@ -13,6 +13,8 @@ final class Window {
 
   static final long MIN_COST_PER_VOTER = 8 << 10;
 
+  static final long TICKS_PER_WINDOW = 1000;
+
   /** The time constant with which an unfilled window forgets its peak. */
   private static final long PEAK_DECAY_NANOS = SECONDS.toNanos(2);
 
@@ -26,6 +28,7 @@ final class Window {
   private double recentCost;
 
   private double peakCost;
+  private long paceTicks;
   private long maxCost = Long.MAX_VALUE;
   private long updateNanos;
 
@@ -50,7 +53,9 @@ final class Window {
     double decay = StrictMath.exp(-elapsedNanos / targetDelayNanos);
     // A late batch that is released at once shows the rate of its whole wait.
     double weight = (double) targetDelayNanos / Math.max(getLagNanos(nowNanos), targetDelayNanos);
-    recentCost = decay * recentCost + weight * executed.releaseUpTo(paceIndex);
+    long releasedCost = executed.releaseUpTo(paceIndex);
+    paceTicks += Math.min(TICKS_PER_WINDOW * releasedCost / getCost(), TICKS_PER_WINDOW);
+    recentCost = decay * recentCost + weight * releasedCost;
     double peakDecay = isFilled ? decay : StrictMath.exp(-elapsedNanos / PEAK_DECAY_NANOS);
     peakCost = Math.max(recentCost, peakDecay * peakCost);
 
@@ -60,6 +65,14 @@ final class Window {
     } else if (lagNanos < targetDelayNanos / 2) {
       floorCost = Math.min(floorCost / decay, idleCost);
     }
+  }
+
+  long getPaceTicks() {
+    return paceTicks;
+  }
+
+  void setPaceTicks(long ticks) {
+    paceTicks = ticks;
   }
 
   long getCost() {
@@ -73,6 +86,6 @@ final class Window {
 
   /** Returns the time since the execution of the first message beyond the pace, or 0. */
   long getLagNanos(long nowNanos) {
-    return executed.getAgeNanos(nowNanos);
+    return executed.getAge(nowNanos);
   }
 }

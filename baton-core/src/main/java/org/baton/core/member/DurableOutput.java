@@ -62,13 +62,8 @@ final class DurableOutput implements DurabilityGate.Output {
     acceptanceMonitor.recordSends(lastSequence, sendQueue.getAcceptedSequence());
   }
 
-  /** A credit needs no durability, so it applies as soon as its slot is executed. */
-  void applyCredits(ExecutedSlot slot) {
-    for (Command command : slot.getCommands()) {
-      if (command instanceof Command.Credit credit) {
-        sendQueue.applyCredit(credit);
-      }
-    }
+  void applyCredit(Command.Credit credit, long releasedSequence) {
+    sendQueue.applyCredit(credit, releasedSequence);
   }
 
   void setMajority(boolean hasMajority) {

@@ -20,7 +20,6 @@ import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.core.block.SealedRun;
 import org.baton.core.delivery.SendPort;
-import org.baton.core.flow.CostLedger;
 import org.baton.core.flow.SendCredit;
 import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.state.Command;
@@ -183,7 +182,7 @@ final class SendQueue implements SendPort {
       isWaitingForCredit = !consumerIdle;
     } else {
       takenSequence = run.getLastSequence();
-      credit.recordSent(run.getMessageCount(), run.getByteCount());
+      credit.recordSent(run);
     }
     return run;
   }
@@ -204,11 +203,11 @@ final class SendQueue implements SendPort {
     return isAwaited ? Long.MAX_VALUE : credit.getAvailableCost();
   }
 
-  void applyCredit(Command.Credit newCredit) {
+  void applyCredit(Command.Credit newCredit, long releasedSequence) {
     boolean resumes;
     synchronized (this) {
       boolean wasFull = credit.isQueueFull();
-      credit.applyCredit(newCredit);
+      credit.applyCredit(newCredit, releasedSequence);
       resumes = isWaitingForCredit && getSendableCost() > 0;
       isWaitingForCredit &= !resumes;
       if (wasFull) {
@@ -230,11 +229,9 @@ final class SendQueue implements SendPort {
 
   /** The newly accepted messages are among those from {@code firstIndex} to {@code lastIndex}. */
   synchronized void acceptUpTo(long sequence, long firstIndex, long lastIndex) {
-    long byteCount = runs.releaseRuns(sequence);
-    credit.recordAccepted(
-        CostLedger.computeCost(sequence - acceptedSequence, byteCount), firstIndex, lastIndex);
     acceptedSequence = sequence;
-    unacceptedBytes -= byteCount;
+    unacceptedBytes -= runs.releaseRuns(sequence);
+    credit.recordAccepted(sequence, firstIndex, lastIndex);
     runs.trimFreeChunks(clock.getAsLong());
     queueResults(sequence);
     notifyAll();

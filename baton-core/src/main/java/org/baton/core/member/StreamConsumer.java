@@ -77,6 +77,8 @@ final class StreamConsumer {
       case StreamRecord.Durable durable -> onDurable(durable);
       case StreamRecord.Majority(long validNanos) ->
           majorityDeadlineNanos = publishedNanos + validNanos;
+      case StreamRecord.Grant grant ->
+          output.applyCredit(grant.credit(), grant.releasedSequences().getOrDefault(self.id(), 0L));
       case StreamRecord.Linked(List<Peer> members) -> linkedMembers = members;
       case StreamRecord.Status latest -> {
         status = latest;
@@ -182,7 +184,6 @@ final class StreamConsumer {
         new LogEntry(executed.slot(), change == null ? requireNonNull(state) : change.state());
     executedPosition = entry.getPosition();
     gate.add(entry);
-    output.applyCredits(executed.slot());
     if (change != null && !change.state().membership().contains(self)) {
       departure = change.state().membership().findDeparture(self.id()).orElseThrow();
       isArchiving = false;

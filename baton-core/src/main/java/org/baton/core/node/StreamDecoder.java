@@ -3,7 +3,6 @@ package org.baton.core.node;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.collection.LongObjectHashMap;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -59,12 +58,10 @@ public final class StreamDecoder {
         effectBytes.length == 0
             ? StreamEncoder.Effects.NONE
             : StreamEncoder.EFFECTS_CODEC.decode(effectBytes);
-    List<Command> commands = effects.credits();
+    List<Command> commands = List.of();
     int reportByteCount = body.getInt();
     if (includesSyncReports && reportByteCount > 0) {
-      commands = new ArrayList<>(commands);
-      commands.addAll(
-          StreamEncoder.REPORTS_CODEC.decode(readBytes(body, reportByteCount)).commands());
+      commands = StreamEncoder.REPORTS_CODEC.decode(readBytes(body, reportByteCount)).commands();
     }
     Optional<StreamRecord.StateChange> change =
         effects.nextEpoch().map(StreamRecord.NextEpoch::new);

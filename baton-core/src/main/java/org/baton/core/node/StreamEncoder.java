@@ -46,11 +46,10 @@ final class StreamEncoder {
   record Effects(
       List<SlotEvent> eventsBefore,
       List<SlotEvent> eventsAfter,
-      List<Command> credits,
       Optional<EpochStart> nextEpoch,
       Optional<StateDelta> delta) {
     static final Effects NONE =
-        new Effects(List.of(), List.of(), List.of(), Optional.empty(), Optional.empty());
+        new Effects(List.of(), List.of(), Optional.empty(), Optional.empty());
   }
 
   /** A {@link StreamRecord.NextState} without its unchanged parts. */
@@ -142,9 +141,8 @@ final class StreamEncoder {
       }
       previousState = Optional.of(change.get().state());
     }
-    List<Command> credits =
-        slot.getCommands().stream().filter(Command.Credit.class::isInstance).toList();
-    return new Effects(slot.getEventsBefore(), slot.getEventsAfter(), credits, nextEpoch, delta);
+
+    return new Effects(slot.getEventsBefore(), slot.getEventsAfter(), nextEpoch, delta);
   }
 
   private StateDelta computeDelta(StreamRecord.NextState next) {

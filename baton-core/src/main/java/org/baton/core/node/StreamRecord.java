@@ -7,6 +7,7 @@ import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
+import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
 import org.baton.spi.codec.Codec;
@@ -30,6 +31,14 @@ public sealed interface StreamRecord {
 
   /** A majority has run so recently that members may take new sends for {@code validNanos}. */
   record Majority(long validNanos) implements Notice {}
+
+  /**
+   * A credit for the node's senders.
+   *
+   * @param releasedSequences by sender id, messages that the pace has passed, although this node
+   *     may not have executed them
+   */
+  record Grant(Command.Credit credit, Map<Long, Long> releasedSequences) implements Notice {}
 
   /** The delegate keeps links to these members of other nodes open. */
   record Linked(List<Peer> members) implements Notice {}

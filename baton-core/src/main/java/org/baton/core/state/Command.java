@@ -48,6 +48,7 @@ public sealed interface Command {
    * The leader's limits on senders. Amounts are in the cost units of {@code flow.CostLedger}.
    *
    * @param paceIndex the messages up to this one no longer count against their senders
+   * @param paceTicks a clock that advances by 1,000 for each window that the pace passes
    * @param targetDelayNanos the time from a send to the pace at which the window aims
    * @param share the most that one sender may have beyond the pace
    * @param allowance the part of the share that a sender may use before it has reported a demand
@@ -55,6 +56,7 @@ public sealed interface Command {
    */
   record Credit(
       long paceIndex,
+      long paceTicks,
       long targetDelayNanos,
       long share,
       long allowance,

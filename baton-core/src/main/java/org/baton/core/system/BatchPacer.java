@@ -8,7 +8,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 public final class BatchPacer {
   private static final int LATENCY_FRACTION = 4;
-  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A node that executes seconds late measures its lag, which must not delay its sends. */
+  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+
   private static final long GROWTH_ALLOWANCE_NANOS = MILLISECONDS.toNanos(2);
 
   private long latencyNanos;

@@ -22,6 +22,7 @@ public final class ChannelIds {
   public static final int RELAYED_LOG = 32;
   public static final int REMOVAL_NOTICES = 33;
   public static final int FLOW_REPORTS = 40;
+  public static final int FLOW_GRANTS = 41;
 
   /** Shares its module with an order algorithm, whose own ids start at 1. */
   public static final int VOTE_LOG_ADAPTER = Short.MAX_VALUE;

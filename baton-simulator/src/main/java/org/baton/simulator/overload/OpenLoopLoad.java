@@ -3,6 +3,7 @@ package org.baton.simulator.overload;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,8 @@ final class OpenLoopLoad {
   private final List<Integer> nodesByRank;
   private final Map<SimulatedMember, Sender> senders = new HashMap<>();
   private final Map<SimulatedMember, Refusal> refusals = new HashMap<>();
+  private final List<Long> quietLatencyNanos = new ArrayList<>();
+  private final long warmUpEndNanos;
   private double messagesPerSecond;
   private boolean stopped;
 
@@ -67,6 +70,8 @@ final class OpenLoopLoad {
   OpenLoopLoad(Cluster cluster, double messagesPerSecond) {
     this.cluster = cluster;
     this.messagesPerSecond = messagesPerSecond;
+    warmUpEndNanos =
+        cluster.getWorld().getNanos() + MILLISECONDS.toNanos(OverloadSettings.WARM_UP_MILLIS);
     random = cluster.getWorld().splitRandom();
     List<Integer> nodes = cluster.getMembers().stream().map(SimulatedMember::getIndex).toList();
     nodesByRank = random.sample(nodes, nodes.size());
@@ -87,10 +92,26 @@ final class OpenLoopLoad {
     Sender sender = senders.computeIfAbsent(member, Sender::new);
     long unacceptedCount = sender.sentCount - member.getAcceptedSequence();
     while (sender.unaccepted.size() > unacceptedCount) {
-      sender.unaccepted.remove();
+      long scheduledNanos = sender.unaccepted.remove();
+      if (scheduledNanos >= warmUpEndNanos
+          && 4 * nodesByRank.indexOf(member.getIndex()) >= 3 * nodesByRank.size()) {
+        quietLatencyNanos.add(cluster.getWorld().getNanos() - scheduledNanos);
+      }
     }
     Long oldestNanos = (sender.unaccepted.isEmpty() ? sender.unsent : sender.unaccepted).peek();
     return oldestNanos == null ? 0 : cluster.getWorld().getNanos() - oldestNanos;
+  }
+
+  /**
+   * Returns the p99 time to acceptance that {@link #measureBacklogNanos} has seen for the quietest
+   * quarter of the senders.
+   */
+  long computeQuietP99Nanos() {
+    return quietLatencyNanos.stream()
+        .sorted()
+        .skip(quietLatencyNanos.size() * 99L / 100)
+        .findFirst()
+        .orElse(0L);
   }
 
   /** Returns the first refusal other than backpressure. */

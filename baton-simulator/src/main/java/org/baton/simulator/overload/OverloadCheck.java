@@ -1,6 +1,7 @@
 package org.baton.simulator.overload;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.baton.simulator.overload.ProgressMeter.BACKLOG_AGE_MILLIS;
 import static org.baton.simulator.overload.ProgressMeter.SAMPLE_INTERVAL_MILLIS;
 
@@ -17,6 +18,7 @@ import org.baton.simulator.platform.Trace;
 /** Watches the healthy members under a continuous load, with the limits of the scenario files. */
 final class OverloadCheck {
   private static final int MAX_DELIVERY_GAP_MILLIS = 500;
+  private static final int MAX_QUIET_P99_MILLIS = 200;
   private static final double MIN_GOODPUT_FRACTION = 0.7;
 
   private final Cluster cluster;
@@ -69,7 +71,12 @@ final class OverloadCheck {
     String goodputText =
         "with a backlog, the median member delivered %d%% of its best rate"
             .formatted((int) (100 * goodput));
-    cluster.print(Trace.SIMULATOR, "RESULT " + gapText + "; " + goodputText);
+    long quietMillis = NANOSECONDS.toMillis(load.computeQuietP99Nanos());
+    String quietText = "the quiet senders' p99 was %d ms".formatted(quietMillis);
+    cluster.print(Trace.SIMULATOR, "RESULT " + gapText + "; " + goodputText + "; " + quietText);
+    if (quietMillis > MAX_QUIET_P99_MILLIS) {
+      cluster.reportViolation("quiet_sender_latency", quietText);
+    }
     if (gapMillis > MAX_DELIVERY_GAP_MILLIS) {
       cluster.reportViolation("delivery_gap", gapText);
     }
