@@ -166,6 +166,31 @@ final class DelegateTest {
   }
 
   @Test
+  void onlyDelegatesAndStandbysKeepLinksOpen() {
+    assertPasses(
+        6,
+        2,
+        cluster -> {
+          SimulatedMember deposed = cluster.listDelegates().getFirst();
+          SimulatedMember other = cluster.listDelegates().getLast();
+          List<SimulatedMember> firstPair = TakeoverSituation.listFollowers(cluster, deposed);
+          List<SimulatedMember> secondPair =
+              List.of(other, TakeoverSituation.listFollowers(cluster, other).getFirst());
+          cluster.getFaults().pause(deposed, PAUSE);
+          cluster.runFor(PAUSE.multipliedBy(3));
+          for (SimulatedMember member : cluster.listActive()) {
+            List<SimulatedMember> expected =
+                firstPair.contains(member)
+                    ? secondPair
+                    : secondPair.contains(member) ? firstPair : List.of();
+            assertThat(member.getProcess().getStandbyPeers())
+                .as("links of %s", member)
+                .isEqualTo(expected.stream().map(SimulatedMember::getSelf).toList());
+          }
+        });
+  }
+
+  @Test
   void successorKeepsThePromise() {
     assertPasses(6, 3, TakeoverScripts::deposeAfterPromise);
   }

@@ -17,6 +17,7 @@ import org.baton.core.node.NodeChoice;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.NodeStack;
 import org.baton.core.node.OwnNode;
+import org.baton.core.node.TakeoverWarmUp;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
@@ -168,6 +169,9 @@ final class Attachment {
   }
 
   private void openMemory(long nodeId) {
+    if (nodeId != local.self().id()) {
+      TakeoverWarmUp.run(local, port.report());
+    }
     Optional<NodeMemory> opened =
         nodeId == local.self().id()
             ? Optional.of(platform.createNodeMemory())

@@ -146,7 +146,7 @@ final class Delegation {
             local.self().id(),
             port.report(),
             port.sendQueue(),
-            port.library().get(),
+            port.library().get()::createProxy,
             port.archives().get());
     LocalMember nodeSide = local.withSelf(Node.createPeer(memory.getNodeId(), local.self()));
     NodeStack node = new NodeStack(nodeSide, delegate, log, guard);

@@ -1,14 +1,16 @@
 package org.baton.core.node;
 
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.baton.core.delivery.SendPort;
-import org.baton.core.transfer.JarLibrary;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
 
 /** What the node side uses of the member in its own process. */
 public record DelegatePort(
     long memberId,
     Supplier<MemberReport> report,
     SendPort sends,
-    JarLibrary library,
+    Function<ModuleContext, ProtocolModule> libraryProxy,
     Optional<ArchivedBlocks> archives) {}

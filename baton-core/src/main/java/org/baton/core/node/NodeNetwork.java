@@ -37,6 +37,7 @@ final class NodeNetwork implements Network {
   private List<Peer> linkedNodes = List.of();
   private List<Peer> linkedMembers = List.of();
   private boolean areLinksPublished = true;
+  private boolean areLinksRequested = true;
 
   NodeNetwork(Network network, DelegateAddress self) {
     this.network = network;
@@ -59,7 +60,7 @@ final class NodeNetwork implements Network {
             .toList();
     areLinksPublished &= members.equals(linkedMembers);
     linkedMembers = members;
-    network.setStandbyPeers(members);
+    areLinksRequested = false;
   }
 
   @Override
@@ -73,6 +74,10 @@ final class NodeNetwork implements Network {
   }
 
   void flush() {
+    if (!areLinksRequested) {
+      areLinksRequested = true;
+      network.setStandbyPeers(linkedMembers);
+    }
     for (PendingFrame frame : pendingFrames) {
       byte[] header =
           self.term() == Node.FIRST_TERM

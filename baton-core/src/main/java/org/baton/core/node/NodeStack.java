@@ -82,7 +82,7 @@ public final class NodeStack {
         FixedModule.DELEGATE_ANNOUNCER,
         context -> new DelegateAnnouncer(context, address, network));
     stream = stack.install(FixedModule.STREAM, context -> new StreamPublisher(context, local, log));
-    stack.install(FixedModule.NODE_LIBRARY, delegate.library()::createProxy);
+    stack.install(FixedModule.NODE_LIBRARY, delegate.libraryProxy()::apply);
     store =
         stack.install(
             FixedModule.BLOCK_STORE, context -> new BlockStoreModule(context, local, true));
@@ -147,6 +147,7 @@ public final class NodeStack {
     } else {
       recovery.discard();
     }
+    network.publishChangedLinks(stream);
     return stream.takeRecords();
   }
 

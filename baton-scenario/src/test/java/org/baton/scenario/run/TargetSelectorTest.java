@@ -39,6 +39,12 @@ class TargetSelectorTest {
     return new TargetSelector(state, VIEW.reversed(), List.of(13), 3, seed, isEligible, false);
   }
 
+  @Test
+  void delegateIsInTheViewAndIsNotTheLeader() {
+    assertThat(selectMembers(1, "'target': 'delegate', 'count': 5"))
+        .containsExactlyInAnyOrder(0, 8, 9, 12, 17);
+  }
+
   private static List<Integer> selectMembers(long seed, String fields) {
     return createSelector(seed)
         .selectMembers(parseEvent("'action': 'kill', " + fields).selection());

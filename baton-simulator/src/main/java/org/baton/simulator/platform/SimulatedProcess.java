@@ -72,6 +72,7 @@ public final class SimulatedProcess implements Platform, Network {
   private long maxStallNanos;
   private @Nullable Runnable interruption;
   private long remainingStepCount;
+  private List<Peer> standbyPeers = List.of();
   private int pauseCount;
   private boolean crashed;
   private boolean silent;
@@ -513,7 +514,12 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public void setStandbyPeers(List<Peer> peers) {
+    standbyPeers = peers;
     peers.forEach(costs::openConnections);
+  }
+
+  public List<Peer> getStandbyPeers() {
+    return standbyPeers;
   }
 
   @Override
