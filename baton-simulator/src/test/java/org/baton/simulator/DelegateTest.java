@@ -191,6 +191,22 @@ final class DelegateTest {
   }
 
   @Test
+  void successorServesALaggingNode() {
+    assertPasses(
+        7,
+        1,
+        cluster -> {
+          cluster.forbidEvictions();
+          Scripts.disableRetransmission(cluster);
+          cluster.getFaults().partition(List.of(cluster.getMembers().getLast()), false, PAUSE);
+          cluster.runFor(PAUSE.minusMillis(100));
+          cluster.getFaults().crash(cluster.listDelegates().getFirst(), false);
+          cluster.runFor(PAUSE.multipliedBy(2));
+          assertThat(cluster.sumCounter("blocks_repaired")).isGreaterThan(20);
+        });
+  }
+
+  @Test
   void successorKeepsThePromise() {
     assertPasses(6, 3, TakeoverScripts::deposeAfterPromise);
   }

@@ -347,6 +347,12 @@ public final class Block {
     return new Block(smallest, smallest.nioBuffer().slice());
   }
 
+  /** Returns the smallest form at hand without a copy. Its buffer is read-only. */
+  public Block viewSmallestForm() {
+    ByteBuf smallest = Objects.requireNonNullElse(compressedBytes, bytes).asReadOnly();
+    return new Block(smallest, smallest.nioBuffer().slice());
+  }
+
   public void release() {
     bytes.release();
   }

@@ -22,4 +22,10 @@ public record SavedExecution(
 
   /** A block with the indexes of its runs that are not ordered yet, or are held back. */
   public record OpenBlock(BlockId id, List<Integer> unorderedRuns, List<Integer> heldRuns) {}
+
+  /** Returns true only if no later slot delivers a run of the block. */
+  public boolean isResolved(BlockId id) {
+    return id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L)
+        && filter.openBlocks().stream().noneMatch(open -> open.id().equals(id));
+  }
 }

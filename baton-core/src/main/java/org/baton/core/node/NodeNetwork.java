@@ -47,7 +47,7 @@ final class NodeNetwork implements Network {
   @Override
   public void send(Peer node, Priority priority, byte[] header, @Nullable ByteBuf body) {
     pendingFrames.add(
-        new PendingFrame(node, priority, header, body == null ? null : body.retain()));
+        new PendingFrame(node, priority, header, body == null ? null : retainBody(body)));
   }
 
   @Override
@@ -176,6 +176,13 @@ final class NodeNetwork implements Network {
             .findFirst();
     next.ifPresent(candidate -> sendAnnouncement(candidate, true));
     return next.isPresent() ? Optional.empty() : node;
+  }
+
+  /** A read-only body lies in the node's log, which may reuse it while the frame is queued. */
+  private ByteBuf retainBody(ByteBuf body) {
+    return body.isReadOnly()
+        ? getAllocator().buffer(body.readableBytes()).writeBytes(body.nioBuffer())
+        : body.retain();
   }
 
   /** The term is published already, so this needs no commit. */

@@ -108,7 +108,11 @@ final class RecoveryLog {
     writer.setCheckpoint(NodeMemory.NO_POSITION);
   }
 
-  /** Gives the new modules of {@code node} the state of its last commit. */
+  /**
+   * Gives the new modules of {@code node} the state of its last commit. It copies only the blocks
+   * that this member will deliver, because those may outlive the term. The others wait for a
+   * lagging node, and may be gigabytes.
+   */
   void restoreModules(Peer node, ByteBufAllocator allocator) {
     Map<Integer, Long> lastPositions = new HashMap<>();
     Map<Long, Slot> slots = new HashMap<>();
@@ -119,7 +123,7 @@ final class RecoveryLog {
       int type = writer.getType(position);
       lastPositions.put(type, position);
       if (type == RecordTypes.BLOCK) {
-        blocks.add(Block.borrow(writer.read(position), allocator).retainSmallestForm());
+        blocks.add(Block.borrow(writer.read(position), allocator));
         nodeLog.restoreBlock(blocks.getLast().getId(), position);
       } else if (type == RecordTypes.SLOT) {
         Slot slot = SLOT_CODEC.decode(SavedValue.readBytes(writer, position));
@@ -133,6 +137,12 @@ final class RecoveryLog {
     retainSlotsOf(replica);
     Roster roster = state.state().createRoster(node);
     modules.liveness().restoreSilences(results.silences(), roster);
+    SavedExecution execution = results.execution();
+    blocks.replaceAll(
+        block ->
+            execution.isResolved(block.getId())
+                ? block.viewSmallestForm()
+                : block.retainSmallestForm());
     modules.store().restore(roster, results.execution().lanePositions(), blocks);
     modules.durability().restore(results.durability(), state.state());
     modules

@@ -90,9 +90,11 @@ public final class SeveralMachines implements Deployment {
           !(event.action() instanceof Action.Partition
               || event.action() instanceof Action.SetNetwork),
           "events[" + event.index() + "] needs the emulated network of one machine");
-      require(
-          !event.selection().targets().contains(Target.Role.FIRST_ACTIVATED),
-          "the target first_activated of events[" + event.index() + "] is known to no machine");
+      for (Target target : List.of(Target.Role.FIRST_ACTIVATED, Target.Role.DELEGATE)) {
+        require(
+            !event.selection().targets().contains(target),
+            "the target " + target + " of events[" + event.index() + "] is known to no machine");
+      }
     }
   }
 

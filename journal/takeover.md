@@ -1,0 +1,90 @@
+# Taking over a node
+
+## Problem
+
+A node's delegate shares a process, and so a garbage collector, with an application. It can stop between any two
+instructions and resume at any time. Its node's votes count for up to 400 members, so a successor must be the same
+acceptor, proposer and writer. Other hosts may stall for 250 ms at most.
+
+| State | If a successor lost it |
+| --- | --- |
+| The promised round | It votes for a deposed leader, or grants a round twice |
+| Undecided slots | A decided slot loses its majority, or a leader proposes twice for one index |
+| Blocks, and the end of its lane | One block id names two contents |
+| Senders' sequences, held runs, partly ordered blocks | Its node delivers another sequence |
+| Slots that wait for the archives, sync reports | It delivers too early, or never |
+| The last durable epoch | It never tells an evicted node. I missed this one; a seed found it |
+| Executed slots and blocks | A node that paused for 1 s cannot catch up |
+| Running silences | A removal takes over 5 s |
+| A module's state | An acceptor resumes empty |
+
+## Decision
+
+One commit per turn, when the service stack is idle, holds all of that but the last row. Frames wait for the commit.
+
+| Question | Chosen | Rejected, by reasoning |
+| --- | --- | --- |
+| Execution state | Saved with every turn that executes a slot: one number per voter and per lane | A periodic checkpoint and re-execution. That crosses epochs, which reset the promise, must skip what was published, and runs in cold code |
+| The group's state, which is large | Appended when it changes, or when it alone retains 32 times its size | Part of every checkpoint |
+| Module instances | The command that records a term replaces all of them, as a view change does. The successor starts none before | Leaving the node out until the next view. Committees would shrink unnoticed, and the multicast module is needed at once |
+| Frames of an earlier term | Accepted: they were committed, so they are only late | Dropped |
+| A frame for a former delegate | Any follower has the delegate announce itself. A stalled node addresses all members of the silent nodes | Only announcing: two nodes that lose their delegates together never find each other |
+| A slow host | Silence counts only while the observer runs | A timeout that grows with each takeover, which would also delay the justified ones |
+| A delegate that leaves | It exits after its removal is durable, and the standby notices as it would a crash | Resigning first, which passes the term around when a whole host leaves |
+| Retained blocks | A successor copies only those that it will deliver | Copying all, which takes longer the more another node lags |
+
+## Numbers
+
+The highest latency on any other member, the delegate's own followers included, in the simulator without costs. 6 to 20
+members on 1, 2, 3 and 5 hosts, 1,000 messages/s, each host in turn:
+
+| The delegate | Virtual ms |
+| --- | --- |
+| Is paused for 1 s | 117 to 159 |
+| Crashes | 9 to 32 |
+| Leaves | 2 to 12 |
+
+With two hosts, a pause first cost 203 ms. The successor pulled the slots that it had missed, but nobody asked for its
+vote until the next proposal. Voting for a slot that is pulled from the proposer made that 118 ms.
+
+A follower has never run the node side. In JVMs without `Baton.warmUp`, the takeover and its first turn took 214 and
+224 ms of CPU, and 1.0 to 1.6 s of wall time on a saturated machine. `TakeoverWarmUp` rehearses two terms on the heap
+before the member joins, which left 14 to 22 ms of CPU.
+
+## What went wrong
+
+**The first run on real processes split the order**, after more than 1,000 seeds had passed. Two archives held different
+blocks under one id. The former cache of blocks per host was still active in the runtime. A deposed delegate had put a
+block there in a turn whose commit failed, and a second node on that host read it. That is sending before the commit,
+through a path that I had not counted as sending. The simulator had even pointed at that cache, with a complaint about
+its eviction timer, and I had switched it off there because it was about to be deleted. It is deleted now, and the node
+side's only ways out are its log and `NodeNetwork`. Never switch off in the simulator what still runs in production.
+
+**A wrong guess.** A crash on two hosts stalled senders for 382 ms, and I blamed runs that the dead writer had taken.
+Repeating those at the takeover changed nothing there. The other node had become a majority by itself, decided slots
+alone, and so never sent its votes. The repetition stayed, because such runs are certainly lost, but I did not measure
+its gain.
+
+**The standby had no links** at first: the call that publishes them was missing, and no test looked at them.
+
+## Planted bugs
+
+| Bug | Found by | As |
+| --- | --- | --- |
+| Frames leave before the commit | Random seeds | `total_order` |
+| A commit ignores the term | The sweep over a proposal's steps; random seeds needed 307 | `no_deadlock` |
+| A successor forgets its promise | A script; 400 random seeds missed it | `total_order` |
+| It forgets undecided slots | Random seeds | `virtual_synchrony` |
+| It forgets the senders' sequences | Random seeds | `accepted_delivered` |
+| It takes waiting slots as durable | Archive seeds | `total_order` |
+| It appends to its predecessor's segment | Random seeds | `virtual_synchrony` |
+| It resumes module instances | A script that counts their starts | An instance starts twice |
+| It does not repeat its own runs | Random seeds | `no_deadlock` |
+| A node votes for members that have not acknowledged | Random seeds | `majority_required` |
+
+A forgotten promise splits the order only if the former leader decides a slot and is cut off again before it can say so.
+
+Three more are not in the suite. A successor that rewrites its lane broke `total_order`, but always tripped an internal
+check as well. Delivering the records of a failed commit showed in neither 400 seeds nor the sweep, probably because a
+shared node's vote needs acknowledgements that follow a commit. Adding up a node's repeated votes showed in none of the
+few hundred seeds that I gave it.
