@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.cli.CommandProcess.createFounder;
 import static org.baton.cli.CommandProcess.runToExit;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -39,7 +40,8 @@ class ProcessEnvironmentTest {
 
   @Test
   void failsBeforeTheJoinIfANativeLibraryCannotLoad() throws Exception {
-    Path absentDirectory = directory.resolve("absent");
+    // Netty creates a temporary directory that is merely missing.
+    Path absentDirectory = Files.createFile(directory.resolve("file")).resolve("absent");
 
     CommandResult result = runToExit(createFounder(absentDirectory)).assertExitCode(2);
 

@@ -34,7 +34,7 @@ final class SimulatorCommandsTest {
     assertThat(executeArguments("module", "verify", example.build(), "--seeds=4")).isZero();
     assertThat(output.toString()).contains("chain PASSED");
 
-    example.replaceText(ExampleJar.ORDER_FILE, "log.sendVotes(", "List.of(");
+    example.replaceText(ExampleJar.ORDER_FILE, "log.propose(", "List.of(");
     assertThat(executeArguments("module", "verify", example.build(), "--seeds=4")).isOne();
     assertThat(output.toString()).contains("seed 4 FAILED swap_completes");
   }

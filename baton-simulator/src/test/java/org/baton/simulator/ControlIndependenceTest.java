@@ -204,8 +204,9 @@ final class ControlIndependenceTest {
         cluster -> {
           swapToTurnPassing(cluster, 1, 0, ONSET);
           for (int period = 0; period < 60; period++) {
-            SimulatedMember paused = Scripts.listOrdinary(cluster).get(period % 4);
-            cluster.getFaults().pause(paused, Duration.ofMillis(400));
+            // The stack would demote a paused minority before the deadline.
+            Scripts.listOrdinary(cluster)
+                .forEach(paused -> cluster.getFaults().pause(paused, Duration.ofMillis(400)));
             cluster.runFor(Duration.ofMillis(700));
           }
           assertThat(cluster.sumCounter("ordering_deadlines_missed")).isGreaterThan(12);

@@ -86,7 +86,8 @@ public final class Roster {
     this.membersByPosition = membersByPosition;
     this.positionsByRank = new int[members.size()];
     for (int position = 0; position < membersByPosition.length; position++) {
-      if (membersByPosition[position] instanceof Peer member) {
+      Peer member = membersByPosition[position];
+      if (member != null) {
         positionsByRank[getRank(member.id())] = position;
       }
     }

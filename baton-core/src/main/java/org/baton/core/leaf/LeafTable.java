@@ -83,9 +83,10 @@ public final class LeafTable {
   public void removeExpiredLeaves(Roster roster, long nowNanos) {
     entries.keySet().removeIf(nodeId -> !canBeLeaf(nodeId, roster));
     leafIds.removeIf(
-        nodeId ->
-            !(entries.get(nodeId) instanceof Entry entry
-                && nowNanos - entry.lastLateNanos < entry.durationNanos));
+        nodeId -> {
+          Entry entry = entries.get(nodeId);
+          return entry == null || nowNanos - entry.lastLateNanos >= entry.durationNanos;
+        });
   }
 
   private int getMaxLeafCount(int voterCount) {

@@ -95,7 +95,8 @@ final class LivenessTable {
   void restoreSilences(Map<Long, Long> nanosByNodeId, List<Peer> nodes) {
 
     for (Peer node : nodes) {
-      if (nanosByNodeId.get(node.id()) instanceof Long nanos) {
+      Long nanos = nanosByNodeId.get(node.id());
+      if (nanos != null) {
         states.computeIfAbsent(node, PeerState::new).setSilenceNanos(nanos);
       }
     }

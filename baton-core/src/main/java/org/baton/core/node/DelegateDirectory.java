@@ -54,7 +54,7 @@ final class DelegateDirectory {
   List<Peer> listCandidates(Peer node, int maxCount) {
     Peer delegate = getDelegate(node);
     Stream<Peer> successors =
-        Stream.ofNullable(nodes.get(node.id()))
+        Optional.ofNullable(nodes.get(node.id())).stream()
             .flatMap(it -> it.listSuccessorIds(delegate.id()).stream())
             .map(id -> requireNonNull(membership).findMember(id).orElseThrow());
     return Stream.concat(Stream.of(delegate), successors).limit(maxCount).toList();

@@ -43,7 +43,8 @@ final class StandbyLinks implements Links, Group.Events {
   }
 
   private void updateNetwork() {
-    if (roster instanceof Roster current) {
+    Roster current = roster;
+    if (current != null) {
       network.setStandbyPeers(
           current.isFullyConnected()
               ? current.getMembers()

@@ -94,7 +94,8 @@ final class ChildMonitor {
   }
 
   void recordProgress(Peer source, Progress progress) {
-    if (children.get(source) instanceof Child child) {
+    Child child = children.get(source);
+    if (child != null) {
       child.progress = progress;
     }
   }

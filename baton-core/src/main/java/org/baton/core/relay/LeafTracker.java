@@ -100,8 +100,8 @@ final class LeafTracker implements Leaves {
   }
 
   private boolean isSlowStandby(Peer coordinator) {
-    return standbyLateness.get(coordinator.id()) instanceof LatenessMeter meter
-        && meter.isSlow(clock.getNanos());
+    LatenessMeter meter = standbyLateness.get(coordinator.id());
+    return meter != null && meter.isSlow(clock.getNanos());
   }
 
   /** {@code newRoster} has the roles that the group has ordered. */

@@ -129,7 +129,8 @@ public final class BlockRepair {
     if (wasPulled) {
       timeout.recordWait(timeout.getNanos());
     }
-    if (gaps.get(lane.getWriterId()) instanceof Gap gap && sequence <= lane.getHeldPosition()) {
+    Gap gap = gaps.get(lane.getWriterId());
+    if (gap != null && sequence <= lane.getHeldPosition()) {
       if (sequence <= gap.sampleSequence) {
         timeout.recordWait(clock.getNanos() - gap.sampleStartNanos);
       }
@@ -145,8 +146,8 @@ public final class BlockRepair {
     if (isDuplicate) {
       timeout.recordWait(timeout.getNanos());
     }
-    if (gaps.get(lane.getWriterId()) instanceof Gap gap
-        && gap.requestedSequences.remove(sequence)) {
+    Gap gap = gaps.get(lane.getWriterId());
+    if (gap != null && gap.requestedSequences.remove(sequence)) {
       if (gap.requestedSequences.size() <= getRequestLimit() / 2) {
         requestOverdueBlocks(gap, source);
       }

@@ -66,7 +66,8 @@ final class ColumnTreeBuilder {
 
   private void attachRelays() {
     for (int index = 1; index < heap.length; index++) {
-      if (heap[index] instanceof Peer relay) {
+      Peer relay = heap[index];
+      if (relay != null) {
         int parentIndex = (index - 1) / fanOut;
         if (!tryAttach(parentIndex, relay)) {
           // Siblings go to different relays, so that none of those gets many new links.
@@ -81,7 +82,8 @@ final class ColumnTreeBuilder {
   private void attachLeaves() {
     List<Peer> displaced = new ArrayList<>();
     for (int position = 0; position < roster.getPositionCount(); position++) {
-      if (roster.findMemberAt(position) instanceof Peer member
+      Peer member = roster.findMemberAt(position);
+      if (member != null
           && !member.equals(writer)
           && !children.containsKey(member)
           && !tryAttach(getHeapIndex(member), member)) {

@@ -182,16 +182,16 @@ public final class GridRoutes implements Routes {
   /** Returns the column's member of {@code row}, or a substitute that differs for each origin. */
   private Peer getEntry(Row row, Row originRow, int route) {
     int column = route % width;
-    return roster.findMemberAt(row.index() * width + column) instanceof Peer member
-            && roster.isEligible(member)
+    Peer member = roster.findMemberAt(row.index() * width + column);
+    return member != null && roster.isEligible(member)
         ? member
         : row.eligible().get((column + originRow.index()) % row.eligible().size());
   }
 
   private Peer getRelay(Row row, Row originRow, int route) {
     int column = route % width;
-    if (roster.findMemberAt(row.index() * width + column) instanceof Peer member
-        && row.relays().contains(member)) {
+    Peer member = roster.findMemberAt(row.index() * width + column);
+    if (member != null && row.relays().contains(member)) {
       return member;
     }
     // The offsets spread the concurrent blocks of all lanes and columns over the relays.
