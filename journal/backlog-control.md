@@ -1,5 +1,7 @@
 # Backlogs under overload
 
+[One window](flow-control.md) has replaced these controls.
+
 ## Problem
 
 A view queues behind the messages that an application has not consumed. Overload therefore broke the 5 s bound on a

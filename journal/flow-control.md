@@ -1,0 +1,71 @@
+# One window
+
+## Problem
+
+Thirteen flow controls each answered one measured failure ([backlog-control](backlog-control.md)), and together they caused
+the collapses in [simulator-costs](simulator-costs.md). They acted on reports that were up to 400 ms old, allowed 600 to 1,300 ms
+of backlog, and stopped all senders for one slow host. All figures below are single runs of the simulator, unless stated.
+
+| | Before | After |
+| --- | --- | --- |
+| Controls | 13, in five packages | The send buffer, the credit and the window |
+| Named constants in their classes | 36, of which 24 are times | 22, of which 11 are times, and 5 of those derived |
+| Lines in those classes | 783, plus rules inside `Leadership`, `ProposalGate` and the archive | About 1,150, with the reports and the late senders |
+
+## The design
+
+A separate model had compared seven controllers. Equal windows gave 13 to 61% of the capacity, and probed rates and per-sender
+windows collapsed when the delay rose. We built the remaining one: a window beyond the pace, divided max-min by reported demand.
+Building it changed these details.
+
+| The model | The product | Why |
+| --- | --- | --- |
+| The peak rate of 2 s | Released cost, decayed with the target delay. The peak lasts 2 s only while the window is not full | Reasoned: the burst after a failover doubles a peak, and with it the queue |
+| Bytes | Bytes plus 256 per message, and a floor that drops while the applications lag | 1 MB of 8-byte messages is 87,000 of them |
+| The pace stops for a returning laggard | It follows seven eighths of that member's rate | Three of nine members that resume after 3 s would stop all senders for seconds. Now the others' latency stays below 50 ms |
+| The node applies the credit | The member does | A follower must size its runs anyway, and a takeover then moves no flow state |
+| The sync time is known | Only a sample with under 1 MB in flight may raise it | Reasoned: a window that includes its own queue's delay grows without bound |
+| Reports every 5 ms | Every 8 ms near the limit, every 40 ms otherwise, and none when idle | They share a wake-up with the vote. They are not part of it, because a slow node does not vote |
+
+Suspending cuts before an eviction is gone. Its test added a fixed 1.3 s to every block, which no window can shorten, and it fails
+without that rule. The replacement fills every link at five times its capacity, and the crash is removed within 5 s.
+
+## Results
+
+Longest delivery gap and goodput of `--overload` seeds. The last column changes nothing but flow control.
+
+| Seed | Old controls | The window alone |
+| --- | --- | --- |
+| 8: 2,342,000/s | 600 ms, 51% | 280 ms, 70% |
+| 4: 997,000/s, the leader's host has 86% CPU | 650 ms, 61% | 120 ms, 71% |
+| 9: a host has 12% CPU | 340 ms, 42% | 110 ms, 100% |
+| 6: a link has 7% | 780 ms, 100% | 400 ms, 100% |
+| 7: 1,371,000/s, a link has 3% | 810 ms, 56% | 770 ms, 59%; with [leaves](leaves.md) 30 ms, 73% |
+| 2: 2,185,000/s, a swap | 1,080 ms, 74% | 50 ms, 78% |
+
+An overloaded group with a donor in a 6 s snapshot kept delivering on 5 of 12 seeds, and now does on all.
+
+## Wrong guesses
+
+**A late node's senders can wait for their own execution.** We first left out release at the pace for such a node. With one of three hosts
+capped at 28 MB/s, the total fell from 300,000/s to 245,000/s. Worse, a late sender's demand held a share that was in no queue, so the
+others' part of the window fell below their latency. The leader now sends a late node its credit and its released sequences directly, and a
+sender whose oldest run is two windows old reports no demand. The total then stayed at 300,000/s. We did not measure the two changes apart.
+The send buffer still limits such a sender, because only its own node can accept its messages.
+
+**The minimum round trip may adapt slowly.** It took 256 samples, or 25 s. After the one-way delay rose to 50 ms, goodput was 4 to 48% for 13 s.
+It is now the minimum of the last 2 s.
+
+**Saturation does not concern the routes.** With full links, healthy nodes drift 30 to 60 ms apart, and seed 8 named four of twelve as leaves.
+
+| Seed 8, twelve nodes | Messages/s | Longest gap |
+| --- | --- | --- |
+| Up to a third are leaves | About 590,000 | 270 ms |
+| Up to a tenth while senders are throttled | About 680,000 | 50 ms |
+| A relay timeout that is 75 ms longer while they are | About 785,000 | 30 ms |
+| A target delay of 100 ms instead of 150 | About 785,000 | 20 ms |
+
+The longer timeout hid a host with half of its link in seed 15, which fell to 63% against 85% with the shorter delay.
+
+**A queue limit of 2 s.** Senders that ignore refusals then ran dry in a test that the old limit had passed. It is 3 s. The limit applies only after two target
+delays of overload, because a failover must refuse nothing. At ten times the capacity, the messages of that time wait for up to 6 s; they waited for 32 s.
