@@ -128,6 +128,29 @@ final class FlowControlTest {
         });
   }
 
+  /** Blocks take far longer than the round trips of control frames suggest, as on busy machines. */
+  @Test
+  void windowFollowsALatencyThatRoundTripsDoNotShow() {
+    Scripts.assertPasses(
+        1,
+        createSettings(5),
+        cluster -> {
+          SimulatedMember sender = Scripts.listOrdinary(cluster).getLast();
+          cluster
+              .getMembers()
+              .forEach(
+                  it ->
+                      cluster
+                          .getWorld()
+                          .getNetwork()
+                          .setBulkDelay(it.getIndex(), MILLISECONDS.toNanos(70)));
+          scheduleLoad(cluster, sender, 2, 8000, 7);
+          cluster.runFor(Duration.ofSeconds(5));
+
+          assertThat(countDeliveries(cluster, sender, 2)).isGreaterThan(3800);
+        });
+  }
+
   /** The load is 8 MB/s, which the smallest window carries only with a latency below 130 ms. */
   @ParameterizedTest
   @ValueSource(ints = {20, 50})

@@ -18,11 +18,18 @@ final class CreditController {
   /** After this many target delays with a filled window, the window shows the capacity. */
   private static final int SETTLING_DELAY_COUNT = 2;
 
+  /** The window is this many times what the senders need while it does not limit them. */
+  private static final double HEADROOM_FACTOR = 2.5;
+
+  /** Near the capacity that latency includes a queue, which this limit keeps short. */
+  private static final long MAX_MEASURED_DELAY_NANOS = 4 * TargetDelay.MIN_NANOS;
+
   private record Demand(long cost, boolean isWaiting, long reportNanos) {}
 
   private final Pace pace = new Pace();
   private final Window window = new Window();
   private final Map<Long, Demand> demands = new HashMap<>();
+  private final ReleaseLatency latency = new ReleaseLatency();
   private int voterCount = 1;
   private long orderedIndex;
   private long creditNanos;
@@ -63,18 +70,25 @@ final class CreditController {
     pace.advanceTo(credit.paceIndex());
     window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
     window.setPaceTicks(credit.paceTicks());
+    latency.setNanos((long) (credit.targetDelayNanos() / HEADROOM_FACTOR));
     creditNanos = nowNanos;
     saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
   }
 
-  Credit computeCredit(long targetDelayNanos, long nowNanos) {
+  Credit computeCredit(long minDelayNanos, long nowNanos) {
+    long targetDelayNanos =
+        Math.max(
+            minDelayNanos,
+            Math.min((long) (HEADROOM_FACTOR * latency.getNanos()), MAX_MEASURED_DELAY_NANOS));
     demands.values().removeIf(it -> nowNanos - it.reportNanos() > targetDelayNanos);
     long[] costs = demands.values().stream().mapToLong(Demand::cost).sorted().toArray();
     long totalCost = Arrays.stream(costs).sum();
     long previousIndex = pace.getIndex();
     pace.updateIndex(nowNanos);
     paceAdvanceNanos = pace.getIndex() > previousIndex ? nowNanos : paceAdvanceNanos;
-    window.updateCost(pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
+    long releasedCost =
+        window.updateCost(
+            pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
 
     boolean isStalled =
         Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos) > targetDelayNanos;
@@ -86,6 +100,10 @@ final class CreditController {
               saturationNanos
                   + (nowNanos - paceAdvanceNanos < targetDelayNanos ? nowNanos - creditNanos : 0);
         };
+    if (load == Credit.Load.HEAVY || (load == Credit.Load.SATURATED && window.hasIdleSize())) {
+      latency.recordInterval(
+          nowNanos - creditNanos, Math.min(totalCost, window.getCost()), releasedCost);
+    }
     creditNanos = nowNanos;
     long share = computeShare(costs, window.getCost());
     long maxQueuedCost =
@@ -107,7 +125,8 @@ final class CreditController {
     if (totalCost > window.getCost()) {
       return Credit.Load.SATURATED;
     }
-    return 2 * totalCost > window.getCost() || demands.values().stream().anyMatch(Demand::isWaiting)
+    return 2 * totalCost > Math.min(window.getCost(), window.getIdleCost())
+            || demands.values().stream().anyMatch(Demand::isWaiting)
         ? Credit.Load.HEAVY
         : Credit.Load.LIGHT;
   }

@@ -46,8 +46,11 @@ final class Window {
     executed.addRange(firstIndex, lastIndex, cost, nowNanos);
   }
 
-  /** {@code isFilled} tells whether the demand exceeds the window, so that the rate is a limit. */
-  void updateCost(long paceIndex, boolean isFilled, long targetDelayNanos, long nowNanos) {
+  /**
+   * Returns the cost that the pace has passed. {@code isFilled} tells whether the demand exceeds
+   * the window, so that the rate is a limit.
+   */
+  long updateCost(long paceIndex, boolean isFilled, long targetDelayNanos, long nowNanos) {
     double elapsedNanos = (double) (nowNanos - updateNanos);
     updateNanos = nowNanos;
     double decay = StrictMath.exp(-elapsedNanos / targetDelayNanos);
@@ -65,6 +68,16 @@ final class Window {
     } else if (lagNanos < targetDelayNanos / 2) {
       floorCost = Math.min(floorCost / decay, idleCost);
     }
+    return releasedCost;
+  }
+
+  long getIdleCost() {
+    return (long) idleCost;
+  }
+
+  /** Tells whether the window has the size that it starts with. */
+  boolean hasIdleSize() {
+    return floorCost >= Math.max(idleCost, peakCost);
   }
 
   long getPaceTicks() {

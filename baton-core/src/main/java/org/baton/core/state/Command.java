@@ -65,7 +65,7 @@ public sealed interface Command {
       implements Command {
     public enum Load {
       LIGHT,
-      /** Over half of the window is in use, or a sender waits. */
+      /** The demand is over half of the smallest window, or a sender waits. */
       HEAVY,
       /** The demand exceeds the window. */
       SATURATED,
