@@ -80,6 +80,23 @@ final class LivenessTest {
   }
 
   @Test
+  void silentArchiveMajorityStallsDeliveryForUnderHalfASecond() {
+    RestartScripts.runScript(
+        7,
+        cluster -> {
+          List<SimulatedMember> archiving = RestartScripts.listArchiving(cluster);
+          SimulatedMember sender = RestartScripts.listOthers(cluster, archiving).getLast();
+          archiving
+              .subList(1, 3)
+              .forEach(it -> cluster.getFaults().pause(it, Duration.ofSeconds(1)));
+          long sequence = sender.send(new byte[8]);
+
+          Scripts.awaitCondition(
+              cluster, () -> sender.getAcceptedSequence() >= sequence, Duration.ofMillis(450));
+        });
+  }
+
+  @Test
   void failoverOfALargeGroupLinksNoNodeToMostOthers() {
     int memberCount = 151;
     Scripts.assertPasses(

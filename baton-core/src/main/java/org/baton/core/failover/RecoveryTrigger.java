@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryTrigger {
   private static final long NEVER = Long.MAX_VALUE / 2;
 
+  /** A stall of this length only causes a probe, so it need not grow with the round trip. */
+  private static final long SUSPICION_NANOS = TimingConfig.DEFAULT.getResponseTimeoutNanos();
+
   private enum Scope {
     WITNESSED_NODES,
     NEIGHBORS,
@@ -146,8 +149,7 @@ final class RecoveryTrigger {
     sealedSinceNanos = sealedTerm > 0 ? Math.min(sealedSinceNanos, nowNanos) : NEVER;
     if (progress.isLeaderWithoutRound()
         || nowNanos - sealedSinceNanos > timing.getRecoveryTimeoutNanos()
-        || (stallNanos >= timing.getResponseTimeoutNanos()
-            && stallNanos >= getTimeoutNanos(progress, timing))) {
+        || (stallNanos >= SUSPICION_NANOS && stallNanos >= getTimeoutNanos(progress, timing))) {
       log.recover(new Command.Recover(getRoster().getSelf().id(), listDemotions()), sealedTerm);
     }
   }
@@ -162,7 +164,7 @@ final class RecoveryTrigger {
     long delayNanos = predecessorCount * timing.getStallTimeoutNanos();
     Peer responsible = getRoster().findMember(progress.responsibleId());
     if (responsible == null || verifyFailure(responsible, timing)) {
-      return delayNanos;
+      return Math.max(delayNanos, timing.getResponseTimeoutNanos());
     }
     long pendingTermCount = progress.promisedRound().term() - progress.decidedRound().term();
     return delayNanos
@@ -181,10 +183,10 @@ final class RecoveryTrigger {
     if (liveness.isDown(responsible) || (isOverdue && liveness.getSilenceNanos(responsible) > 0)) {
       return true;
     }
-    long overdueBeforeNanos = clock.getNanos() - timing.getResponseTimeoutNanos();
-    if (transport.getLastHeardNanos(responsible) <= overdueBeforeNanos) {
+    long recentNanos = clock.getNanos() - SUSPICION_NANOS;
+    if (transport.getLastHeardNanos(responsible) <= recentNanos) {
       timer.schedule(2 * timing.getBatchDelayNanos());
-      if (lastProbeNanos < overdueBeforeNanos) {
+      if (clock.getNanos() - lastProbeNanos > timing.getResponseTimeoutNanos()) {
         lastProbeNanos = clock.getNanos();
         liveness.probeNow(isOverdue ? getRoster().getMembers() : List.of(responsible));
       }

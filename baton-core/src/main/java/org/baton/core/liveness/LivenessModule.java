@@ -35,6 +35,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final Platform platform;
   private final Clock clock;
   private final Transport transport;
+  private final Group group;
   private final NodeStream stream;
   private final PeerLiveness.Events events;
   private final LivenessTable table;
@@ -59,6 +60,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     this.platform = local.platform();
     this.clock = context.require(Clock.SERVICE);
     this.transport = context.require(Transport.SERVICE);
+    this.group = context.require(Group.SERVICE);
     this.stream = context.require(NodeStream.SERVICE);
     this.events = context.getNotifier(PeerLiveness.SERVICE);
     this.table = new LivenessTable(self, platform::nanoTime, clock::getNanos);
@@ -274,7 +276,10 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
       silences = table.collectSilences();
       followers.recordLeaseRenewal();
       long endNanos = majorityNanos + getTiming().getMajorityLeaseNanos();
-      stream.publish(new StreamRecord.Majority(endNanos - platform.nanoTime()));
+      // Until an epoch's first slot, its majority need not be one of the view that members know.
+      if (group.getExecutedSlot() > group.getEpochStart().orElseThrow().slotIndex()) {
+        stream.publish(new StreamRecord.Majority(endNanos - platform.nanoTime()));
+      }
     }
   }
 

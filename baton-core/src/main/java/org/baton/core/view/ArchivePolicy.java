@@ -8,15 +8,20 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.baton.api.ArchiveMember.State;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
 import org.baton.core.archive.DiskStatus;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.health.Statuses;
+import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
+import org.baton.spi.ModuleContext;
 
 /** Decides which members archive, and when they replace the current archive members. */
 final class ArchivePolicy {
@@ -25,12 +30,14 @@ final class ArchivePolicy {
 
   private static final int MIN_VOTERS_TO_SEPARATE_DUTIES = 24;
 
+  private final PeerLiveness liveness;
   private final Statuses statuses;
   private final Archives archives;
 
-  ArchivePolicy(Statuses statuses, Archives archives) {
-    this.statuses = statuses;
-    this.archives = archives;
+  ArchivePolicy(ModuleContext context) {
+    this.liveness = context.require(PeerLiveness.SERVICE);
+    this.statuses = context.require(Statuses.SERVICE);
+    this.archives = context.require(Archives.SERVICE);
   }
 
   /**
@@ -42,7 +49,7 @@ final class ArchivePolicy {
       Command.ChangeView change, Durability durability, Membership membership) {
     List<Peer> members = listCandidates(change, durability, membership);
     Set<Long> archivingIds = durability.collectArchivingIds();
-    Set<Long> blockingIds = listBlockingIds(durability);
+    Set<Long> blockingIds = listBlockingIds(durability, membership);
     List<Peer> healthy =
         members.stream().filter(it -> !hasFailed(it) && !blockingIds.contains(it.id())).toList();
     LinkedHashSet<Peer> candidates = new LinkedHashSet<>();
@@ -91,9 +98,10 @@ final class ArchivePolicy {
   }
 
   /** Tells whether too few archive members sync, apart from those with {@code evictedIds}. */
-  boolean isDeliveryBlocked(Durability durability, List<Long> evictedIds) {
+  boolean isDeliveryBlocked(Durability durability, Membership membership, List<Long> evictedIds) {
     Set<Long> syncingIds = new HashSet<>(archives.listMemberIds(State::isSyncing));
     evictedIds.forEach(syncingIds::remove);
+    syncingIds.removeAll(listSilentIds(durability, membership));
     return durability.established() && !hasMajority(durability.getArchiveMembers(), syncingIds);
   }
 
@@ -145,16 +153,30 @@ final class ArchivePolicy {
    * Returns the stalled members that delivery waits for. A replacement costs a snapshot, so none is
    * made for a stall while an earlier one lacks its snapshot, unless the member is silent.
    */
-  private Set<Long> listBlockingIds(Durability durability) {
-    Set<Long> syncingIds = archives.listMemberIds(State::isSyncing);
+  private Set<Long> listBlockingIds(Durability durability, Membership membership) {
+    Set<Long> silentIds = listSilentIds(durability, membership);
+    Set<Long> syncingIds = new HashSet<>(archives.listMemberIds(State::isSyncing));
+    syncingIds.removeAll(silentIds);
     if (!durability.established() || durability.record().hasArchiveMajorities(syncingIds)) {
       return Set.of();
     }
-    Set<Long> ids = new HashSet<>(archives.listMemberIds(State.STALLED::equals));
-    if (archives.isRebuilding()) {
-      ids.removeIf(id -> findDiskStatus(id).isPresent());
+    Set<Long> ids = new HashSet<>(silentIds);
+    if (!archives.isRebuilding()) {
+      ids.addAll(archives.listMemberIds(State.STALLED::equals));
     }
     return ids;
+  }
+
+  /** Returns the archiving members whose node is silent, or reports without them. */
+  private Set<Long> listSilentIds(Durability durability, Membership membership) {
+    Predicate<Peer> hasEvidence =
+        node ->
+            liveness.listSilentNodes().contains(node)
+                || statuses.getFreshStatuses().containsKey(node);
+    return durability.collectArchivingIds().stream()
+        .filter(id -> findDiskStatus(id).isEmpty())
+        .filter(id -> membership.findNodeOf(id).map(Node::toPeer).filter(hasEvidence).isPresent())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the disk status of a responsive member. */

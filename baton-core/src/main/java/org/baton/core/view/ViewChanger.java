@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.baton.api.Restart;
 import org.baton.core.archive.Archives;
-import org.baton.core.health.Statuses;
 import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.state.Command;
@@ -43,7 +42,7 @@ final class ViewChanger {
   ViewChanger(ModuleContext context) {
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
-    this.policy = new ArchivePolicy(context.require(Statuses.SERVICE), archives);
+    this.policy = new ArchivePolicy(context);
     this.viewCommand = new RepeatedCommand(context);
     this.nomination = new RepeatedCommand(context);
     context.subscribe(Archives.SERVICE, epoch -> durableEpoch = epoch);
@@ -92,7 +91,8 @@ final class ViewChanger {
               _ -> !awaitsSecondCopy,
               removal -> !removal.voluntary() || !currentIds.contains(removal.memberId()));
       archiveIds =
-          policy.isDeliveryBlocked(durability, change.listRemovedIds()) && !awaitsSecondCopy
+          policy.isDeliveryBlocked(durability, membership, change.listRemovedIds())
+                  && !awaitsSecondCopy
               ? policy.selectNominees(change, durability, membership)
               : currentIds;
     }
