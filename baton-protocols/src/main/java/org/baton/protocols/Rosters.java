@@ -16,9 +16,15 @@ public final class Rosters {
     return roster.getVoters().size() >= LARGE_VOTER_COUNT;
   }
 
-  /** Tells whether {@code member} coordinates or archives. */
+  /**
+   * Tells whether {@code member} leads, or is a lone member that coordinates or archives. A host of
+   * several members has the cores for those duties.
+   */
   public static boolean isBusy(Roster roster, Peer member) {
-    return roster.getCoordinators().contains(member) || roster.getArchiveMembers().contains(member);
+    return roster.getLeader().equals(member)
+        || (roster.getWeight(member) <= 1
+            && (roster.getCoordinators().contains(member)
+                || roster.getArchiveMembers().contains(member)));
   }
 
   /** Returns the first candidate that is not busy, or else the first candidate. */

@@ -21,11 +21,15 @@ import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.ProcessCosts;
+import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedProcess;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The links that the removal of one node changes. {@code -Dbaton.members=1000} sets the size. */
+@Execution(ExecutionMode.SAME_THREAD)
 final class LinkStabilityTest {
   private static final int MEMBER_COUNT = Integer.getInteger("baton.members", 140);
 
@@ -76,7 +80,8 @@ final class LinkStabilityTest {
     cluster.getFaults().crash(member, false);
     Scripts.awaitCondition(
         cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofSeconds(5));
-    cluster.listActive().forEach(sender -> sender.send(new byte[8]));
+    SeededRandom random = cluster.getWorld().splitRandom();
+    cluster.listActive().forEach(sender -> sender.send(random.nextBytes(64)));
     cluster.runFor(Duration.ofSeconds(1));
 
     Map<Peer, Long> newLinkCounts =

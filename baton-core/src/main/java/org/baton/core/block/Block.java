@@ -251,22 +251,11 @@ public final class Block {
     }
   }
 
-  /** Returns this block if it is uncompressed. Otherwise releases it, and returns such a copy. */
-  Block toUncompressed(ByteBufAllocator allocator) {
-    if (!isCompressed()) {
-      return this;
-    }
-    ByteBuf copy =
-        writeHeader(id, getRunCount(), getUncompressedByteCount() - HEADER_BYTES, allocator);
-    try {
-      copyRange(HEADER_BYTES, getMessagesOffset(), copy);
-      Compressors.decompress(
-          compression, sliceMessages(), copy.nioBuffer(getMessagesOffset(), getMessageBytes()));
-      return seal(copy.writerIndex(getUncompressedByteCount()).retain());
-    } finally {
-      copy.release();
-      release();
-    }
+  /** Returns a copy under {@code newId}, with the same compression. */
+  Block copyWithId(BlockId newId, ByteBufAllocator allocator) {
+    ByteBuf copy = writeHeader(newId, getRunCount(), getByteCount() - HEADER_BYTES, allocator);
+    copyRange(HEADER_BYTES, getByteCount(), copy);
+    return seal(copy.setInt(COMPRESSION_OFFSET, compression.ordinal()));
   }
 
   /** Returns the uncompressed messages in a new buffer. */

@@ -46,6 +46,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private static final int MAX_ROUTE_RANKS = 8192;
 
+  /** A smaller run compresses better, and costs fewer frames, in a block with others. */
+  private static final int MIN_COMPRESSED_RUN_BYTES = SealedRun.MAX_BYTES / 2;
+
   private final ModuleContext context;
   private final Peer self;
   private final ByteBufAllocator allocator;
@@ -126,8 +129,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
     } else {
-      // A second compression pays only where the uplink may be the limit.
-      Block sent = isLeaf ? runCompression.compressIfSmaller(wrapped) : wrapped;
+      boolean isUplinkBusy = isLeaf || wrapped.getByteCount() >= MIN_COMPRESSED_RUN_BYTES;
+      Block sent = isUplinkBusy ? runCompression.compressIfSmaller(wrapped) : wrapped;
       channel.send(List.of(writerPeer), new BlockFrame.Append(), sent.getBytes());
       sent.release();
     }
@@ -371,7 +374,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       return;
     }
     switch (header) {
-      case BlockFrame.Append _ -> writer.append(Block.parse(body).toUncompressed(allocator));
+      case BlockFrame.Append _ -> writer.append(Block.parse(body));
       case BlockFrame.Push push -> onPush(source, push, body);
       case BlockFrame.Repair _ -> onRepair(source, body);
     }

@@ -34,7 +34,7 @@ final class LaneWriter {
     this.selfId = local.self().id();
     this.allocator = local.platform().getNetwork().getAllocator();
     this.clock = context.require(Clock.SERVICE);
-    this.timer = new Timer(context, this::writeBlock);
+    this.timer = new Timer(context, this::writePendingRuns);
     this.output = output;
     this.compression = new CompressionPolicy(local.config().compression(), allocator);
     this.uncompressedBytes = local.counters().register("block_bytes_uncompressed");
@@ -57,22 +57,24 @@ final class LaneWriter {
   /** This member has become a voter. Senders may have learned that first. */
   void open() {
     open = true;
-    if (!pendingRuns.isEmpty()) {
-      writeBlock();
-    }
+    writePendingRuns();
   }
 
   /** Takes ownership of {@code run}. Runs that arrive together share a block even when idle. */
   void append(Block run) {
-    if (pendingBytes >= TARGET_BLOCK_BYTES) {
+    if (pendingBytes >= TARGET_BLOCK_BYTES || (!open && run.isCompressed())) {
       // The lane is not open yet. The sender repeats the run.
       run.release();
+      return;
+    }
+    if (run.isCompressed()) {
+      writeCompressedRun(run);
       return;
     }
     pendingRuns.add(run);
     pendingBytes += run.getByteCount();
     if (open && pendingBytes >= TARGET_BLOCK_BYTES) {
-      writeBlock();
+      writePendingRuns();
     } else if (open) {
       timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
     }
@@ -85,13 +87,25 @@ final class LaneWriter {
     pendingBytes = 0;
   }
 
-  private void writeBlock() {
-    BlockId id = new BlockId(selfId, ++writtenPosition);
-    Block block = compression.compressIfSmaller(Block.merge(id, pendingRuns, allocator));
+  /** A run that its sender has compressed becomes a block by itself, so it is compressed once. */
+  private void writeCompressedRun(Block run) {
+    writePendingRuns();
+    writeBlock(run.copyWithId(new BlockId(selfId, ++writtenPosition), allocator));
+    run.release();
+  }
+
+  private void writePendingRuns() {
+    if (!pendingRuns.isEmpty()) {
+      Block merged = Block.merge(new BlockId(selfId, ++writtenPosition), pendingRuns, allocator);
+      discardPendingRuns();
+      pacer.recordBatch(clock.getNanos());
+      writeBlock(compression.compressIfSmaller(merged));
+    }
+  }
+
+  private void writeBlock(Block block) {
     uncompressedBytes.add(block.getUncompressedByteCount());
     writtenBytes.add(block.getByteCount());
-    discardPendingRuns();
-    pacer.recordBatch(clock.getNanos());
     output.accept(block);
   }
 }

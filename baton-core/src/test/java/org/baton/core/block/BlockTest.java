@@ -103,6 +103,20 @@ class BlockTest {
   }
 
   @Test
+  void compressedRunKeepsItsContentUnderANewId() {
+    Block run =
+        new CompressionPolicy(Compression.ZSTD, ALLOCATOR)
+            .compressIfSmaller(wrap(1, 1, "a".repeat(4000)));
+
+    Block block = Block.parseCopy(run.copyWithId(new BlockId(7, 3), ALLOCATOR).sliceBytes());
+
+    assertThat(block.getId()).isEqualTo(new BlockId(7, 3));
+    assertThat(block.isCompressed()).isTrue();
+    assertThat(block.getSenderId(0)).isEqualTo(1);
+    assertThat(block.decompressMessages()).isEqualTo(run.decompressMessages());
+  }
+
+  @Test
   void compressionStopsForRandomBytesAndResumesAfterThem() {
     var policy = new CompressionPolicy(Compression.ZSTD, ALLOCATOR);
     byte[] randomBytes = new byte[4000];

@@ -99,8 +99,9 @@ public final class GridRoutes implements Routes {
     int minRelayCount = Math.ceilDiv(3 * Math.min(row.members().size(), width), 4);
     row.relays()
         .removeAll(
-            Stream.of(roster.getCoordinators(), roster.getArchiveMembers(), writers)
-                .flatMap(List::stream)
+            Stream.concat(
+                    row.eligible().stream().filter(it -> Rosters.isBusy(roster, it)),
+                    writers.stream())
                 .filter(row.relays()::contains)
                 .distinct()
                 .limit(Math.max(row.relays().size() - minRelayCount, 0))
