@@ -71,6 +71,16 @@ stable sample, and all 48 removals now meet the 5 s, with an archive too. There,
 A new delegate starts with an empty table. We expected the other observers to cover that. With a takeover on every node each second, a crashed
 node was not removed within 5 s. The node's log now keeps the silences.
 
+### After an even partition
+
+We expected the 5 to 7 s until sends resume to come from the majority rules. They do not: the simulator resumes in under 0.2 s with the old rules and the
+new. On 16 real processes, the old code had its majority back after 0.4 to 0.6 s, and the new after 0.15 s, in one run each. The rest is reconnection,
+and the backlog of the 3.5 s in which sends were still taken.
+
+All links time out together, so their connection attempts stay in phase, 850 ms apart. The connect timeout now has jitter, and the first success retries
+all other links at once. With 16 links in one JVM and outages of about 8 s, the last link delivered after 286 to 779 ms before, and after 40 to 225 ms now (5 runs each).
+A shorter lease would shrink the backlog. We kept 3.5 s, because a cold takeover or a starved machine would otherwise refuse sends.
+
 ## The review's counts
 
 | Kind | 54a3ae6 | Now |

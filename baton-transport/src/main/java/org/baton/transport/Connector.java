@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
@@ -95,6 +96,11 @@ final class Connector {
     }
   }
 
+  /** The jitter spreads the attempts of many links, so that one soon finds a healed path. */
+  private int drawTimeoutMillis() {
+    return (int) (connectTimeout.toMillis() * ThreadLocalRandom.current().nextDouble(1, 1.3));
+  }
+
   /** Only ECONNREFUSED shows that no process listens. Netty and the JDK name it only in text. */
   private static boolean isConnectionRefused(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
@@ -122,7 +128,7 @@ final class Connector {
               .group(loop)
               .channelFactory(factory)
               .disableResolver()
-              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) connectTimeout.toMillis())
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, drawTimeoutMillis())
               .handler(setup.createInitializer(() -> handshake))
               .connect(targets.next());
       connected.addListener(

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ConnectTimeoutException;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
@@ -104,6 +105,14 @@ final class Link implements Connector.Listener {
     }
   }
 
+  /** Starts an attempt without waiting for the backoff, or for one whose SYN was lost. */
+  void connectNow() {
+    if (connection == null && needsConnection() && !isAttemptQueued && pendingAttemptCount < 2) {
+      isAttemptQueued = true;
+      table.addPendingConnect(this);
+    }
+  }
+
   void onAttemptStarted() {
     isAttemptQueued = false;
     pendingAttemptCount++;
@@ -157,6 +166,7 @@ final class Link implements Connector.Listener {
     connection = next;
     spareConnection = null;
     next.addLink(this);
+    table.recordConnected(this);
     backoffMillis = 0;
     probeDeadlineNanos = System.nanoTime();
     scheduleFlush();
@@ -211,6 +221,9 @@ final class Link implements Connector.Listener {
   }
 
   private void handleFailure(Throwable cause) {
+    if (cause instanceof ConnectTimeoutException) {
+      table.recordConnectTimeout(this);
+    }
     if (cause instanceof PeerAbsentException) {
       stopConnecting();
       table.notifyReceiver(receiver -> receiver.onPeerDown(peer));

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,7 @@ final class LinkTable {
   private final PriorityClass control;
   private final PriorityClass bulk;
   private final Set<Connection> connections = new HashSet<>();
+  private final Set<Link> timedOutLinks = new LinkedHashSet<>();
   private boolean areProbesScheduled;
   private List<Peer> standbyPeers = List.of();
   private final ArrayDeque<Link> uncheckedStandbyLinks = new ArrayDeque<>();
@@ -173,6 +175,18 @@ final class LinkTable {
     loop.schedule(retry, delayMillis, TimeUnit.MILLISECONDS);
   }
 
+  void recordConnectTimeout(Link link) {
+    timedOutLinks.add(link);
+  }
+
+  /** If the path of {@code link} has healed, the others that timed out are tried at once. */
+  void recordConnected(Link link) {
+    if (timedOutLinks.remove(link)) {
+      timedOutLinks.forEach(Link::connectNow);
+      timedOutLinks.clear();
+    }
+  }
+
   void notifyReceiver(Consumer<Receiver> notification) {
     events.addNotification(notification);
   }
@@ -254,6 +268,7 @@ final class LinkTable {
   }
 
   void closeLinks(Predicate<Link> filter) {
+    timedOutLinks.removeIf(filter);
     control.closeLinks(filter);
     bulk.closeLinks(filter);
   }
