@@ -144,7 +144,8 @@ class RollingUpgradeTest {
             .createCommand(
                 "member",
                 "--json",
-                "--config=" + directory.resolve("member.toml"),
+
+"--config=" + directory.resolve("member.toml"),
                 "--data-directory=" + directory.resolve(name),
                 "--name=" + name,
                 "--host=" + name,
@@ -189,7 +190,7 @@ class RollingUpgradeTest {
     waitUntil(
         () ->
             client.getStatus().view().members().size() == 4
-                && listArchiveMembers(client).size() == 3);
+                && listArchiveMembers(client).size() == 4);
     long index = client.getStatus().orderedIndex();
     waitUntil(() -> client.getStatus().archive().durableIndex() > index + 100);
   }

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.baton.api.ArchiveStatus;
 import org.baton.api.MemberStatus;
 import org.baton.api.ModuleKind;
@@ -17,7 +19,9 @@ import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.health.MemberHealth;
+import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +124,49 @@ class SharedNodeTest {
 
           assertThat(successor.getStatus().roles().coordinators()).hasSize(2);
         });
+  }
+
+  @Test
+  void joinerSurvivesACrashOfItsNodeWhileItsAdmissionIsOrdered() {
+    ClusterSettings settings = ClusterSettings.of(6).withHostCount(3);
+    AtomicLong admissionMicros = new AtomicLong();
+    Scripts.assertPasses(
+        1,
+        settings,
+        cluster -> {
+          restartLastFollower(cluster);
+          Set<Milestone> milestones = new HashSet<>();
+          cluster.addObserver((milestone, _) -> milestones.add(milestone));
+          while (!milestones.contains(Milestone.SNAPSHOT_TAKEN)) {
+            cluster.runFor(Duration.of(100, MICROS));
+            admissionMicros.addAndGet(100);
+          }
+        });
+
+    for (int leadMicros = 200; leadMicros <= 6000; leadMicros += 700) {
+      Duration delay = Duration.of(admissionMicros.get() - leadMicros, MICROS);
+      Scripts.assertPasses(
+          1,
+          settings,
+          cluster -> {
+            SimulatedMember joiner = restartLastFollower(cluster);
+            cluster.forbidEvictions();
+            cluster.runFor(delay);
+
+            cluster.listActive().stream()
+                .filter(it -> it.getSelf().host().equals(joiner.getSelf().host()))
+                .forEach(it -> cluster.getFaults().crash(it, false));
+
+            Scripts.awaitCondition(cluster, joiner::isActive, REMOVAL_DEADLINE);
+          });
+    }
+  }
+
+  private static SimulatedMember restartLastFollower(Cluster cluster) {
+    SimulatedMember follower = Scripts.listOrdinary(cluster).getLast();
+    cluster.getFaults().crash(follower, false);
+    cluster.runFor(Duration.ofSeconds(1));
+    return cluster.getFaults().restart(follower);
   }
 
   @ParameterizedTest

@@ -16,6 +16,7 @@ import org.baton.core.node.NodeStream;
 import org.baton.core.node.StreamRecord;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
@@ -46,6 +47,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final Timer countTimer;
   private @Nullable Roster roster;
   private Set<Peer> subjects = Set.of();
+  private List<Peer> learners = List.of();
   private long epoch;
 
   /** As of the last renewal of the lease. */
@@ -94,6 +96,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
       roster = newRoster;
       epoch = state.getEpoch();
       table.updateMembers(state.membership().voters(), this::isInRoster);
+      clearDownOfGrownNodes(state.membership());
       table.recordOwnAnswer(platform.nanoTime(), followers.listRunningIds());
     }
   }
@@ -287,6 +290,15 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     if (isInRoster(node) && !node.equals(self)) {
       table.recordDown(node);
     }
+  }
+
+  /** A node is down if all of its members refuse connections, which a new member has not done. */
+  private void clearDownOfGrownNodes(Membership membership) {
+    membership.learners().stream()
+        .filter(learner -> !learners.contains(learner))
+        .flatMap(learner -> membership.findNodeOf(learner.id()).stream())
+        .forEach(node -> table.getState(node.toPeer()).clearDown());
+    learners = membership.learners();
   }
 
   private boolean isInRoster(Peer node) {

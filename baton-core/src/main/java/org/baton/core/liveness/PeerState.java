@@ -107,6 +107,10 @@ final class PeerState {
     endSilence();
   }
 
+  void clearDown() {
+    isDown = false;
+  }
+
   void recordDown(long platformNanos) {
     isDown = true;
     downNanos = platformNanos;

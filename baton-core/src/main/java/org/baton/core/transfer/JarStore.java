@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -209,11 +210,20 @@ final class JarStore implements ChunkTransfer.Owner {
     return others.isEmpty() ? null : others.get((int) randomness.nextLong(others.size()));
   }
 
-  /** The tree is a heap of the initiator, the eligible members, and then all others. */
-  private Peer findParent(Roster current, Peer initiator) {
-    List<Peer> heap = new ArrayList<>(current.getMembers());
-    heap.sort(
+  /**
+   * One member of each host fetches from another host, so that a jar reaches a host once, and all
+   * hosts share the TLS handshakes. The oldest members come last, because they tend to hold roles.
+   */
+  static Peer findParent(Roster current, Peer initiator) {
+    Peer self = current.getSelf();
+    List<Peer> members = new ArrayList<>(current.getMembers().reversed());
+    members.sort(
         Comparator.comparingInt(it -> it.equals(initiator) ? 0 : current.isEligible(it) ? 1 : 2));
+    List<Peer> heap = members.stream().filter(it -> it.host().equals(self.host())).toList();
+    if (heap.getFirst().equals(self)) {
+      Set<String> hosts = new HashSet<>();
+      heap = members.stream().filter(it -> hosts.add(it.host())).toList();
+    }
     return heap.get((heap.indexOf(self) - 1) / FAN_OUT);
   }
 }

@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.api.Roles;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.replacement.ModuleLibrary;
@@ -179,10 +181,30 @@ class JarLibraryTest {
   }
 
   @Test
+  void treeEntersEachHostOnce() {
+    List<Peer> voters =
+        IntStream.range(0, 400)
+            .mapToObj(index -> new Peer(index + 1, "m" + index, "host" + index / 10, ""))
+            .toList();
+    Roles roles = new Roles(voters.subList(0, 1), List.of());
+    Peer initiator = voters.get(97);
+
+    List<Peer> remoteFetchers = new ArrayList<>(voters);
+    remoteFetchers.remove(initiator);
+    remoteFetchers.removeIf(
+        it ->
+            JarStore.findParent(new Roster(it, voters, List.of(), roles), initiator)
+                .host()
+                .equals(it.host()));
+
+    assertThat(remoteFetchers).map(Peer::host).hasSize(39).doesNotHaveDuplicates();
+  }
+
+  @Test
   void membersBelowCrashedRelaysFetchElsewhere() {
     addMembers(80);
     network.faultProbability = 0.05;
-    members.subList(1, 1 + JarStore.FAN_OUT).forEach(it -> it.member.crashed = true);
+    members.reversed().subList(0, JarStore.FAN_OUT).forEach(it -> it.member.crashed = true);
     startSwap();
 
     assertThat(loadOnLiveMembers(spec)).hasSize(80 - JarStore.FAN_OUT).containsOnly("loaded");
