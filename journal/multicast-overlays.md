@@ -58,3 +58,41 @@ one neighbor. On 40 two-core machines at 300,000 FIX messages/s, its median late
 trees. Busy and demoted members now pass their share to their whole row, and a grid has 8 writers. At 270,000/s the median
 fell from 63 to 51 ms, in one run each. The price is a fourth hop past a busy member, and an upload of 1.30 instead of 1.19
 over the same 160 blocks. With 12% of 400 members demoted, the highest upload is 1.55 instead of 2.85.
+
+## Positions
+
+A departure used to move the last voter to the vacant rank. That one node then replaced all of its links: 18 in the trees, 62 in the grid.
+
+| Option | Assessment |
+| --- | --- |
+| Columns from hashed ids | Not built. Eight columns of 100 nodes have 12.5 ± 3.3 nodes, and the smallest sets the capacity |
+| Hashing with bounded loads | Not built. A departure pushes several nodes into other columns, each with all its children |
+| Vacancies in the replicated state (chosen) | A departure moves nobody, and the next joiner fills the vacancy. The columns stay equal. It costs one integer per node |
+
+Nodes move only to keep eight of nine positions occupied, or below 65 nodes, where all links are open anyway. The groups of the log's relays and the
+neighbors for repair use the same positions. The detectors' ring of hashed ids was stable already. The successor of a writer or of a relay of
+slots needs many links at once, so it opens them in advance.
+
+Stable positions were not enough. With 1,000 nodes, one removal gave a node 10 new links. Leaves without a natural parent searched for a relay from
+their own position on, so their searches overlapped, and one departure shifted all of them, in every tree. Each search now starts at a hash.
+
+| Removals of each of 997 nodes, by the most new tree links on any node | 0 to 3 | 4 to 6 | 7 |
+| --- | --- | --- | --- |
+| Search from the position | 892 | 72 | 33 |
+| Search from a hash | 965 | 32 | 0 |
+
+The grid had a similar case. A substitute in a writer's row needs a link to a whole column, so writers now skip a vacant column. Skipping all
+of them raised the highest upload with 30% demoted from under 2.0 to 2.17, so they skip at most an eighth.
+
+## Small groups
+
+With whole columns, 20 relays upload 1.0, but 18 or 19 upload 1.17, so one [leaf](leaves.md) cost a simulated overload 810,000 to 630,000 messages/s.
+Up to 64 nodes, the edges of all trees are therefore dealt equally to the relays, and a relay may serve several trees. Nineteen then upload 1.0, and 18 upload 1.125.
+Up to eight nodes, every node is a writer and there is no relay.
+
+On 40 machines with 10 members each, a burst reached only 300,000 to 550,000 messages/s. Over that run the relays had sent 1.3 to 1.4 times what they received,
+because coordinators, archives and leaves were spared, and the writers had received up to 19% more than the others, as uncompressed runs.
+Hosts of several members now relay unless they lead, and a sender compresses a run of 64 KiB or more, which its writer only renames. Neither change was timed by itself.
+
+`mesh` has no relays. Its senders use their own lane up to an allowance, and spread the rest over all writers by the bytes that they have sent to each.
+Choosing by the lanes' observed load was rejected on paper: in an overload that feedback is 100 ms old, and all senders would flee a lane together.

@@ -1,6 +1,7 @@
 # How slots, votes and decisions travel
 
 The relays of `sequencer` are now the fixed module `core.relay`, and the other overlays are gone. See [endorser.md](endorser.md).
+The bypass below is gone too: a late relay becomes a [leaf](leaves.md), and the next node of its group replaces it.
 
 ## Problem
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.baton.api.Peer;
 import org.baton.protocols.Rosters;
 import org.baton.spi.Roster;
@@ -90,7 +91,11 @@ final class ColumnTreeBuilder {
         displaced.add(member);
       }
     }
-    displaced.forEach(member -> attachFrom(roster.getPosition(member) + 1, member));
+    int column = roster.getPosition(writer) % width;
+    for (Peer member : displaced) {
+      // Searches that start at neighboring relays would all shift when one of their members leaves.
+      attachFrom(new SplittableRandom(member.id() + column).nextInt(heap.length), member);
+    }
   }
 
   /** Terminates because the attached relays always have more capacity than children. */

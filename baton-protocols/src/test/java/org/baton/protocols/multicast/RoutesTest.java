@@ -161,7 +161,7 @@ class RoutesTest {
       @ForAll boolean isGrid, @ForAll @IntRange(min = 3, max = 399) int rank) {
     String name = isGrid ? "grid" : "striped-tree";
     // The successor of an upper relay of a tree can get all of that one's children.
-    int maxNewLinkCount = !isGrid && rank < 400 / 4 ? 12 : 4;
+    int maxNewLinkCount = !isGrid && rank < 400 / 4 ? 8 : 4;
     TestGroup group = TestGroup.create(400);
     Overlay overlay = createOverlay(name, group);
 
