@@ -22,7 +22,7 @@ final class CreditController {
   private static final double HEADROOM_FACTOR = 2.5;
 
   /** Near the capacity that latency includes a queue, which this limit keeps short. */
-  private static final long MAX_MEASURED_DELAY_NANOS = 4 * TargetDelay.MIN_NANOS;
+  private static final long MAX_MEASURED_DELAY_NANOS = 6 * TargetDelay.MIN_NANOS;
 
   private record Demand(long cost, boolean isWaiting, long reportNanos) {}
 
@@ -65,11 +65,11 @@ final class CreditController {
     demands.put(report.memberId(), new Demand(report.demand(), report.isWaiting(), nowNanos));
   }
 
-  /** Takes another leader's credit. */
+  /** Continues from a credit that another leader, or an earlier delegate, has computed. */
   void followCredit(Credit credit, long nowNanos) {
     pace.advanceTo(credit.paceIndex());
     window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
-    window.setPaceTicks(credit.paceTicks());
+    window.followCredit(credit);
     latency.setNanos((long) (credit.targetDelayNanos() / HEADROOM_FACTOR));
     creditNanos = nowNanos;
     saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
@@ -105,7 +105,7 @@ final class CreditController {
           nowNanos - creditNanos, Math.min(totalCost, window.getCost()), releasedCost);
     }
     creditNanos = nowNanos;
-    long share = computeShare(costs, window.getCost());
+    long share = isStalled ? 0 : computeShare(costs, window.getCost());
     long maxQueuedCost =
         saturationNanos > SETTLING_DELAY_COUNT * targetDelayNanos
             ? share * Math.ceilDiv(MAX_QUEUE_DELAY_NANOS, targetDelayNanos)
@@ -115,6 +115,7 @@ final class CreditController {
         pace.getIndex(),
         window.getPaceTicks(),
         targetDelayNanos,
+        window.getCost(),
         share,
         allowance,
         maxQueuedCost,

@@ -2,6 +2,7 @@ package org.baton.core.flow;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
 import java.util.Map;
@@ -21,17 +22,21 @@ import org.baton.core.state.Command.Credit;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
+import org.slf4j.Logger;
 
 /**
  * Runs the control loop. Reports travel to the leader against the route of its slots, and credits
  * return in slots. Both stop once the pace has passed every message.
  */
 public final class FlowModule implements ProtocolModule, Flow, Group.Events, SlotExchange.Events {
+  private static final Logger LOG = PlainTextLogger.getLogger(FlowModule.class);
+  private static final int CHECKPOINTS_PER_LOG_LINE = 20;
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
   private static final long INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(10);
 
@@ -57,14 +62,16 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private Peer slotSource;
   private boolean isVoter;
   private long intervalNanos;
-  private Credit credit = SendCredit.INITIAL_CREDIT;
+  private Credit credit;
 
   private List<Removal> lagRemovals = List.of();
   private long orderedIndex;
+  private long overloadedCheckpointCount;
   private long lastRunNanos;
   private long nextRunNanos = Long.MAX_VALUE;
 
-  public FlowModule(ModuleContext context, LocalMember local) {
+  /** {@code lastCredit} is that of the delegate's member, so that a takeover keeps the window. */
+  public FlowModule(ModuleContext context, LocalMember local, Credit lastCredit) {
     this.self = local.self();
     this.leader = self;
     this.slotSource = self;
@@ -80,6 +87,8 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     this.timer = new Timer(context, this::runControlLoop);
     this.targetDelay = new TargetDelay(local.config().batchInterval());
 
+    credit = lastCredit;
+    controller.followCredit(lastCredit, 0);
     context.subscribe(Group.SERVICE, this);
     context.subscribe(SlotExchange.SERVICE, this);
     context.provide(Flow.SERVICE, this);
@@ -201,6 +210,15 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
       controller.setAwaitedVoters(assessment.awaitedIds());
       controller.setRetentionBytes(lagPolicy.getRetentionBytes());
       scheduleRun(false);
+      if (credit.isOverloaded() && ++overloadedCheckpointCount % CHECKPOINTS_PER_LOG_LINE == 0) {
+        LOG.info(
+            "{}: the group is overloaded; the window is {} bytes for {} ms, and of {} ordered messages beyond the pace, {} wait for the archives",
+            self,
+            credit.window(),
+            NANOSECONDS.toMillis(credit.targetDelayNanos()),
+            orderedIndex - credit.paceIndex(),
+            orderedIndex - archives.getDurablePoint().position().lastIndex());
+      }
     }
   }
 

@@ -22,7 +22,7 @@ import org.baton.core.timing.TimingConfig;
  */
 final class LagPolicy {
   private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
-  private static final long CAUGHT_UP_LAG_NANOS = 3 * TargetDelay.MIN_NANOS;
+  private static final long CAUGHT_UP_LAG_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
   /** What a memory-only group retains, and the least that archives retain by default. */
   private static final long RETENTION_NANOS = SECONDS.toNanos(60);

@@ -5,12 +5,13 @@ import org.baton.core.state.Command.Credit;
 
 /** Applies the leader's credit to one sender. Not thread-safe. */
 public final class SendCredit {
-  /** Applies until a new member has executed a credit. */
-  static final Credit INITIAL_CREDIT =
+  /** Applies until a new member has executed a credit. The latency is unknown, hence the margin. */
+  public static final Credit INITIAL_CREDIT =
       new Credit(
           0,
           0,
-          TargetDelay.MIN_NANOS,
+          TargetDelay.MIN_NANOS * 3 / 2,
+          Window.MIN_COST,
           Window.MIN_COST,
           Window.MIN_COST_PER_VOTER,
           Long.MAX_VALUE,
@@ -46,6 +47,10 @@ public final class SendCredit {
     reportedDemand = Math.min(lastDemand, demand);
     lastDemand = demand;
     accepted.releaseUpTo(credit.paceIndex());
+  }
+
+  public Credit getCredit() {
+    return credit;
   }
 
   public void recordQueued(int byteCount) {

@@ -2,6 +2,8 @@ package org.baton.core.flow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.baton.core.state.Command.Credit;
+
 /**
  * The cost that all senders together may have beyond the pace: what the pace passes in one target
  * delay. Whichever resource is the bottleneck, its queue is therefore about that long. See
@@ -31,6 +33,7 @@ final class Window {
   private long paceTicks;
   private long maxCost = Long.MAX_VALUE;
   private long updateNanos;
+  private long releaseNanos;
 
   void setVoterCount(int voterCount) {
     idleCost = (double) Math.max(MIN_COST, voterCount * MIN_COST_PER_VOTER);
@@ -52,6 +55,14 @@ final class Window {
    */
   long updateCost(long paceIndex, boolean isFilled, long targetDelayNanos, long nowNanos) {
     double elapsedNanos = (double) (nowNanos - updateNanos);
+    // A stall says nothing about the capacity, so only its beginning shrinks a filled window.
+    long activeNanos =
+        Math.clamp(releaseNanos + targetDelayNanos / 3 - updateNanos, 0, nowNanos - updateNanos);
+    double peakDecay =
+        StrictMath.exp(
+            isFilled || getLagNanos(nowNanos) > targetDelayNanos
+                ? (double) -activeNanos / targetDelayNanos
+                : -Math.min(elapsedNanos, (double) targetDelayNanos) / PEAK_DECAY_NANOS);
     updateNanos = nowNanos;
     double decay = StrictMath.exp(-elapsedNanos / targetDelayNanos);
     // A late batch that is released at once shows the rate of its whole wait.
@@ -59,11 +70,11 @@ final class Window {
     long releasedCost = executed.releaseUpTo(paceIndex);
     paceTicks += Math.min(TICKS_PER_WINDOW * releasedCost / getCost(), TICKS_PER_WINDOW);
     recentCost = decay * recentCost + weight * releasedCost;
-    double peakDecay = isFilled ? decay : StrictMath.exp(-elapsedNanos / PEAK_DECAY_NANOS);
     peakCost = Math.max(recentCost, peakDecay * peakCost);
+    releaseNanos = releasedCost > 0 ? nowNanos : releaseNanos;
 
     long lagNanos = getLagNanos(nowNanos);
-    if (lagNanos > targetDelayNanos) {
+    if (lagNanos > targetDelayNanos && releasedCost > 0) {
       floorCost = Math.clamp(recentCost, (double) CostLedger.computeCost(1, 0), floorCost);
     } else if (lagNanos < targetDelayNanos / 2) {
       floorCost = Math.min(floorCost / decay, idleCost);
@@ -84,8 +95,12 @@ final class Window {
     return paceTicks;
   }
 
-  void setPaceTicks(long ticks) {
-    paceTicks = ticks;
+  void followCredit(Credit credit) {
+    paceTicks = credit.paceTicks();
+    if (credit.window() > idleCost) {
+      peakCost = (double) credit.window();
+      recentCost = credit.isThrottled() ? peakCost : recentCost;
+    }
   }
 
   long getCost() {

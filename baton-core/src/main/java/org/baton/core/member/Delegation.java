@@ -146,6 +146,7 @@ final class Delegation {
             local.self().id(),
             port.report(),
             port.sendQueue(),
+            port.sendQueue().getCredit(),
             port.library().get()::createProxy,
             port.archives().get());
     LocalMember nodeSide = local.withSelf(Node.createPeer(memory.getNodeId(), local.self()));

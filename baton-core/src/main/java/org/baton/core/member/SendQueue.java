@@ -219,6 +219,10 @@ final class SendQueue implements SendPort {
     }
   }
 
+  synchronized Command.Credit getCredit() {
+    return credit.getCredit();
+  }
+
   synchronized long getDemand() {
     return credit.getDemand();
   }

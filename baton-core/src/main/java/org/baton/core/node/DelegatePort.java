@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.baton.core.delivery.SendPort;
+import org.baton.core.state.Command;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 
@@ -12,5 +13,6 @@ public record DelegatePort(
     long memberId,
     Supplier<MemberReport> report,
     SendPort sends,
+    Command.Credit lastCredit,
     Function<ModuleContext, ProtocolModule> libraryProxy,
     Optional<ArchivedBlocks> archives) {}

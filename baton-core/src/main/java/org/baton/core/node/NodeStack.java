@@ -102,7 +102,8 @@ public final class NodeStack {
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
     DurabilityModule durability = stack.install(FixedModule.DURABILITY, DurabilityModule::new);
-    stack.install(FixedModule.FLOW, context -> new FlowModule(context, local));
+    stack.install(
+        FixedModule.FLOW, context -> new FlowModule(context, local, delegate.lastCredit()));
     recovery =
         new RecoveryLog(
             log, new RecoveryLog.Modules(store, replicatedLog, delivery, durability, liveness));

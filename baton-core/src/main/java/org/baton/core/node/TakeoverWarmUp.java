@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.core.delivery.EpochStart;
+import org.baton.core.flow.SendCredit;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
@@ -37,7 +38,14 @@ public final class TakeoverWarmUp {
     var local =
         new LocalMember(
             self, member.config(), member.hasState(), member.platform(), new Counters());
-    var port = new DelegatePort(self.id(), report, () -> null, EmptyLibrary::new, Optional.empty());
+    var port =
+        new DelegatePort(
+            self.id(),
+            report,
+            () -> null,
+            SendCredit.INITIAL_CREDIT,
+            EmptyLibrary::new,
+            Optional.empty());
     var heap = new InProcessNode(CHUNK_BYTES, null, () -> 0);
     try (NodeMemory memory = heap.attach(self.id(), self.id(), InProcessNode.NodeThread.NONE);
         NodeMemory _ = heap.attach(self.id(), ~self.id(), InProcessNode.NodeThread.NONE)) {

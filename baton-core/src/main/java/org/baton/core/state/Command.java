@@ -50,6 +50,7 @@ public sealed interface Command {
    * @param paceIndex the messages up to this one no longer count against their senders
    * @param paceTicks a clock that advances by 1,000 for each window that the pace passes
    * @param targetDelayNanos the time from a send to the pace at which the window aims
+   * @param window what all senders together may have beyond the pace
    * @param share the most that one sender may have beyond the pace
    * @param allowance the part of the share that a sender may use before it has reported a demand
    * @param maxQueuedCost a sender refuses messages while this much waits for credit
@@ -58,6 +59,7 @@ public sealed interface Command {
       long paceIndex,
       long paceTicks,
       long targetDelayNanos,
+      long window,
       long share,
       long allowance,
       long maxQueuedCost,

@@ -58,7 +58,7 @@ class SendQueueTest {
     var slowQueue =
         new SendQueue(SENDER_ID, CAPACITY_BYTES, () -> 0, resultTasks::add, role::get, () -> {});
     slowQueue.open();
-    slowQueue.applyCredit(new Credit(1, 0, 1, 1, 1, Long.MAX_VALUE, Credit.Load.LIGHT), 0);
+    slowQueue.applyCredit(new Credit(1, 0, 0, 1, 1, 1, Long.MAX_VALUE, Credit.Load.LIGHT), 0);
     ByteBuffer payload = ByteBuffer.allocate(1);
     int maxResultCount = CAPACITY_BYTES / SendQueue.RESULT_BYTES;
     for (int sequence = 1; sequence <= maxResultCount; sequence++) {
@@ -92,7 +92,7 @@ class SendQueueTest {
 
   private void grantCredit(long paceIndex, long share, long maxQueuedCost) {
     queue.applyCredit(
-        new Credit(paceIndex, 0, 1, share, share, maxQueuedCost, Credit.Load.SATURATED), 0);
+        new Credit(paceIndex, 0, 0, 1, share, share, maxQueuedCost, Credit.Load.SATURATED), 0);
   }
 
   @BeforeEach

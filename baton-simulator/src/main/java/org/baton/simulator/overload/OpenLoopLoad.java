@@ -25,6 +25,7 @@ final class OpenLoopLoad {
 
   private static final int MESSAGE_BYTES = BATCH_SIZE * 140;
 
+  private static final long QUIET_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
   private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
   /** One incarnation of a member, with the scheduled times of its messages. */
@@ -62,20 +63,27 @@ final class OpenLoopLoad {
   private final Map<SimulatedMember, Sender> senders = new HashMap<>();
   private final Map<SimulatedMember, Refusal> refusals = new HashMap<>();
   private final List<Long> quietLatencyNanos = new ArrayList<>();
+  private final SimulatedMember quietMember;
   private final long warmUpEndNanos;
   private double messagesPerSecond;
   private boolean stopped;
 
-  /** Starts the load. Rates are of FIX messages. */
-  OpenLoopLoad(Cluster cluster, double messagesPerSecond) {
+  /** Starts the load. Rates are of FIX messages. {@code quietMember} sends 25 times a second. */
+  OpenLoopLoad(Cluster cluster, double messagesPerSecond, SimulatedMember quietMember) {
+    this.quietMember = quietMember;
     this.cluster = cluster;
     this.messagesPerSecond = messagesPerSecond;
     warmUpEndNanos =
         cluster.getWorld().getNanos() + MILLISECONDS.toNanos(OverloadSettings.WARM_UP_MILLIS);
     random = cluster.getWorld().splitRandom();
-    List<Integer> nodes = cluster.getMembers().stream().map(SimulatedMember::getIndex).toList();
+    List<Integer> nodes =
+        cluster.getMembers().stream()
+            .filter(it -> !it.equals(quietMember))
+            .map(SimulatedMember::getIndex)
+            .toList();
     nodesByRank = random.sample(nodes, nodes.size());
     cluster.schedule(0, this::scheduleMessage);
+    cluster.schedule(0, this::scheduleQuietMessage);
   }
 
   void setRate(double newMessagesPerSecond) {
@@ -93,8 +101,7 @@ final class OpenLoopLoad {
     long unacceptedCount = sender.sentCount - member.getAcceptedSequence();
     while (sender.unaccepted.size() > unacceptedCount) {
       long scheduledNanos = sender.unaccepted.remove();
-      if (scheduledNanos >= warmUpEndNanos
-          && 4 * nodesByRank.indexOf(member.getIndex()) >= 3 * nodesByRank.size()) {
+      if (scheduledNanos >= warmUpEndNanos && member.equals(quietMember)) {
         quietLatencyNanos.add(cluster.getWorld().getNanos() - scheduledNanos);
       }
     }
@@ -103,8 +110,8 @@ final class OpenLoopLoad {
   }
 
   /**
-   * Returns the p99 time to acceptance that {@link #measureBacklogNanos} has seen for the quietest
-   * quarter of the senders.
+   * Returns the p99 time to acceptance that {@link #measureBacklogNanos} has seen for the quiet
+   * member.
    */
   long computeQuietP99Nanos() {
     return quietLatencyNanos.stream()
@@ -124,7 +131,19 @@ final class OpenLoopLoad {
       return;
     }
     int rank = (int) random.nextLogUniform(1, nodesByRank.size() + 1) - 1;
-    SimulatedMember member = cluster.getMembers().get(nodesByRank.get(rank));
+    addMessage(cluster.getMembers().get(nodesByRank.get(rank)));
+    cluster.schedule(
+        random.nextExponential(1e9 * BATCH_SIZE / messagesPerSecond), this::scheduleMessage);
+  }
+
+  private void scheduleQuietMessage() {
+    if (!stopped) {
+      addMessage(quietMember);
+      cluster.schedule(QUIET_INTERVAL_NANOS, this::scheduleQuietMessage);
+    }
+  }
+
+  private void addMessage(SimulatedMember member) {
     if (member.isActive()) {
       Sender sender = senders.computeIfAbsent(member, Sender::new);
       sender.unsent.add(cluster.getWorld().getNanos());
@@ -132,7 +151,5 @@ final class OpenLoopLoad {
         sender.sendBacklog();
       }
     }
-    cluster.schedule(
-        random.nextExponential(1e9 * BATCH_SIZE / messagesPerSecond), this::scheduleMessage);
   }
 }

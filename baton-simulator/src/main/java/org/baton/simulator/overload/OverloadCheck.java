@@ -72,7 +72,7 @@ final class OverloadCheck {
         "with a backlog, the median member delivered %d%% of its best rate"
             .formatted((int) (100 * goodput));
     long quietMillis = NANOSECONDS.toMillis(load.computeQuietP99Nanos());
-    String quietText = "the quiet senders' p99 was %d ms".formatted(quietMillis);
+    String quietText = "the quiet sender's p99 was %d ms".formatted(quietMillis);
     cluster.print(Trace.SIMULATOR, "RESULT " + gapText + "; " + goodputText + "; " + quietText);
     if (quietMillis > MAX_QUIET_P99_MILLIS) {
       cluster.reportViolation("quiet_sender_latency", quietText);

@@ -44,7 +44,7 @@ public final class OverloadRun {
         cluster.getMembers().stream()
             .filter(member -> settings.isHealthy(member.getIndex()))
             .toList();
-    load = new OpenLoopLoad(cluster, settings.messagesPerSecond());
+    load = new OpenLoopLoad(cluster, settings.messagesPerSecond(), healthyMembers.getLast());
   }
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
