@@ -16,7 +16,7 @@ a window per receiver; this one holds only the requests that it cannot answer ye
 either a snapshot on every member or a new marker after each donor failure. Instead, a learner
 queues every slot after the one at which it entered, accepts a snapshot at any later boundary, and
 skips the slots in it. One snapshot then serves every joiner that entered before it. The cost is
-that blocks are retained for the length of the transfer.
+that the joiner must hold those slots, or [fetch them again](catch-up.md).
 
 **Spool on both sides.** Piping the download into `restore` would save the joiner's file, but a donor's
 crash would leave half a state in the application. Piping `writeTo` into the network would tie the
@@ -61,6 +61,23 @@ An overloaded group has no spare capacity, so it slows by a quarter while the do
 sender with any credit sent a full run. Runs now end at the credit. Over 12 seeds without a slow snapshot, throttled checkpoints
 fell from 13 to 20 of 20 to 0 to 11. With one, the group is still uneven: the worst 2 s delivered 233 messages instead of 0, and 7 seeds
 still have 2 s below half the rate. The cause of that remainder is open.
+
+## Slow links
+
+A chunk takes 210 ms at 10 Mbit/s, and was requested again after 200 ms. The duplicates delayed the next chunks, which were then
+requested again too: 17 MiB had not arrived after 600 s of virtual time.
+
+| Option | Result |
+| --- | --- |
+| A timeout from the measured interval between chunks | On paper: the first chunk has no measurement, and a link that slows down is flooded again |
+| **A probe, whose reply queues behind the chunks** | A reply without the chunk proves a loss. At 2, 8 and 10 Mbit/s no byte is sent twice. A loss costs one more round trip |
+
+A jar's source was also given up after 500 ms, so no jar passed a link on which a chunk takes longer. Doubling that timeout fixed it,
+but left four attempts in 5 s instead of ten, and joiners failed in 2 of about 15,000 seeds. A source now answers a probe on the control
+connection too, and only one that does gets more time. Silent sources no longer count against a joiner.
+
+A donor kept each snapshot for 10 s after its last request, so a joiner in a crash loop made it hold one per attempt. It now
+deletes a snapshot in the epoch that removes its last joiner.
 
 ## Measurements
 

@@ -128,6 +128,25 @@ member its majority. Now four stalls in a row cost no majority and no eviction (
 We did not expect the partition test to fail. It blocked one port only. The receiver now noticed that its acknowledgement was
 lost, and connected in the other direction. The test now blocks both ports.
 
+## A firewall that forgets every connection
+
+Five members with TLS and archives each sent 100 messages/s in a network namespace. An nftables rule then dropped, or reset, all
+established flows. The table has the longest time in which one member accepted nothing. The machine was overloaded.
+
+| Version | Dropped: median, maximum | Trials of 10 s or more | Reset: median, maximum |
+| --- | --- | --- | --- |
+| 54a3ae6 | 3.0, 11.1 s | 7 of 37 | 0.7, 10.0 s |
+| With the silence detector | 2.5, 11.1 s | 6 of 37 | 0.8, 9.8 s |
+| A replaced connection probes all others, and a reset handshake is no refusal | 2.4, 11.0 s | 4 of 37 | |
+| The outbox also learns of a replaced connection (chosen) | 1.6, 2.1 s | 0 of 39 | 0.09, 1.0 s |
+| The same without the probes | 1.6, 3.1 s | 0 of 38 | |
+
+We first blamed the 10 s handshake timeout, and then the idle connections, each of which revealed its loss only by losing a frame.
+The second guess is worth a second at the tail. The 10 s came from the outbox: while a writer's lane advances, it takes a missing
+run for queued, and waits ten times its timeout of up to 1 s. The transport knew that it had lost frames, and told nobody.
+
+A reset during a TLS handshake arrives as an `SSLException` that wraps the socket's error, so it counted as a refusal.
+
 ## Resumed TLS sessions
 
 A resumed session skips the trust manager, so an operator's ticket outlived the certificate. Turning tickets off differs by
