@@ -9,14 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.MemberConfig;
-import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
-import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,12 +83,11 @@ class CatchUpTest {
           cluster.getWorkload().start(LOAD);
           SimulatedMember laggard = selectNonArchiving(cluster);
           String host = laggard.getSelf().host();
-          Peer nowhere = new Peer(0, "", "", "nowhere:0");
           SimulatedNetwork network = cluster.getWorld().getNetwork();
           network.setInterceptor(
               it ->
                   it.priority() == Network.Priority.BULK && it.destination().host().equals(host)
-                      ? new Frame(it.source(), nowhere, it.priority(), it.header(), it.body())
+                      ? Scripts.dropFrame(it)
                       : it);
           cluster.runFor(Duration.ofSeconds(8));
           assertThat(cluster.listRunning())

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
@@ -17,6 +18,7 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.NetworkConditions;
 
 /** Runs scripted simulations under a light load, and asserts that every check passes. */
@@ -94,6 +96,12 @@ public final class Scripts {
         .setConditions(
             new NetworkConditions(
                 clean.delayNanos(), clean.jitterNanos(), clean.bytesPerSecond(), 0, 0, 0, false));
+  }
+
+  /** Returns what an interceptor passes on in place of a lost {@code frame}. */
+  public static Frame dropFrame(Frame frame) {
+    Peer unknown = new Peer(0, "", "", "unknown:0");
+    return new Frame(frame.source(), unknown, frame.priority(), frame.header(), frame.body());
   }
 
   /** Tells whether no active member has {@code member} in its view. */

@@ -99,6 +99,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
   }
 
+  /** Repeats the unordered batches that were sent to {@code writer}. */
+  public void resendToWriter(Peer writer) {
+    resend(writer::equals, multicast::multicast);
+  }
+
   /** Releases the followers' runs. */
   public void close() {
     unsentRuns.forEach(SealedRun::releaseCopy);

@@ -172,7 +172,7 @@ public final class NodeStack {
   /** See {@link Network.Receiver#onBulkFramesLost}. */
   public void onBulkFramesLost(Peer member) {
     stack.advanceClock();
-    network.findNodeOf(member).ifPresent(_ -> outbox.onRunsDropped());
+    network.findNodeOf(member).ifPresent(outbox::resendToWriter);
   }
 
   /** Takes a request of the delegate's own member. */

@@ -257,6 +257,10 @@ public final class SimulatedProcess implements Platform, Network {
     }
   }
 
+  public void reportBulkFramesLost(Peer peer) {
+    handleNetworkEvent(() -> requireNonNull(member).getReceiver().onBulkFramesLost(peer));
+  }
+
   void reportPeerDown(Peer peer) {
     if (isListening()) {
       handleNetworkEvent(() -> requireNonNull(member).getReceiver().onPeerDown(peer));
