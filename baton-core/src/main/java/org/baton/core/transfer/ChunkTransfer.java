@@ -65,6 +65,9 @@ final class ChunkTransfer {
   /** Its reply queues behind the chunks, so it tells a lost chunk from one on a slow link. */
   record Probe(long downloadId, int requestCount) implements Control {}
 
+  /** Answers a {@link Probe} at once, which tells a slow source from an unreachable one. */
+  record Reachable(long downloadId) implements Control {}
+
   record Release(ContentKey key) implements Control {}
 
   sealed interface BulkHeader {}
@@ -149,7 +152,16 @@ final class ChunkTransfer {
   private void onControl(Peer source, Control message) {
     switch (message) {
       case Request request -> onRequest(source, request);
-      case Probe probe -> chunks.send(source, new ProbeReply(probe), new byte[0]);
+      case Probe probe -> {
+        control.send(source, new Reachable(probe.downloadId()));
+        chunks.send(source, new ProbeReply(probe), new byte[0]);
+      }
+      case Reachable(long downloadId) -> {
+        Download download = findDownload(source, downloadId);
+        if (download != null) {
+          download.markReachable();
+        }
+      }
       case Release(ContentKey key) -> owner.onReleased(source, key);
       case Preparing(long downloadId) -> {
         Download download = findDownload(source, downloadId);
@@ -259,10 +271,12 @@ final class ChunkTransfer {
   private void onTick() {
     long nowNanos = clock.getNanos();
     for (Download download : List.copyOf(downloads.values())) {
-      if (download.isStalled(nowNanos)) {
+      if (!download.isStalled(nowNanos)) {
+        download.sendProbeIfDue(control, nowNanos);
+      } else if (download.isReachable()) {
         failDownload(download, Download.Failure.STALLED, "it stopped sending");
       } else {
-        download.sendProbeIfDue(control, nowNanos);
+        failDownload(download, Download.Failure.UNREACHABLE, "it does not answer");
       }
     }
     if (!downloads.isEmpty()) {

@@ -50,6 +50,7 @@ final class Download {
   private int requestedEnd;
   private int requestCount;
   private boolean answered;
+  private boolean reachable;
   private long progressNanos;
   private long probeNanos;
 
@@ -106,6 +107,15 @@ final class Download {
     return answered;
   }
 
+  void markReachable() {
+    reachable = true;
+  }
+
+  /** Tells whether the source has answered a probe since its last chunk. */
+  boolean isReachable() {
+    return reachable;
+  }
+
   boolean isStalled(long nowNanos) {
     return nowNanos - progressNanos >= limits.stallTimeoutNanos();
   }
@@ -152,5 +162,6 @@ final class Download {
     progressNanos = nowNanos;
     probeNanos = nowNanos + PROBE_DELAY_NANOS;
     backoff.reset();
+    reachable = false;
   }
 }

@@ -49,6 +49,7 @@ final class JarStore implements ChunkTransfer.Owner {
     int stallCount;
     int storedPrefix;
     long progressNanos;
+    long attemptNanos;
     boolean awaitsRetry;
 
     Jar(Content content, long nowNanos) {
@@ -157,6 +158,7 @@ final class JarStore implements ChunkTransfer.Owner {
             TimingConfig.DEFAULT.getGracePeriodNanos(),
             jar.progressNanos + FETCH_TIMEOUT_NANOS - clock.getNanos(),
             jar.stallCount);
+    jar.attemptNanos = clock.getNanos();
     transfer.startDownload(
         jar.content,
         source,
@@ -168,6 +170,9 @@ final class JarStore implements ChunkTransfer.Owner {
     if (jar.content.getStoredPrefix() > jar.storedPrefix) {
       jar.storedPrefix = jar.content.getStoredPrefix();
       jar.progressNanos = clock.getNanos();
+    } else if (failure == Download.Failure.UNREACHABLE && findSwap(hash).isEmpty()) {
+      // No swap waits for the result, and the source may well have the jar.
+      jar.progressNanos += clock.getNanos() - jar.attemptNanos;
     }
     if (clock.getNanos() - jar.progressNanos >= FETCH_TIMEOUT_NANOS) {
       jar.content.fail(
@@ -192,11 +197,15 @@ final class JarStore implements ChunkTransfer.Owner {
             });
   }
 
+  private Optional<PendingSwap> findSwap(String hash) {
+    return pendingSwap.filter(
+        swap -> swap.modules().stream().anyMatch(it -> it.artifactHash().equals(hash)));
+  }
+
   /** Tries the parent, and then alternates between a random voter and the initiator. */
   private @Nullable Peer selectSource(String hash, Jar jar, Roster current) {
     Peer initiator =
-        pendingSwap
-            .filter(swap -> swap.modules().stream().anyMatch(it -> it.artifactHash().equals(hash)))
+        findSwap(hash)
             .map(swap -> current.findMember(swap.proposal().initiatorId()))
             .filter(member -> !member.equals(self))
             .orElse(null);

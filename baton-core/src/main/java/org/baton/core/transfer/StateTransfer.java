@@ -93,7 +93,10 @@ public final class StateTransfer implements ProtocolModule {
     attempt = new Attempt(source, content, download);
   }
 
-  /** Prefers an eligible voter, and among those one without the work of a coordinator. */
+  /**
+   * Prefers an eligible voter, and among those one without the work of a coordinator, on this
+   * member's host.
+   */
   private Peer selectDonor(Roster current) {
     if (failedDonors.containsAll(current.getVoters())) {
       failedDonors.clear();
@@ -101,6 +104,7 @@ public final class StateTransfer implements ProtocolModule {
     List<Peer> candidates = prefer(current.getVoters(), voter -> !failedDonors.contains(voter));
     candidates = prefer(candidates, current::isEligible);
     candidates = prefer(candidates, voter -> !current.getCoordinators().contains(voter));
+    candidates = prefer(candidates, voter -> voter.host().equals(current.getSelf().host()));
     return candidates.get((int) randomness.nextLong(candidates.size()));
   }
 

@@ -232,6 +232,21 @@ class JarLibraryTest {
   }
 
   @Test
+  void joinerKeepsFetchingWhileItsSourcesAreUnreachable() {
+    addMembers(2);
+    startSwap();
+    network.runFor(Duration.ofSeconds(1));
+    members.forEach(it -> it.member.crashed = true);
+    addMembers(1);
+    notifyState(false, List.of(spec));
+
+    network.schedule(
+        2 * JarStore.FETCH_TIMEOUT_NANOS, () -> members.getFirst().member.crashed = false);
+
+    assertThat(loadOnLiveMembers(spec)).containsExactly("loaded");
+  }
+
+  @Test
   void jarThatNobodyHoldsFailsWithThatCause() {
     addMembers(4);
     members.getFirst().member.crashed = true;
