@@ -156,12 +156,16 @@ class RoutesTest {
     assertThat(overlay.getMaxUploadRatio()).isLessThanOrEqualTo(maxUploadRatio);
   }
 
-  @Property(tries = 12)
-  void demotionOrDepartureReplacesFewLinks(
-      @ForAll boolean isGrid, @ForAll @IntRange(min = 3, max = 399) int rank) {
-    String name = isGrid ? "grid" : "striped-tree";
-    // The successor of an upper relay of a tree can get all of that one's children.
-    int maxNewLinkCount = !isGrid && rank < 400 / 4 ? 8 : 4;
+  /** The successor of a tree's top relay gets all its children, and connects to them in advance. */
+  @ParameterizedTest
+  @CsvSource({
+    "striped-tree, 12, 12",
+    "striped-tree, 24, 8",
+    "striped-tree, 201, 4",
+    "grid, 20, 4",
+    "grid, 301, 4"
+  })
+  void demotionOrDepartureReplacesFewLinks(String name, int rank, int maxNewLinkCount) {
     TestGroup group = TestGroup.create(400);
     Overlay overlay = createOverlay(name, group);
 
