@@ -62,6 +62,17 @@ final class LeafTest {
     return count.get();
   }
 
+  private static void assertSendsAreAccepted(
+      Cluster cluster, List<SimulatedMember> senders, Duration timeout) {
+    List<Long> sequences = senders.stream().map(member -> member.send(new byte[8])).toList();
+    cluster.runFor(timeout);
+    assertThat(senders)
+        .zipSatisfy(
+            sequences,
+            (member, sequence) ->
+                assertThat(member.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence));
+  }
+
   /** Its control frames are on time, so no failure detector suspects the node. */
   @ParameterizedTest
   @ValueSource(strings = {"striped-tree", "grid", "mesh", "direct"})
@@ -99,14 +110,19 @@ final class LeafTest {
           cluster.getFaults().pause(paused, Duration.ofSeconds(1));
           List<SimulatedMember> others =
               cluster.getMembers().stream().filter(member -> !member.equals(paused)).toList();
-          List<Long> sequences = others.stream().map(member -> member.send(new byte[8])).toList();
-          cluster.runFor(Duration.ofMillis(50));
+          assertSendsAreAccepted(cluster, others, Duration.ofMillis(50));
+        });
+  }
 
-          assertThat(others)
-              .zipSatisfy(
-                  sequences,
-                  (member, sequence) ->
-                      assertThat(member.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence));
+  /** A refused connection evicts at once, so the writer never becomes a leaf. */
+  @Test
+  void runsForARemovedWriterAreRepeatedWithTheView() {
+    runUnderLoad(
+        "striped-tree",
+        MEMBER_COUNT,
+        cluster -> {
+          cluster.getFaults().crash(Scripts.listOrdinaryByRank(cluster).get(1), false);
+          assertSendsAreAccepted(cluster, cluster.listActive(), Duration.ofMillis(35));
         });
   }
 

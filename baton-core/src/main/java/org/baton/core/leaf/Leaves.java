@@ -25,7 +25,7 @@ public interface Leaves {
 
   /** The notifications. */
   interface Events {
-    /** The routing roster changed. {@code newLeaves} are the voters that stopped being eligible. */
+    /** The routing roster changed. {@code newLeaves} stopped being eligible, or have departed. */
     void onRoutingRoster(Roster roster, List<Peer> newLeaves);
   }
 }

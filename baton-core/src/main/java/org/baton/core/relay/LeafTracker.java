@@ -176,13 +176,15 @@ final class LeafTracker implements Leaves {
         ordered.getVoters().stream()
             .filter(voter -> excludedIds.contains(voter.id()) || !ordered.isEligible(voter))
             .toList();
-    List<Peer> newLeaves =
-        ineligible.stream()
-            .filter(Objects.requireNonNullElse(routingRoster, ordered)::isEligible)
-            .toList();
+
     Roster updated =
         ordered.withRoles(
             new Roles(ordered.getCoordinators(), ineligible), ordered.getArchiveMembers());
+    Roster previous = Objects.requireNonNullElse(routingRoster, ordered);
+    List<Peer> newLeaves =
+        previous.getVoters().stream()
+            .filter(voter -> previous.isEligible(voter) && !updated.isEligible(voter))
+            .toList();
     routingRoster = updated;
     if (isLeader() && !newLeaves.isEmpty()) {
       LOG.debug("{}: the routes avoid {}", ordered.getSelf(), ineligible);
