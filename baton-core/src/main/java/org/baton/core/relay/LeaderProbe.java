@@ -65,9 +65,9 @@ final class LeaderProbe {
     if (!leader.isEmpty() && !timer.isScheduled() && clock.getNanos() >= nextProbeNanos) {
       serial++;
       probedCut = lanes.getHeldCut();
-      nextProbeNanos = clock.getNanos() + timeout.getNanos();
+      nextProbeNanos = clock.getNanos() + timeout.getLeaderNanos();
       sendProbe();
-      timer.schedule(timeout.getNanos());
+      timer.schedule(timeout.getLeaderNanos());
     }
   }
 
@@ -112,11 +112,11 @@ final class LeaderProbe {
   }
 
   private void repeatOverdueProbe() {
-    leaderLateness.recordLateness(timeout.getNanos(), clock.getNanos());
+    leaderLateness.recordLateness(timeout.getLeaderNanos(), clock.getNanos());
     sendProbe();
     // A leader that stays silent is a matter for the failover.
     if (clock.getNanos() - nextProbeNanos < TimingConfig.DEFAULT.getGracePeriodNanos()) {
-      timer.schedule(timeout.getNanos());
+      timer.schedule(timeout.getLeaderNanos());
     }
   }
 

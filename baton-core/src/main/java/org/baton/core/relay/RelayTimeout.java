@@ -32,6 +32,7 @@ final class RelayTimeout {
   /** About the shortest recent time from a slot to its decision. */
   private long latencyNanos;
 
+  private long lowestLatencyOfRoundNanos = Long.MAX_VALUE;
   private long sampledIndex;
   private long sampleStartNanos;
 
@@ -50,6 +51,11 @@ final class RelayTimeout {
 
   long getNanos() {
     return minNanos + 2 * latencyNanos + queueNanos;
+  }
+
+  /** Returns the timeout for the leader, which lengthens every decision once it is slow. */
+  long getLeaderNanos() {
+    return minNanos + 2 * Math.min(latencyNanos, lowestLatencyOfRoundNanos) + queueNanos;
   }
 
   /** Returns the interval of reports and checks. */
@@ -80,11 +86,13 @@ final class RelayTimeout {
           Math.min(clock.getNanos() - sampleStartNanos, TimingConfig.DEFAULT.toleratedPauseNanos());
       latencyNanos =
           Math.min(sampleNanos, latencyNanos + (sampleNanos - latencyNanos) / RISE_DIVISOR);
+      lowestLatencyOfRoundNanos = Math.min(lowestLatencyOfRoundNanos, sampleNanos);
     }
   }
 
-  /** Forgets a slot of an earlier round. */
+  /** Forgets the samples of an earlier round. */
   void discardSample() {
+    lowestLatencyOfRoundNanos = Long.MAX_VALUE;
     sampledIndex = 0;
   }
 }
