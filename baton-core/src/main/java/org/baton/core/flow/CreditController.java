@@ -30,6 +30,7 @@ final class CreditController {
   private final Window window = new Window();
   private final Map<Long, Demand> demands = new HashMap<>();
   private final ReleaseLatency latency = new ReleaseLatency();
+  private final ReleasePacer pacer = new ReleasePacer();
   private int voterCount = 1;
   private long orderedIndex;
   private long creditNanos;
@@ -70,6 +71,7 @@ final class CreditController {
     pace.advanceTo(credit.paceIndex());
     window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
     window.followCredit(credit);
+    pacer.skipTo(pace.getIndex());
     latency.setNanos((long) (credit.targetDelayNanos() / HEADROOM_FACTOR));
     creditNanos = nowNanos;
     saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
@@ -80,6 +82,7 @@ final class CreditController {
         Math.max(
             minDelayNanos,
             Math.min((long) (HEADROOM_FACTOR * latency.getNanos()), MAX_MEASURED_DELAY_NANOS));
+    long elapsedNanos = nowNanos - creditNanos;
     demands.values().removeIf(it -> nowNanos - it.reportNanos() > targetDelayNanos);
     long[] costs = demands.values().stream().mapToLong(Demand::cost).sorted().toArray();
     long totalCost = Arrays.stream(costs).sum();
@@ -97,12 +100,10 @@ final class CreditController {
         switch (load) {
           case LIGHT, HEAVY -> 0;
           case SATURATED, STALLED ->
-              saturationNanos
-                  + (nowNanos - paceAdvanceNanos < targetDelayNanos ? nowNanos - creditNanos : 0);
+              saturationNanos + (nowNanos - paceAdvanceNanos < targetDelayNanos ? elapsedNanos : 0);
         };
     if (load == Credit.Load.HEAVY || (load == Credit.Load.SATURATED && window.hasIdleSize())) {
-      latency.recordInterval(
-          nowNanos - creditNanos, Math.min(totalCost, window.getCost()), releasedCost);
+      latency.recordInterval(elapsedNanos, Math.min(totalCost, window.getCost()), releasedCost);
     }
     creditNanos = nowNanos;
     long share = isStalled ? 0 : computeShare(costs, window.getCost());
@@ -111,8 +112,13 @@ final class CreditController {
             ? share * Math.ceilDiv(MAX_QUEUE_DELAY_NANOS, targetDelayNanos)
             : Long.MAX_VALUE;
     long allowance = 2 * window.getCost() / voterCount;
+    long releasedIndex =
+        pacer.advanceIndex(
+            pace.getIndex(),
+            load == Credit.Load.SATURATED,
+            (double) elapsedNanos / targetDelayNanos);
     return new Credit(
-        pace.getIndex(),
+        releasedIndex,
         window.getPaceTicks(),
         targetDelayNanos,
         window.getCost(),
