@@ -35,7 +35,21 @@ import org.jspecify.annotations.Nullable;
  * they are ordered. The delivery filter removes the duplicates.
  */
 public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
-  private record SentBatch(RunBatch batch, long sequence, long sentNanos) {}
+  private static final class SentBatch {
+    final RunBatch batch;
+    final long sequence;
+    final long sentNanos;
+
+    /** The last batch that was first sent before this one's latest transmission. */
+    long precedingSequence;
+
+    SentBatch(RunBatch batch, long sequence, long sentNanos) {
+      this.batch = batch;
+      this.sequence = sequence;
+      this.sentNanos = sentNanos;
+      this.precedingSequence = sequence;
+    }
+  }
 
   private final Peer self;
   private final SendPort ownSends;
@@ -107,7 +121,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   /** Releases the followers' runs. */
   public void close() {
     unsentRuns.forEach(SealedRun::releaseCopy);
-    unorderedBatches.forEach(sent -> sent.batch().getRuns().forEach(SealedRun::releaseCopy));
+    unorderedBatches.forEach(sent -> sent.batch.getRuns().forEach(SealedRun::releaseCopy));
   }
 
   @Override
@@ -161,17 +175,17 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private void removeOrderedBatches() {
     SentBatch last = null;
     while (!unorderedBatches.isEmpty()
-        && unorderedBatches.element().batch().getRuns().stream().allMatch(this::isResolved)) {
+        && unorderedBatches.element().batch.getRuns().stream().allMatch(this::isResolved)) {
       last = unorderedBatches.remove();
-      last.batch().getRuns().forEach(SealedRun::releaseCopy);
+      last.batch.getRuns().forEach(SealedRun::releaseCopy);
     }
     if (last != null) {
-      long latencyNanos = clock.getNanos() - last.sentNanos();
+      long latencyNanos = clock.getNanos() - last.sentNanos;
       pacer.recordLatency(latencyNanos);
-      timeout.recordOrdered(last.sequence(), latencyNanos);
-      if (last.sequence() >= lastBypassedSequence) {
+      timeout.recordOrdered(last.sequence, latencyNanos);
+      if (last.sequence >= lastBypassedSequence) {
         consecutiveBypassCount =
-            last.sequence() == lastBypassedSequence ? consecutiveBypassCount + 1 : 0;
+            last.sequence == lastBypassedSequence ? consecutiveBypassCount + 1 : 0;
       }
       resendCount = 0;
     }
@@ -188,28 +202,31 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     if (oldest == null) {
       return null;
     }
-    Peer writer = oldest.batch().getWriter();
+    Peer writer = oldest.batch.getWriter();
     return new ResendTimeout.OldestRun(
-        oldest.sequence(),
-        oldest.sentNanos(),
+        oldest.sequence,
+        oldest.sentNanos,
         writer == null ? 0 : lanes.getOrderedPosition(writer.id()),
-        () -> hasRunInLog(writer));
+        () -> isOvertaken(oldest));
   }
 
-  private boolean hasRunInLog(@Nullable Peer writer) {
+  /** Tells whether a run is in the log that went to the same writer after {@code oldest}. */
+  private boolean isOvertaken(SentBatch oldest) {
+    Peer writer = oldest.batch.getWriter();
     return unorderedBatches.stream()
-        .filter(sent -> Objects.equals(sent.batch().getWriter(), writer))
-        .flatMap(sent -> sent.batch().getRuns().stream())
+        .filter(sent -> sent.sequence > oldest.precedingSequence)
+        .filter(sent -> Objects.equals(sent.batch.getWriter(), writer))
+        .flatMap(sent -> sent.batch.getRuns().stream())
         .anyMatch(
             run -> isResolved(run) || group.isHeldBack(run.getSenderId(), run.getFirstSequence()));
   }
 
   private void resendOverdueBatches(SentBatch oldest) {
-    boolean toAllWriters = timeout.precedesOutage(oldest.sequence());
+    boolean toAllWriters = timeout.precedesOutage(oldest.sequence);
     timeout.backOff();
     if (resendCount++ % 2 == 0) {
-      Peer overdueWriter = oldest.batch().getWriter();
-      oldest.batch().markOverdue();
+      Peer overdueWriter = oldest.batch.getWriter();
+      oldest.batch.markOverdue();
       resend(writer -> toAllWriters || Objects.equals(writer, overdueWriter), multicast::multicast);
     } else {
       // After a second loss, use this node's own lane, which needs no multicast module.
@@ -262,10 +279,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   /** Repeats the batches whose last writer matches. */
   private void resend(Predicate<@Nullable Peer> writerFilter, Consumer<Run> route) {
     for (SentBatch sent : unorderedBatches) {
-      if (writerFilter.test(sent.batch().getWriter())) {
+      if (writerFilter.test(sent.batch.getWriter())) {
         timeout.restart();
-        resentRuns.add(sent.batch().getRuns().size());
-        route.accept(sent.batch());
+        sent.precedingSequence = lastSequence;
+        resentRuns.add(sent.batch.getRuns().size());
+        route.accept(sent.batch);
       }
     }
   }

@@ -95,7 +95,7 @@ final class ResendTimeout {
     }
     return precedesOutage
         || Math.max(laneStalledNanos, waitedNanos / QUEUED_FACTOR) > limitNanos
-        || (oldest.lastSequence() > lastResentSequence && oldest.isOvertaken().getAsBoolean());
+        || oldest.isOvertaken().getAsBoolean();
   }
 
   /** Tells whether a run may have been lost in an outage, whichever its writer. */
