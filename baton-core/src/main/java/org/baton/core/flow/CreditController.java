@@ -22,7 +22,7 @@ final class CreditController {
   private static final double HEADROOM_FACTOR = 2.5;
 
   /** Near the capacity that latency includes a queue, which this limit keeps short. */
-  private static final long MAX_MEASURED_DELAY_NANOS = 6 * TargetDelay.MIN_NANOS;
+  private static final long MAX_MEASURED_DELAY_NANOS = 4 * TargetDelay.MIN_NANOS;
 
   private record Demand(long cost, boolean isWaiting, long reportNanos) {}
 

@@ -53,9 +53,10 @@ final class LateSenders {
 
   void sendGrants(List<FlowReport> reports, Credit credit) {
     for (FlowReport report : reports) {
+      Node node = nodesByVoterId.get(report.memberId());
       if (report.consumedIndex() < earlierPaceIndex
           && (report.isWaiting() || report.demand() > credit.allowance() / 2)
-          && nodesByVoterId.get(report.memberId()) instanceof Node node) {
+          && node != null) {
         pendingReleases.computeIfAbsent(node.toPeer(), _ -> createRelease(node));
       }
     }

@@ -5,12 +5,12 @@ import org.baton.core.state.Command.Credit;
 
 /** Applies the leader's credit to one sender. Not thread-safe. */
 public final class SendCredit {
-  /** Applies until a new member has executed a credit. The latency is unknown, hence the margin. */
+  /** Applies until a new member has executed a credit. */
   public static final Credit INITIAL_CREDIT =
       new Credit(
           0,
           0,
-          TargetDelay.MIN_NANOS * 3 / 2,
+          TargetDelay.MIN_NANOS,
           Window.MIN_COST,
           Window.MIN_COST,
           Window.MIN_COST_PER_VOTER,

@@ -9,7 +9,7 @@ import java.time.Duration;
  * the latency of an unloaded group, and queues grow without bound if it includes their own delay.
  */
 final class TargetDelay {
-  static final long MIN_NANOS = MILLISECONDS.toNanos(100);
+  static final long MIN_NANOS = MILLISECONDS.toNanos(140);
 
   /** To a writer, through the overlay, a vote, a sync report, a flow report and a credit. */
   private static final int ROUND_TRIP_COUNT = 10;
