@@ -51,9 +51,15 @@ class CongestionTest {
           cluster.getWorkload().start(Workload.Settings.steady(1000));
           cluster.runFor(Duration.ofSeconds(2));
           List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
-          SimulatedMember sender = ordinary.getLast();
-          for (SimulatedMember other : ordinary.subList(0, ordinary.size() - 1)) {
-            cluster.getFaults().breakLink(sender, other, true, Duration.ofMillis(60));
+          SimulatedMember sender =
+              ordinary.stream()
+                  .filter(it -> it.getStatus().counters().getOrDefault("blocks_written", 0L) == 0)
+                  .toList()
+                  .getLast();
+          for (SimulatedMember other : ordinary) {
+            if (!other.equals(sender)) {
+              cluster.getFaults().breakLink(sender, other, true, Duration.ofMillis(60));
+            }
           }
           long sequence = sender.send(new byte[8]);
           cluster.runFor(Duration.ofSeconds(1));
