@@ -54,7 +54,6 @@ final class LateSenders {
   void sendGrants(List<FlowReport> reports, Credit credit) {
     for (FlowReport report : reports) {
       Node node = nodesByVoterId.get(report.memberId());
-      Node node = nodesByVoterId.get(report.memberId());
       if (report.consumedIndex() < earlierPaceIndex
           && (report.isWaiting() || report.demand() > credit.allowance() / 2)
           && node != null) {
