@@ -1,6 +1,7 @@
 package org.baton.protocols.multicast;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,14 +52,31 @@ public final class GridRoutes implements Routes {
   private final List<Integer> ownColumns;
 
   GridRoutes(Roster roster, int maxLaneCount) {
-    this.roster = roster;
     this.self = roster.getSelf();
     double side = Math.sqrt(roster.getPositionCount());
     this.width = WIDTH_STEP * (int) Math.max(1, Math.round(side / WIDTH_STEP));
+    this.roster = roster.isFullyConnected() ? dealToRows(roster, width) : roster;
     createRows();
     chooseWriters(maxLaneCount);
     this.ownRow = getRow(self);
     this.ownColumns = listColumns(ownRow);
+  }
+
+  /**
+   * Where all links are open, the members can move so that each row has as many eligible ones.
+   * Otherwise two leaves in one short row would overload its last relays, which become leaves too.
+   */
+  private static Roster dealToRows(Roster roster, int width) {
+    List<Peer> members =
+        Stream.concat(Rosters.listEligible(roster).stream(), roster.getMembers().stream())
+            .distinct()
+            .toList();
+    int rowCount = Math.ceilDiv(members.size(), width);
+    List<Long> ids = new ArrayList<>(Collections.nCopies(rowCount * width, 0L));
+    for (int index = 0; index < members.size(); index++) {
+      ids.set(index % rowCount * width + index / rowCount, members.get(index).id());
+    }
+    return roster.withPositions(ids);
   }
 
   /** A range of positions without an eligible member joins another row. */

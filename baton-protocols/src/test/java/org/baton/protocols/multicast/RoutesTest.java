@@ -148,7 +148,7 @@ class RoutesTest {
 
   /** The eligible members of a row share its upload, so the most demoted row sets the ratio. */
   @ParameterizedTest
-  @CsvSource({"400, 12, 1.7", "400, 30, 2.0", "1000, 12, 1.9"})
+  @CsvSource({"20, 30, 1.6", "40, 20, 1.5", "400, 12, 1.7", "400, 30, 2.0", "1000, 12, 1.9"})
   void gridSpreadsTheUploadOfDemotedMembers(
       int voterCount, int demotedPercent, double maxUploadRatio) {
     Overlay overlay = createOverlay("grid", TestGroup.create(voterCount, 0, demotedPercent, 1));
