@@ -17,6 +17,10 @@ follows the messages before it, must still arrive within 5 s.
 
 Only the last was built. The first remains the way to the roofline's latency.
 
+Exempting reports from the log's pacing would gain little, because under load they share the slots of messages. With 16 simulated
+members, 7 archives and 5,000 messages/s, `window=16` and `interval_us=0` lowered the mean time to acceptance from 23.2 to 22.5 ms,
+and raised the slot rate from 616/s to 8,763/s.
+
 ## Replacing archives without a snapshot
 
 A new archive used to count after its first snapshot. With 1 GB of state that takes seconds, in which no view could
