@@ -30,11 +30,9 @@ enum PlantedBug {
       "slot == null || slot.round().epoch() != current.state().getEpoch()",
       "slot == null"),
   BLOCKS_FREED_BEFORE_DELIVERY(
-      "delivery/DeliveryModule", "Math.min(stableSlot, members.getConsumedSlot())", "stableSlot"),
+      "delivery/DeliveryModule", "Math.min(stableSlot, releasedSlot)", "stableSlot"),
   BLOCKS_FREED_BEFORE_STABLE(
-      "delivery/DeliveryModule",
-      "Math.min(stableSlot, members.getConsumedSlot())",
-      "members.getConsumedSlot()"),
+      "delivery/DeliveryModule", "Math.min(stableSlot, releasedSlot)", "releasedSlot"),
 
   SEND_BEFORE_COMMIT(
       "member/Delegation",
