@@ -9,6 +9,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.NetworkConditions;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +126,24 @@ final class FlowControlTest {
 
           assertThat(countDeliveries(cluster, sender, 7)).isGreaterThan(6950);
           assertThat(takeMaxLatency(sender)).isLessThan(Duration.ofMillis(50));
+        });
+  }
+
+  /** The sender gets every block, and so every credit in the log, 2 s late. */
+  @Test
+  void senderThatExecutesLateKeepsItsRate() {
+    Scripts.assertPasses(
+        1,
+        createSettings(9),
+        cluster -> {
+          SimulatedMember sender = Scripts.listOrdinary(cluster).getLast();
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setBulkDelay(sender.getIndex(), MILLISECONDS.toNanos(2000));
+          scheduleLoad(cluster, sender, 1, 4000, 8);
+          cluster.runFor(Duration.ofSeconds(5));
+
+          assertThat(countDeliveries(cluster, Scripts.getLeader(cluster), 3)).isGreaterThan(2850);
+          network.setBulkDelay(sender.getIndex(), 0);
         });
   }
 

@@ -36,6 +36,7 @@ final class CreditController {
   private long creditNanos;
   private long paceAdvanceNanos;
   private long saturationNanos;
+  private boolean isMeasuringLatency;
 
   void setVoters(List<Peer> voters) {
     voterCount = voters.size();
@@ -71,6 +72,7 @@ final class CreditController {
     pace.advanceTo(credit.paceIndex());
     window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
     window.followCredit(credit);
+    isMeasuringLatency = false;
     pacer.skipTo(pace.getIndex());
     latency.setNanos((long) (credit.targetDelayNanos() / HEADROOM_FACTOR));
     creditNanos = nowNanos;
@@ -102,9 +104,12 @@ final class CreditController {
           case SATURATED, STALLED ->
               saturationNanos + (nowNanos - paceAdvanceNanos < targetDelayNanos ? elapsedNanos : 0);
         };
-    if (load == Credit.Load.HEAVY || (load == Credit.Load.SATURATED && window.hasIdleSize())) {
+    if (isMeasuringLatency) {
       latency.recordInterval(elapsedNanos, Math.min(totalCost, window.getCost()), releasedCost);
     }
+    // Decided in advance: a release changes this condition, and would otherwise never be counted.
+    isMeasuringLatency =
+        load == Credit.Load.HEAVY || (load == Credit.Load.SATURATED && window.hasIdleSize());
     creditNanos = nowNanos;
     long share = isStalled ? 0 : computeShare(costs, window.getCost());
     long maxQueuedCost =
