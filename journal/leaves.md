@@ -49,6 +49,9 @@ Both are in, with 50 ms. A whole target delay would be wrong: a node that limits
 **The leader adds up the standbys' complaints.** Its clock omits its own pauses, so a leader that ran 100 ms in every 200 was never replaced, and the median wait was 65 ms.
 Probes that followed slots missed the pauses too. The standbys now keep the meter, and probe when blocks arrive: 12 ms.
 
+**Silence means slowness.** With 1,000 nodes, the removal of one relay changed the links of dozens of others. Its subtree lacked a block of the old epoch, could not
+answer in the new one, and so became leaves. A node that has not been heard in a new round now gets 240 ms.
+
 **Subscribers run in the order of installation.** They do not, so senders resent their runs before the module knew the leaf, to the same writer. Only a latency test showed it.
 
 ## Swaps

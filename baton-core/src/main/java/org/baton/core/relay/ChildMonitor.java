@@ -54,6 +54,7 @@ final class ChildMonitor {
   private long sentIndex;
   private long checkedIndex;
   private long stalledIndex;
+  private long roundStartNanos;
 
   ChildMonitor(ModuleContext context, RelayTimeout timeout, Consumer<List<Delay>> delayHandler) {
     this.log = context.require(SlotExchange.SERVICE);
@@ -102,6 +103,7 @@ final class ChildMonitor {
 
   /** Forgets the slots of an earlier round. */
   void reset() {
+    roundStartNanos = clock.getNanos();
     checks.clear();
     children.clear();
     childList = List.of();
@@ -123,7 +125,8 @@ final class ChildMonitor {
     List<Delay> delays = new ArrayList<>();
     for (Peer relay : relays) {
       long receivedIndex = requireNonNull(children.get(relay)).progress.receivedIndex();
-      if (Math.max(log.getVote(relay), receivedIndex) < stalledIndex) {
+      if (Math.max(log.getVote(relay), receivedIndex) < stalledIndex
+          && !mayBeInEarlierEpoch(relay)) {
         delays.add(new Delay(relay.id(), relay.id()));
       }
     }
@@ -137,7 +140,8 @@ final class ChildMonitor {
         (peer, child) -> {
           Progress progress = child.progress;
           if (child.firstSlotIndex <= slotIndex
-              && Math.max(log.getVote(peer), progress.heldIndex()) < slotIndex) {
+              && Math.max(log.getVote(peer), progress.heldIndex()) < slotIndex
+              && !mayBeInEarlierEpoch(peer)) {
             long causeId =
                 progress.mostlyHeldIndex() < slotIndex ? peer.id() : progress.awaitedNodeId();
             delays.add(new Delay(peer.id(), causeId));
@@ -147,6 +151,13 @@ final class ChildMonitor {
       decisionTimer.schedule(checks.element().deadlineNanos() - clock.getNanos());
     }
     reportDelays(delays);
+  }
+
+  /** A node that lacks one block of the previous epoch is silent in this one, but not slow. */
+  private boolean mayBeInEarlierEpoch(Peer peer) {
+    return clock.getNanos() - roundStartNanos < TimingConfig.DEFAULT.getStallTimeoutNanos()
+        && log.getVote(peer) == 0
+        && requireNonNull(children.get(peer)).progress.equals(NO_PROGRESS);
   }
 
   private void reportDelays(List<Delay> delays) {
