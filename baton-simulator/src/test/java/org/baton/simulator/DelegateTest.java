@@ -66,6 +66,8 @@ final class DelegateTest {
         cluster -> {
           SimulatedMember creator = cluster.listDelegates().getFirst();
           View view = creator.getApplication().getView();
+          // These blocks are too small to be compressed, so no delivery thread caches one.
+          cluster.getWorkload().start(new Workload.Settings(50, 1, 1, 8, 0, 0));
           for (int count = 0; count < 50; count++) {
             cluster.getFaults().pause(cluster.listDelegates().getFirst(), Duration.ofMillis(200));
             cluster.runFor(Duration.ofMillis(300));
@@ -75,9 +77,9 @@ final class DelegateTest {
           assertThat(cluster.sumCounter("takeovers")).isEqualTo(50);
           assertThat(cluster.sumCounter("recoveries_opened")).isZero();
           assertThat(creator.getApplication().getView()).isEqualTo(view);
-          // A delivery thread keeps its last decompressed blocks.
           assertThat(cluster.listActive())
-              .allMatch(it -> it.getProcess().getRetainedBytes() < 8 << 10);
+              .extracting(it -> it.getProcess().getRetainedBytes())
+              .containsOnly(0L);
           assertThat(
                   cluster
                       .getWorld()

@@ -14,6 +14,7 @@ import org.baton.core.block.Lanes;
 import org.baton.core.block.RunBatch;
 import org.baton.core.block.SealedRun;
 import org.baton.core.leaf.Leaves;
+import org.baton.core.node.NodeMembers;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.BatchPacer;
@@ -59,6 +60,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final BlockStore store;
   private final Lanes lanes;
   private final Group group;
+  private final NodeMembers members;
   private final Timer timer;
   private final long batchIntervalNanos;
   private final Counters.Counter resentRuns;
@@ -67,7 +69,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final ArrayDeque<SealedRun> unsentRuns = new ArrayDeque<>();
   private final ArrayDeque<SentBatch> unorderedBatches = new ArrayDeque<>();
 
-  private @Nullable Roster roster;
+  private boolean canSend;
   private Set<Long> departedIds = Set.of();
   private long multicastInstallationId;
   private long lastSequence;
@@ -86,6 +88,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.store = context.require(BlockStore.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.group = context.require(Group.SERVICE);
+    this.members = context.require(NodeMembers.SERVICE);
     this.timer = new Timer(context, this::sendRuns);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
@@ -140,10 +143,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       multicastInstallationId = installationId;
       consecutiveBypassCount = 0;
     }
-    if (newRoster == roster) {
-      return;
-    }
-    roster = newRoster;
+    canSend = newRoster.isVoter(self.id()) && members.isTermRecorded(state.membership());
     timeout.setMemberCount(newRoster.getMembers().size());
 
     scheduleSend();
@@ -236,7 +236,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   }
 
   private void sendRuns() {
-    if (roster == null || !roster.isVoter(self.id())) {
+    if (!canSend) {
       return;
     }
     SealedRun ownRun = ownSends.pollRun();

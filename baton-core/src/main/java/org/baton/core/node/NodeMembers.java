@@ -3,6 +3,7 @@ package org.baton.core.node;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.log.Position;
+import org.baton.core.state.Membership;
 import org.baton.spi.Service;
 
 /** What the node side observes of this node's own members. */
@@ -13,7 +14,8 @@ public interface NodeMembers {
   /** Returns the id of the member in this process, which the group may have removed. */
   long getDelegateId();
 
-  long getTerm();
+  /** Tells whether the group knows of this term. Until then, the node runs no swappable module. */
+  boolean isTermRecorded(Membership membership);
 
   MemberReport getDelegateReport();
 

@@ -123,8 +123,9 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
   }
 
   @Override
-  public long getTerm() {
-    return nodeLog.getWriter().getState().term();
+  public boolean isTermRecorded(Membership membership) {
+    Node node = membership.findNode(nodeLog.getMemory().getNodeId()).orElseThrow();
+    return node.term() >= nodeLog.getWriter().getState().term();
   }
 
   @Override

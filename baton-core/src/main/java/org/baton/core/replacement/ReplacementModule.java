@@ -18,7 +18,6 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
-import org.baton.core.state.Node;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
@@ -130,8 +129,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     if (deployment == null || roster == null) {
       return;
     }
-    Node node = requireNonNull(membership).findNode(roster.getSelf().id()).orElseThrow();
-    if (node.term() < members.getTerm()) {
+    if (!members.isTermRecorded(requireNonNull(membership))) {
       awaitNewInstances(deployment);
       return;
     }
@@ -156,8 +154,8 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
 
   /**
    * The other nodes rely on the state of a predecessor's instances, which is lost. A successor
-   * therefore starts only those that replace them when the group records its term. Runs and blocks
-   * wait for that briefly, and are then left to the repair.
+   * therefore starts only those that replace them when the group records its term. Blocks wait for
+   * that briefly, and are then left to the repair.
    */
   private void awaitNewInstances(Deployment inherited) {
     inherited.getModules().forEach(loaded::findFactory);

@@ -59,7 +59,9 @@ enum PlantedBug {
       "loadSegments(head);",
       "loadSegments(head); if (getEnd() > getStart()) { long usedBytes = SEGMENT_HEADER_BYTES + getEnd() - region.readHeader(segmentAddress); appendAddress = segmentAddress + usedBytes; remainingSegmentBytes = region.getChunkBytes() - usedBytes; }"),
   SUCCESSOR_RESUMES_INSTANCES(
-      "replacement/ReplacementModule", "node.term() < members.getTerm()", "false"),
+      "replacement/ReplacementModule",
+      "!members.isTermRecorded(requireNonNull(membership))",
+      "false"),
   SENDER_DOES_NOT_REPEAT_RUNS("member/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
   VOTE_WITHOUT_ACKNOWLEDGEMENT(
       "node/AcknowledgementCounter", "position > request.logPosition", "position > 0"),
