@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.baton.core.member.StackMember;
+import org.baton.runtime.memory.Linux;
 import org.baton.transport.TcpNetwork;
 
 /**
@@ -47,6 +48,7 @@ final class ProtocolLoop implements Executor {
    * @throws AbandonedThreadError if another thread has taken over
    */
   void run(StackMember member) {
+    Linux.requestShortTimeSlice();
     network.adoptCurrentThread();
     // The frames that arrived during a stuck handler must precede the timeouts that it made due.
     pollNetwork(member, 0);

@@ -68,7 +68,12 @@ final class RuntimeMember implements ManagedMember {
         new Watchdog(
             member.getGuard(),
             RuntimePlatform.createThreadBuilder("protocol", self),
-            () -> loop.run(member));
+            () -> {
+              platform
+                  .getThreadPriorities()
+                  .addThread(Thread.currentThread(), ThreadPriorities.Role.PROTOCOL);
+              loop.run(member);
+            });
     // This thread keeps the JVM alive while the member runs.
     watchdogThread =
         RuntimePlatform.createThreadBuilder("watchdog", self).daemon(false).unstarted(watchdog);

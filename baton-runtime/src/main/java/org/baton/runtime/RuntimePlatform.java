@@ -28,6 +28,7 @@ import org.baton.core.platform.Platform;
 import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.Crowding;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.transport.TcpNetwork;
@@ -42,6 +43,10 @@ final class RuntimePlatform implements Platform {
   private static final long IDLE_DELIVERY_THREAD_TIMEOUT_SECONDS = 10;
   private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
 
+  /** bin/member-options sets the property. */
+  private static final Crowding CROWDING =
+      new Crowding(Integer.getInteger("baton.membersPerCore", 0));
+
   private final TcpNetwork network;
   private final @Nullable FileDisk disk;
   private final NodeDirectory nodeDirectory;
@@ -51,8 +56,8 @@ final class RuntimePlatform implements Platform {
   private final ThreadPoolExecutor deliveryExecutor;
   private final ResultExecutor resultExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
+  private final ThreadPriorities priorities = new ThreadPriorities();
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
   RuntimePlatform(
       Peer self,
       TcpNetwork network,
@@ -66,14 +71,14 @@ final class RuntimePlatform implements Platform {
     this.protocolLoop = loop;
     nodeDirectory =
         new NodeDirectory(
-            sharedMemoryDirectory, self.id(), createThreadBuilder("node", self).daemon().factory());
+            sharedMemoryDirectory,
+            self.id(),
+            priorities.createFactory(
+                createThreadBuilder("node", self).daemon(), ThreadPriorities.Role.NODE));
     random = new SplittableRandom(self.id());
-    // Other members wait for the protocol thread. See bin/crowded.options.
     ThreadFactory deliveryThreads =
-        createThreadBuilder("delivery", self)
-            .priority(Thread.NORM_PRIORITY - 1)
-            .daemon(false)
-            .factory();
+        priorities.createFactory(
+            createThreadBuilder("delivery", self).daemon(false), ThreadPriorities.Role.DELIVERY);
     // With a core size of 0, every task passes through the queue, so none can overtake another.
     deliveryExecutor =
         new ThreadPoolExecutor(
@@ -98,8 +103,15 @@ final class RuntimePlatform implements Platform {
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // A thread would inherit the priority of its creator.
   static Thread.Builder.OfPlatform createThreadBuilder(String role, Peer self) {
-    return Thread.ofPlatform().name("baton-" + role + "-" + PlainText.escape(self));
+    return Thread.ofPlatform()
+        .priority(Thread.NORM_PRIORITY)
+        .name("baton-" + role + "-" + PlainText.escape(self));
+  }
+
+  ThreadPriorities getThreadPriorities() {
+    return priorities;
   }
 
   @Override
@@ -123,6 +135,16 @@ final class RuntimePlatform implements Platform {
   @Override
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  @Override
+  public Crowding getCrowding() {
+    return CROWDING;
+  }
+
+  @Override
+  public void setDelegate(boolean isDelegate) {
+    priorities.setFollower(!isDelegate);
   }
 
   @Override

@@ -39,7 +39,7 @@ final class WarmUpGroup implements AutoCloseable {
   private static final List<String> HOSTS = List.of("a", "b", "c", "a", "b");
 
   /** Enough to compile the methods that run for each message, block or frame. */
-  private static final int ROUND_COUNT = 80;
+  private static final int ROUND_COUNT = 48;
 
   private static final int MAX_ATTEMPTS = 3;
   private static final int SWAP_COUNT = 3;
@@ -170,7 +170,7 @@ final class WarmUpGroup implements AutoCloseable {
     for (int round = 0; round < ROUND_COUNT / (SWAP_COUNT + 1); round++) {
       List<Future<SendResult>> results = new ArrayList<>();
       for (Member member : members) {
-        for (int count = round * round; count > 0; count--) {
+        for (int count = 8 * round * round; count > 0; count--) {
           member.offer(payloads.get());
         }
         results.add(member.multicast(payloads.get()));

@@ -1,5 +1,7 @@
 package org.baton.checker.history;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -70,11 +72,19 @@ final class DeliveryRecorder {
   private final Map<Peer, Sender> senders = new LinkedHashMap<>();
   // A direct-mapped cache of the map. A hit touches two cache lines instead of four.
   private final @Nullable Sender[] senderCache = new Sender[SENDER_CACHE_SIZE];
+  private final long[] cachedSenderIds = new long[SENDER_CACHE_SIZE];
+  private Sender[] senderArray = {};
   private long lastIndex;
   private long runningHash;
   private long generation = 1;
   private long callbackCount;
   private int chunkStride = 1;
+  private boolean isBatchComplete;
+  private long batchStartIndex;
+
+  @SuppressWarnings("unused") // Keeps the loads of prefetchSenders.
+  private long prefetchedSum;
+
   private int rank;
   private int anomalyCount;
   private int ownRunCountOffset;
@@ -107,6 +117,10 @@ final class DeliveryRecorder {
   }
 
   void recordDelivery(Message message) {
+    if (isBatchComplete) {
+      prefetchSenders();
+    }
+    isBatchComplete = message.isEndOfBatch();
     long index = message.index();
     long sequence = message.sequence();
     Sender sender = findSender(message.sender());
@@ -188,16 +202,35 @@ final class DeliveryRecorder {
     storeLastIndex(index);
   }
 
+  /**
+   * On a shared core, a large batch finds each sender's state evicted from the caches. Here those
+   * misses overlap. See journal/harness-cost.md.
+   */
+  private void prefetchSenders() {
+    long sum = 0;
+    for (int i = 0; i < senderArray.length && i < lastIndex - batchStartIndex; i++) {
+      Sender sender = senderArray[i];
+      sum += sender.sequence + sender.segment.get(sender.offset);
+    }
+    prefetchedSum = sum;
+    batchStartIndex = lastIndex;
+  }
+
   private Sender findSender(Peer peer) {
     int cacheIndex = peer.hashCode() & (SENDER_CACHE_SIZE - 1);
-    Sender sender = senderCache[cacheIndex];
-    if (sender == null || sender.id != peer.id()) {
-      sender = senders.get(peer);
-      if (sender == null) {
-        sender = new Sender(peer.id(), senderCells, latency);
-        senders.put(peer, sender);
-      }
-      senderCache[cacheIndex] = sender;
+    if (cachedSenderIds[cacheIndex] != peer.id()) {
+      senderCache[cacheIndex] = findOrAddSender(peer);
+      cachedSenderIds[cacheIndex] = peer.id();
+    }
+    return requireNonNull(senderCache[cacheIndex]);
+  }
+
+  private Sender findOrAddSender(Peer peer) {
+    Sender sender = senders.get(peer);
+    if (sender == null) {
+      sender = new Sender(peer.id(), senderCells, latency);
+      senders.put(peer, sender);
+      senderArray = senders.values().toArray(Sender[]::new);
     }
     return sender;
   }

@@ -66,6 +66,9 @@ public final class ExecutedSlot {
 
   /** Returns the uncompressed size of the messages, if the runs of a block had equal sizes. */
   public long estimateByteCount() {
+    if (packedRuns != null) {
+      return packedRuns.getByteCount();
+    }
     long byteCount = 0;
     for (DeliveredRun run : getRuns()) {
       byteCount += run.block().getUncompressedByteCount() / run.block().getRunCount();

@@ -35,6 +35,7 @@ public final class PackedRuns {
 
   private final ByteBuffer table;
   private final int runCount;
+  private final long byteCount;
   private final ByteBuffer[] blockRecords;
   private final LongObjectHashMap<Peer> sendersById;
   private final ByteBufAllocator copyAllocator;
@@ -42,10 +43,12 @@ public final class PackedRuns {
   /** Keeps its arguments, which must not change. See {@link Block#borrow} for the blocks. */
   public PackedRuns(
       ByteBuffer table,
+      long byteCount,
       ByteBuffer[] blockRecords,
       LongObjectHashMap<Peer> sendersById,
       ByteBufAllocator copyAllocator) {
     this.table = table;
+    this.byteCount = byteCount;
     this.runCount = table.limit() / BYTES_PER_RUN;
     this.blockRecords = blockRecords;
     this.sendersById = sendersById;
@@ -67,6 +70,10 @@ public final class PackedRuns {
     }
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   long findLastSequence(long senderId) {
     for (int index = runCount - 1; index >= 0; index--) {
       if (getSenderId(index) == senderId) {
@@ -79,9 +86,16 @@ public final class PackedRuns {
 
   void deliverTo(MessageCursor cursor) {
     ByteBuffer[] blocks = new ByteBuffer[blockRecords.length];
-    Arrays.setAll(blocks, index -> blockRecords[index].asReadOnlyBuffer());
+    for (int index = 0; index < blocks.length; index++) {
+      blocks[index] = blockRecords[index].asReadOnlyBuffer();
+    }
+    // In a loop of their own, the cache misses of the lookups overlap.
+    Peer[] senders = new Peer[runCount];
     for (int index = 0; index < runCount; index++) {
-      deliverRun(index, blocks, cursor);
+      senders[index] = getSender(index);
+    }
+    for (int index = 0; index < runCount; index++) {
+      deliverRun(index, senders[index], blocks, cursor);
     }
   }
 
@@ -98,10 +112,10 @@ public final class PackedRuns {
         .toList();
   }
 
-  private void deliverRun(int index, ByteBuffer[] blocks, MessageCursor cursor) {
+  private void deliverRun(int index, Peer sender, ByteBuffer[] blocks, MessageCursor cursor) {
     int row = getRowOffset(index);
     cursor.deliverRun(
-        getSender(index),
+        sender,
         table.getLong(row),
         table.getInt(row + MESSAGE_COUNT_OFFSET),
         blocks[table.getInt(row + BLOCK_INDEX_OFFSET)],

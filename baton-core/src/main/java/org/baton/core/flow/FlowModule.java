@@ -85,7 +85,8 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     this.stream = context.require(NodeStream.SERVICE);
     this.lateSenders = new LateSenders(context, this::publishGrant);
     this.timer = new Timer(context, this::runControlLoop);
-    this.targetDelay = new TargetDelay(local.config().batchInterval());
+    this.targetDelay =
+        new TargetDelay(local.config().batchInterval(), local.platform().getCrowding());
 
     credit = lastCredit;
     controller.followCredit(lastCredit, 0);

@@ -3,6 +3,7 @@ package org.baton.core.flow;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import org.baton.core.timing.Crowding;
 
 /**
  * The time from a send to its release that the window allows. Goodput collapses if this is below
@@ -14,6 +15,9 @@ final class TargetDelay {
   /** To a writer, through the overlay, a vote, a sync report, a flow report and a credit. */
   private static final int ROUND_TRIP_COUNT = 10;
 
+  /** Followers read and write only once per slot, and the window needs room to grow. */
+  private static final int SLOTS_PER_ROUND_TRIP = 2;
+
   private final long batchIntervalNanos;
   private long declaredLatencyNanos;
   private long syncNanos;
@@ -21,8 +25,9 @@ final class TargetDelay {
   private long sampleStartNanos;
   private boolean isSampleUnloaded;
 
-  TargetDelay(Duration batchInterval) {
-    batchIntervalNanos = batchInterval.toNanos();
+  TargetDelay(Duration batchInterval, Crowding crowding) {
+    batchIntervalNanos =
+        Math.max(batchInterval.toNanos(), SLOTS_PER_ROUND_TRIP * crowding.getSlotIntervalNanos());
   }
 
   void setDeclaredLatency(long latencyNanos) {

@@ -43,6 +43,7 @@ final class Attachment {
   private final Lifecycle lifecycle;
   private final Runnable onChoiceChanged;
   private final Runnable sendTask;
+  private final SignalCoalescer signals;
   private final FollowerLinks links;
   private final StallDetector stallDetector = new StallDetector();
   private final List<Long> unusableNodeIds = new ArrayList<>();
@@ -67,6 +68,7 @@ final class Attachment {
     this.lifecycle = lifecycle;
     this.onChoiceChanged = onChoiceChanged;
     this.links = new FollowerLinks(local, consumer);
+    this.signals = new SignalCoalescer(platform);
     this.sendTask =
         () -> lifecycle.runGuarded(() -> delegation.findNode().ifPresent(NodeStack::onSendQueued));
   }
@@ -222,13 +224,12 @@ final class Attachment {
 
   private long runNodeThread(NodeMemory attached, Follower current, TakeoverTrigger trigger) {
     try {
-      if (delegation.isDelegate() && attached.isDelegateSignalled()) {
-        platform.getProtocolExecutor().execute(() -> {});
-      }
       boolean isStalled = stallDetector.pollIsStalled(platform.nanoTime());
       attached.setHeartbeatEnabled(!isStalled);
+      long signalDelayNanos =
+          delegation.isDelegate() ? signals.forwardSignal(attached) : Long.MAX_VALUE;
       if (lifecycle.getTermination() == null) {
-        long timeoutNanos = current.poll();
+        long timeoutNanos = Math.min(signalDelayNanos, current.poll());
         Node node = consumer.findNode();
         return node == null || isStalled
             ? timeoutNanos

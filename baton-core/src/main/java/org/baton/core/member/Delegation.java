@@ -97,6 +97,9 @@ final class Delegation {
       formerTerms.remove().node().releaseBlocks();
     }
     Term current = term;
+    if (consumer.hasEntered()) {
+      local.platform().setDelegate(current != null);
+    }
     if (current == null) {
       return;
     }
@@ -108,7 +111,12 @@ final class Delegation {
       return;
     }
     current.node().flushFrames();
-    records.forEach(record -> consumer.accept(record, startNanos));
+    for (StreamRecord record : records) {
+      if (record instanceof StreamRecord.Executed executed && log.isEnabled()) {
+        current.follower().orElseThrow().attachPackedRuns(executed.slot());
+      }
+      consumer.accept(record, startNanos);
+    }
     current
         .follower()
         .ifPresent(

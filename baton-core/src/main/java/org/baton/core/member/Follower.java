@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.baton.core.block.SealedRun;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.memory.LogReader;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.node.MemberReport;
@@ -14,6 +15,7 @@ import org.baton.core.node.ReportCodec;
 import org.baton.core.node.RingMessages;
 import org.baton.core.node.StreamDecoder;
 import org.baton.core.platform.Platform;
+import org.baton.core.state.GroupState;
 import org.baton.core.timing.TimingConfig;
 
 /**
@@ -82,7 +84,8 @@ final class Follower {
     this.decoder = new StreamDecoder(this::readRecord, platform.getNetwork().getAllocator());
     this.fetchedNanos = platform.nanoTime();
 
-    this.forwarder = new RunForwarder(port.sendQueue(), this::offerRun, fetchedNanos);
+    this.forwarder =
+        new RunForwarder(port.sendQueue(), this::offerRun, platform.getCrowding(), fetchedNanos);
   }
 
   /** Tells whether a delegate has published to this member, which therefore misses no admission. */
@@ -179,6 +182,27 @@ final class Follower {
         readPosition = position;
         memory.acknowledge(position);
         floors.add(new Floor(consumer.getExecutedPosition().slotIndex() + 1, floorPosition));
+      }
+    }
+  }
+
+  /**
+   * Lets the delegate's application read a slot that it has just committed from the log, where the
+   * messages are decompressed already.
+   */
+  synchronized void attachPackedRuns(ExecutedSlot slot) {
+    GroupState state = consumer.findState();
+    synchronized (reader) {
+      if (state == null || !reader.refresh()) {
+        return;
+      }
+      for (long position = readPosition;
+          position < reader.getEnd();
+          position = reader.getNextPosition(position)) {
+        if (reader.getType(position) == RecordTypes.EXECUTED
+            && decoder.tryAttachRuns(reader.read(position), slot, state)) {
+          return;
+        }
       }
     }
   }

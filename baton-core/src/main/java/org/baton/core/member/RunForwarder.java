@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.Predicate;
 import org.baton.core.block.SealedRun;
+import org.baton.core.timing.Crowding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ final class RunForwarder {
 
   private final SendQueue queue;
   private final Predicate<SealedRun> ring;
+  private final long maxSendDelayNanos;
+  private final long minSendDelayNanos;
   private volatile boolean isPollScheduled;
   private @Nullable SealedRun refusedRun;
   private long term;
@@ -27,7 +30,9 @@ final class RunForwarder {
   private long pollDeadlineNanos;
 
   /** {@code ring} takes a run, or returns false if it is full. */
-  RunForwarder(SendQueue queue, Predicate<SealedRun> ring, long nowNanos) {
+  RunForwarder(SendQueue queue, Predicate<SealedRun> ring, Crowding crowding, long nowNanos) {
+    maxSendDelayNanos = MAX_SEND_DELAY_NANOS + 8 * crowding.getSlotIntervalNanos();
+    minSendDelayNanos = 4 * crowding.getSlotIntervalNanos();
     this.queue = queue;
     this.ring = ring;
     executionNanos = nowNanos;
@@ -49,8 +54,8 @@ final class RunForwarder {
     if (currentIndex > executedIndex) {
       long delayNanos = 2 * (nowNanos - executionNanos);
       if (currentIndex - executedIndex >= MIN_BUSY_MESSAGE_COUNT
-          && delayNanos <= MAX_SEND_DELAY_NANOS) {
-        pollDeadlineNanos = nowNanos + delayNanos;
+          && delayNanos <= maxSendDelayNanos) {
+        pollDeadlineNanos = nowNanos + Math.max(delayNanos, minSendDelayNanos);
       }
       executedIndex = currentIndex;
       executionNanos = nowNanos;

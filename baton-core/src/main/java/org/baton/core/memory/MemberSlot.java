@@ -38,6 +38,10 @@ public final class MemberSlot {
     return isAlive() ? silenceNanos : Long.MAX_VALUE;
   }
 
+  public void wakeNodeThread() {
+    region.wakeThread(slotIndex);
+  }
+
   /** Returns the last argument of {@link NodeMemory#acknowledge}, or 0 if it is unknown. */
   public long getAcknowledgedPosition() {
     long position = get(Layout.ACKNOWLEDGED);

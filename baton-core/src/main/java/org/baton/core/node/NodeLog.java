@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.baton.core.block.Block;
@@ -50,6 +51,7 @@ public final class NodeLog implements BlockLog {
   private double loggedBytes = 1;
 
   private boolean needsWakeUp;
+  private List<MemberSlot> membersToWake = List.of();
 
   public NodeLog(NodeMemory memory, LogWriter writer, Counters counters) {
     this.shortageCount = counters.register("node_memory_shortages");
@@ -89,7 +91,10 @@ public final class NodeLog implements BlockLog {
     if (needsWakeUp) {
       needsWakeUp = false;
       writer.wakeFollowers();
+    } else {
+      membersToWake.forEach(MemberSlot::wakeNodeThread);
     }
+    membersToWake = List.of();
     return true;
   }
 
@@ -137,6 +142,14 @@ public final class NodeLog implements BlockLog {
         unloggedBlocks.remove();
       }
     }
+  }
+
+  void wakeMembersAfterCommit(List<MemberSlot> members) {
+    membersToWake = members;
+  }
+
+  boolean isWakeUpPending() {
+    return needsWakeUp;
   }
 
   void wakeFollowersAfterCommit() {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reverses {@link StreamEncoder}, without copying a message. One thread at a time uses it. */
 public final class StreamDecoder {
+  private static final int BYTE_COUNT_OFFSET = 4 * Long.BYTES + 1;
+  private static final int BLOCK_TABLE_OFFSET = BYTE_COUNT_OFFSET + Long.BYTES;
+
   private final LongFunction<ByteBuffer> recordReader;
   private final ByteBufAllocator allocator;
   private LongObjectHashMap<Peer> sendersById = new LongObjectHashMap<>();
@@ -51,7 +54,7 @@ public final class StreamDecoder {
     long firstIndex = body.getLong();
     long lastIndex = body.getLong();
     boolean archivesState = body.get() != 0;
-    ByteBuffer blockTable = readTable(body, Long.BYTES);
+    ByteBuffer blockTable = readTable(body.position(BLOCK_TABLE_OFFSET), Long.BYTES);
     ByteBuffer runTable = readTable(body, PackedRuns.BYTES_PER_RUN);
     byte[] effectBytes = readBytes(body, body.getInt());
     var effects =
@@ -79,12 +82,24 @@ public final class StreamDecoder {
             effects.eventsAfter(),
             archivesState);
     if (state != null && runTable.hasRemaining()) {
-      slot.setPackedRuns(decodeRuns(blockTable, runTable, state));
+      slot.setPackedRuns(decodeRuns(body, blockTable, runTable, state));
     }
     return new StreamRecord.Executed(slot, change);
   }
 
-  private PackedRuns decodeRuns(ByteBuffer blockTable, ByteBuffer runTable, GroupState state) {
+  /** Gives {@code slot} the runs of {@code body}, unless that is the record of another slot. */
+  public boolean tryAttachRuns(ByteBuffer body, ExecutedSlot slot, GroupState state) {
+    if (body.getLong(Long.BYTES) != slot.getSlotIndex()) {
+      return false;
+    }
+    ByteBuffer blockTable = readTable(body.position(BLOCK_TABLE_OFFSET), Long.BYTES);
+    slot.setPackedRuns(
+        decodeRuns(body, blockTable, readTable(body, PackedRuns.BYTES_PER_RUN), state));
+    return true;
+  }
+
+  private PackedRuns decodeRuns(
+      ByteBuffer body, ByteBuffer blockTable, ByteBuffer runTable, GroupState state) {
     if (senderEpoch != state.getEpoch()) {
       senderEpoch = state.getEpoch();
       sendersById = new LongObjectHashMap<>();
@@ -94,7 +109,8 @@ public final class StreamDecoder {
     for (int index = 0; index < blockRecords.length; index++) {
       blockRecords[index] = recordReader.apply(blockTable.getLong());
     }
-    return new PackedRuns(runTable, blockRecords, sendersById, allocator);
+    return new PackedRuns(
+        runTable, body.getLong(BYTE_COUNT_OFFSET), blockRecords, sendersById, allocator);
   }
 
   private static ByteBuffer readTable(ByteBuffer body, int rowBytes) {

@@ -29,6 +29,7 @@ import org.baton.spi.codec.Codec;
  * size   field
  *    8   {@link NodeLog#getFloorPosition}
  *   25   slot index, first message index, last message index, whether it archives the state
+ *    8   {@link ExecutedSlot#estimateByteCount}
  *    4   block count; then 8 per block: its position
  *    4   run count; then the table of {@link PackedRuns}
  *    4   length of the encoded {@link Effects}, or 0; then their bytes
@@ -39,7 +40,7 @@ final class StreamEncoder {
   static final Codec<StreamRecord.Notice> NOTICE_CODEC = Codec.of(StreamRecord.Notice.class);
   static final Codec<Effects> EFFECTS_CODEC = Codec.of(Effects.class);
   static final Codec<SyncReportList> REPORTS_CODEC = Codec.of(SyncReportList.class);
-  private static final int FIXED_SLOT_BYTES = 49;
+  private static final int FIXED_SLOT_BYTES = 57;
   private static final byte[] NO_BYTES = {};
 
   /** What every member needs of a slot, besides its messages. */
@@ -91,9 +92,6 @@ final class StreamEncoder {
       case StreamRecord.Notice notice ->
           writer.append(RecordTypes.NOTICE, NOTICE_CODEC.encode(notice));
     }
-    if (record instanceof StreamRecord.Executed || record instanceof StreamRecord.Closed) {
-      log.wakeFollowersAfterCommit();
-    }
   }
 
   private void appendSlot(ExecutedSlot slot, Optional<StreamRecord.StateChange> change) {
@@ -121,7 +119,9 @@ final class StreamEncoder {
           body.putLong(log.getFloorPosition()).putLong(slot.getSlotIndex());
           body.putLong(slot.getLastIndex() - slot.getMessageCount() + 1)
               .putLong(slot.getLastIndex());
-          body.put((byte) (slot.archivesState() ? 1 : 0)).putInt(blockIndexes.size());
+          body.put((byte) (slot.archivesState() ? 1 : 0))
+              .putLong(slot.estimateByteCount())
+              .putInt(blockIndexes.size());
           blockIndexes.keySet().forEach(block -> body.putLong(log.getBlockPosition(block.getId())));
           body.putInt(runs.size());
           PackedRuns.writeTable(runs, block -> requireNonNull(blockIndexes.get(block)), body);

@@ -20,6 +20,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
   private final Archives archives;
   private final NodeLog log;
   private final StreamEncoder encoder;
+  private final WakeUpCoalescer wakeUps;
   private final Timer statusTimer;
   private final Flow flow;
   private final Counters.Counter checkpointCount;
@@ -36,6 +37,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
   StreamPublisher(ModuleContext context, LocalMember local, NodeLog log) {
     this.log = log;
     this.encoder = new StreamEncoder(log);
+    this.wakeUps = new WakeUpCoalescer(context, log, local.platform().getCrowding());
     this.statusTimer = new Timer(context, () -> isStatusDue = true);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
@@ -57,6 +59,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
   @Override
   public void onState(GroupState state, Roster roster) {
     hasEntered = true;
+    wakeUps.updateArchivers(state);
     isStatusDue = true;
   }
 
@@ -79,6 +82,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
     closingRecords.clear();
     if (log.isEnabled() && hasEntered) {
       records.forEach(encoder::append);
+      wakeUps.scheduleWakeUp(records);
       // An applicant gives up on a node that publishes nothing.
       statusTimer.scheduleIfIdle(TimingConfig.DEFAULT.getGracePeriodNanos());
     }

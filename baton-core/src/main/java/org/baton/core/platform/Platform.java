@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.timing.Crowding;
 
 /** The threads, time, network and storage of one member. */
 public interface Platform {
@@ -24,6 +25,13 @@ public interface Platform {
 
   /** Returns the generator for the protocol thread. */
   RandomGenerator getRandom();
+
+  default Crowding getCrowding() {
+    return Crowding.NONE;
+  }
+
+  /** Tells whether this member is its node's delegate, whose threads other members wait for. */
+  default void setDelegate(boolean isDelegate) {}
 
   Network getNetwork();
 

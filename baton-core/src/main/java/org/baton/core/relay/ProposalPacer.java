@@ -2,6 +2,7 @@ package org.baton.core.relay;
 
 import java.time.Duration;
 import org.baton.core.log.SlotExchange;
+import org.baton.core.timing.Crowding;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
@@ -17,6 +18,7 @@ final class ProposalPacer {
       TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   private final long batchIntervalNanos;
+  private final long minIntervalNanos;
   private final SlotExchange log;
   private final Clock clock;
   private final Timer timer;
@@ -26,7 +28,8 @@ final class ProposalPacer {
   private long lastSlotNanos = Long.MIN_VALUE / 2;
   private boolean isProposalPending;
 
-  ProposalPacer(ModuleContext context, Duration batchInterval) {
+  ProposalPacer(ModuleContext context, Duration batchInterval, Crowding crowding) {
+    this.minIntervalNanos = Math.max(batchInterval.toNanos(), crowding.getSlotIntervalNanos());
     this.batchIntervalNanos = batchInterval.toNanos();
     this.log = context.require(SlotExchange.SERVICE);
     this.clock = context.require(Clock.SERVICE);
@@ -35,7 +38,7 @@ final class ProposalPacer {
 
   void configure(LogSettings settings) {
     window = settings.window();
-    intervalNanos = Math.max(settings.intervalNanos(), batchIntervalNanos);
+    intervalNanos = Math.max(settings.intervalNanos(), minIntervalNanos);
   }
 
   void onProposable() {

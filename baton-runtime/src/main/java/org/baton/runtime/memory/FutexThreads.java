@@ -84,6 +84,7 @@ final class FutexThreads {
       int slotIndex, LongSupplier task, CompletableFuture<Boolean> isRegistered) {
     int threadIdOffset = getThreadIdOffset(slotIndex);
     int threadId = Linux.getThreadId();
+    Linux.requestShortTimeSlice();
     try (Arena arena = Arena.ofConfined()) {
       try {
         if (Linux.setRobustList(createRobustList(arena, address + threadIdOffset))) {

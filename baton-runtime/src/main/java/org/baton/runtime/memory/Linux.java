@@ -12,7 +12,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /** The system calls that Java lacks. One downcall serves them all, because linking one is slow. */
-final class Linux {
+public final class Linux {
   private static final boolean IS_X86 = "amd64".equals(System.getProperty("os.arch"));
 
   static final boolean IS_AVAILABLE =
@@ -32,6 +32,13 @@ final class Linux {
   private static final int MADV_DONTDUMP = 16;
   private static final int FUTEX_WAIT_BITSET = 9;
   private static final int FUTEX_WAKE_BITSET = 10;
+  private static final int SCHED_ATTR_BYTES = 48;
+  private static final int SCHED_FLAGS_OFFSET = 8;
+  private static final int SCHED_RUNTIME_OFFSET = 24;
+  private static final int SCHED_FLAG_RESET_ON_FORK = 1;
+
+  /** The kernel's default is 0.7 to 3 ms, depending on the number of CPUs. */
+  private static final int SHORT_TIME_SLICE_NANOS = 500_000;
 
   /** A signal, such as a profiler's, can interrupt an allocation. */
   private static final int MAX_ALLOCATION_ATTEMPTS = 3;
@@ -57,7 +64,9 @@ final class Linux {
     FUTEX(202, 98),
     OPENAT(257, 56),
     SET_ROBUST_LIST(273, 99),
-    FALLOCATE(285, 47);
+    FALLOCATE(285, 47),
+    SCHED_SETATTR(314, 274),
+    SCHED_GETATTR(315, 275);
 
     @SuppressWarnings("restricted")
     private static final MethodHandle SYSCALL =
@@ -88,6 +97,24 @@ final class Linux {
   }
 
   private Linux() {}
+
+  /**
+   * Asks for a short time slice for the current thread. From Linux 6.12, it then preempts others
+   * when it wakes, but gets no larger share of the CPU. Elsewhere, this has no effect.
+   */
+  public static void requestShortTimeSlice() {
+    if (!IS_AVAILABLE) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+      if (SystemCall.SCHED_GETATTR.invoke(0, attributes.address(), SCHED_ATTR_BYTES, 0) == 0) {
+        attributes.set(JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+        attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, SHORT_TIME_SLICE_NANOS);
+        SystemCall.SCHED_SETATTR.invoke(0, attributes.address(), 0, 0);
+      }
+    }
+  }
 
   static int openFile(Path path) throws IOException {
     try (Arena arena = Arena.ofConfined()) {

@@ -27,6 +27,7 @@ final class MemberLauncher {
   private static final long MIB = 1 << 20;
   private static final int CROWDED_MEMBERS_PER_CORE = 2;
   private static final long SEND_INTERVAL_NANOS_PER_MEMBER = 500_000;
+  private static final long CROWDED_SEND_INTERVAL_NANOS_PER_MEMBER = 1_200_000;
 
   private final Workload workload;
   private final RunOptions options;
@@ -143,7 +144,9 @@ final class MemberLauncher {
    * wait counts as latency, which runs from the scheduled time (journal/harness-cost.md).
    */
   private long computeSendIntervalNanos() {
-    return Math.round(SEND_INTERVAL_NANOS_PER_MEMBER * getMembersPerCore());
+    long nanosPerMember =
+        isCrowded() ? CROWDED_SEND_INTERVAL_NANOS_PER_MEMBER : SEND_INTERVAL_NANOS_PER_MEMBER;
+    return Math.round(nanosPerMember * getMembersPerCore());
   }
 
   private double getMembersPerCore() {
