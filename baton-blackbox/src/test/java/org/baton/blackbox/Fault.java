@@ -52,12 +52,18 @@ enum Fault {
   PAUSE_SUCCESSIVE_DELEGATES(FOLLOWERS),
   /** Pauses a host's current delegate eight times, for up to 1 s. */
   PAUSE_DELEGATES_BRIEFLY(FOLLOWERS),
+  /** As {@link #PAUSE_DELEGATES_BRIEFLY}, while the host's applications have a backlog. */
+  PAUSE_SLOW_DELEGATES_BRIEFLY(FOLLOWERS),
   /** Pauses a delegate, and resumes it just as its successor is killed. */
   KILL_SUCCESSOR_OF_PAUSED_DELEGATE(FOLLOWERS),
   /** Makes a host's current delegate leave and join again, three times. */
   LEAVE_SUCCESSIVE_DELEGATES(FOLLOWERS),
   /** Deletes a host's shared memory files, and restarts its delegate. */
   DELETE_SHARED_MEMORY(FOLLOWERS),
+  /** As {@link #PAUSE_MAJORITY}, but spares as many delegates as it can. */
+  PAUSE_MAJORITY_OF_FOLLOWERS(FOLLOWERS),
+  /** As {@link #KILL_MAJORITY}, but spares as many delegates as it can, and restarts 6 s later. */
+  KILL_MAJORITY_OF_FOLLOWERS(FOLLOWERS, ARCHIVE),
   KILL_HOST(FOLLOWERS, MINORITY_HOSTS),
   RESTART_HOST_AT_ONCE(FOLLOWERS, MINORITY_HOSTS),
   /** Pauses a host for 1 s. */

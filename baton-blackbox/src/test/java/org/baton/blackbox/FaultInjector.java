@@ -44,13 +44,7 @@ final class FaultInjector {
         Waits.sleepMillis(2000);
         yield minority;
       }
-      case PAUSE_MAJORITY -> {
-        List<Integer> running = candidates.subList(0, candidates.size() / 2);
-        cluster.signalClients(cluster.listOthers(running), "STOP");
-        steps.holdIsolation(cluster.getMemberIds(running));
-        cluster.signalClients(cluster.listOthers(running), "CONT");
-        yield candidates;
-      }
+      case PAUSE_MAJORITY -> steps.pauseAllExcept(candidates.subList(0, candidates.size() / 2));
       case LEAVE -> steps.leaveAndRejoin(one);
       case SLOW_CONSUMERS -> delayConsumers(minority, Instruction.SLOW_DOWN, 8000);
       case BLOCK_CONSUMERS_BRIEFLY -> delayConsumers(minority, Instruction.BLOCK_BRIEFLY, 4000);
@@ -73,9 +67,15 @@ final class FaultInjector {
       case KILL_SUCCESSIVE_DELEGATES -> nodes.killSuccessiveDelegates();
       case PAUSE_SUCCESSIVE_DELEGATES -> nodes.pauseSuccessiveDelegates();
       case PAUSE_DELEGATES_BRIEFLY -> nodes.pauseDelegatesBriefly();
+      case PAUSE_SLOW_DELEGATES_BRIEFLY -> {
+        delayConsumers(host, Instruction.SLOW_DOWN, 1000);
+        yield nodes.pauseDelegatesBriefly();
+      }
       case KILL_SUCCESSOR_OF_PAUSED_DELEGATE -> nodes.killSuccessorOfPausedDelegate();
       case LEAVE_SUCCESSIVE_DELEGATES -> nodes.leaveSuccessiveDelegates();
       case DELETE_SHARED_MEMORY -> nodes.deleteSharedMemory();
+      case PAUSE_MAJORITY_OF_FOLLOWERS -> nodes.pauseMajorityOfFollowers();
+      case KILL_MAJORITY_OF_FOLLOWERS -> nodes.killMajorityOfFollowers();
       case KILL_HOST -> nodes.applyToHost(steps::crashAndRestart);
       case RESTART_HOST_AT_ONCE -> nodes.applyToHost(steps::killAndRestart);
       case PAUSE_HOST_BRIEFLY -> nodes.applyToHost(steps::pauseBriefly);

@@ -94,6 +94,14 @@ final class FaultSteps {
     return victims;
   }
 
+  /** {@code running} must not be a majority. */
+  List<Integer> pauseAllExcept(List<Integer> running) {
+    cluster.signalClients(cluster.listOthers(running), "STOP");
+    holdIsolation(cluster.getMemberIds(running));
+    cluster.signalClients(cluster.listOthers(running), "CONT");
+    return candidates;
+  }
+
   void pauseClients(List<Integer> victims, long millis) {
     cluster.signalClients(victims, "STOP");
     Waits.sleepMillis(millis);

@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The faults of clients that share memory. {@link Fault} describes them. */
 final class NodeFaults {
@@ -96,6 +97,32 @@ final class NodeFaults {
     FileDamage.deleteFiles(cluster.getSharedMemoryDirectory(hostClients.getFirst()), "");
     Waits.sleepMillis(random.nextInt(2000));
     return killDelegates(hostClients);
+  }
+
+  List<Integer> pauseMajorityOfFollowers() {
+    startActivity();
+    return steps.pauseAllExcept(selectHalfWithDelegates());
+  }
+
+  List<Integer> killMajorityOfFollowers() {
+    startActivity();
+    List<Integer> running = selectHalfWithDelegates();
+    // The group could remove the first victims before the last one has exited.
+    cluster.signalClients(cluster.listOthers(running), "STOP");
+    cluster.killClients(cluster.listOthers(running));
+    steps.holdIsolation(cluster.getMemberIds(running));
+    cluster.listOthers(running).forEach(cluster::startClient);
+    return steps.candidates;
+  }
+
+  private List<Integer> selectHalfWithDelegates() {
+    List<Integer> candidates = steps.candidates;
+    return Stream.concat(
+            candidates.stream().filter(index -> cluster.getClient(index).isDelegate()),
+            candidates.stream())
+        .distinct()
+        .limit(candidates.size() / 2)
+        .toList();
   }
 
   /** Stops at most a minority, and returns it. */
