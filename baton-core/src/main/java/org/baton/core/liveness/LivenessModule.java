@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.baton.api.Peer;
+import org.baton.core.archive.Archives;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
+import org.baton.core.log.GroupLog;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.node.NodeStream;
 import org.baton.core.node.StreamRecord;
@@ -37,6 +39,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private final Clock clock;
   private final Transport transport;
   private final Group group;
+  private final GroupLog log;
   private final NodeStream stream;
   private final PeerLiveness.Events events;
   private final LivenessTable table;
@@ -49,6 +52,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   private Set<Peer> subjects = Set.of();
   private List<Peer> learners = List.of();
   private long epoch;
+  private long durableEpoch;
 
   /** As of the last renewal of the lease. */
   private Map<Long, Long> silences = Map.of();
@@ -63,6 +67,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     this.clock = context.require(Clock.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.group = context.require(Group.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
     this.stream = context.require(NodeStream.SERVICE);
     this.events = context.getNotifier(PeerLiveness.SERVICE);
     this.table = new LivenessTable(self, platform::nanoTime, clock::getNanos);
@@ -74,6 +79,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     this.countTimer = new Timer(context, this::countAnswers);
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Transport.SERVICE, this::onPeerDown);
+    context.subscribe(Archives.SERVICE, newEpoch -> durableEpoch = newEpoch);
     context.provide(PeerLiveness.SERVICE, this);
   }
 
@@ -279,11 +285,20 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
       silences = table.collectSilences();
       followers.recordLeaseRenewal();
       long endNanos = majorityNanos + getTiming().getMajorityLeaseNanos();
-      // Until an epoch's first slot, its majority need not be one of the view that members know.
-      if (group.getExecutedSlot() > group.getEpochStart().orElseThrow().slotIndex()) {
+      if (!isViewUndelivered()) {
         stream.publish(new StreamRecord.Majority(endNanos - platform.nanoTime()));
       }
     }
+  }
+
+  /**
+   * A majority of this epoch need not be one of the view that applications know. They learn of the
+   * epoch once its first slot is durable, which a stalled log can postpone indefinitely.
+   */
+  private boolean isViewUndelivered() {
+    long stallNanos = clock.getNanos() - log.getProgress().lastProgressNanos();
+    return group.getExecutedSlot() == group.getEpochStart().orElseThrow().slotIndex()
+        || (durableEpoch < epoch && stallNanos > getTiming().toleratedPauseNanos());
   }
 
   private void onPeerDown(Peer node) {
