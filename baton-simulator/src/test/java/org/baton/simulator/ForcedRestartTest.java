@@ -11,6 +11,7 @@ import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -18,6 +19,7 @@ import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
 import org.junit.jupiter.api.Test;
 
 /** Forced restarts that complete, and that a crash interrupts. */
@@ -96,6 +98,25 @@ final class ForcedRestartTest {
             restart(cluster, cluster.getMembers().stream().filter(it -> !it.isRunning()).toList());
           });
     }
+  }
+
+  /** A restart pools the archives of one generation, so equal numbers would mix two histories. */
+  @Test
+  void forcedRestartsThatDoNotReachEachOtherStartDifferentGenerations() {
+    List<Long> generations = new ArrayList<>();
+    // The two generations are the second group that a forced restart permits, so no check applies.
+    new Simulation(1, RestartScripts.createSettings(3), null)
+        .run(
+            cluster -> {
+              RestartScripts.awaitFullArchive(cluster);
+              List<SimulatedMember> members = cluster.listRunning();
+              for (SimulatedMember member : members.subList(0, 2)) {
+                losePower(cluster, cluster.listRunning());
+                generations.add(
+                    cluster.await(startAlone(cluster, member).forceRestart()).generation());
+              }
+            });
+    assertThat(generations).hasSize(2).doesNotHaveDuplicates();
   }
 
   /**

@@ -34,7 +34,10 @@ final class Candidacy {
   private static final long GRACE_NANOS = SECONDS.toNanos(2);
 
   /** A forced generation outranks any that the missing members may have reached on their own. */
-  private static final long FORCED_GENERATION_STEP = 1000;
+  private static final long MIN_FORCED_STEP = 1000;
+
+  /** Forced restarts that cannot reach each other must not pick the same generation. */
+  private static final int FORCED_STEP_RANGE = 1_000_000;
 
   /** A generation that this member may start. {@code record} is the highest that it knows. */
   record Decision(Restart restart, ArchiveReplay replay, ViewRecord record) {}
@@ -255,9 +258,9 @@ final class Candidacy {
         && table.getRecord().version().generation() < current.generation()) {
       return current;
     }
+    long forcedStep = MIN_FORCED_STEP + Math.floorMod(self.id(), FORCED_STEP_RANGE);
     ballot =
-        new MemberRecord.Ballot(
-            fenced + (forcedNanos.isPresent() ? FORCED_GENERATION_STEP : 1), self.id());
+        new MemberRecord.Ballot(fenced + (forcedNanos.isPresent() ? forcedStep : 1), self.id());
     records.promise(ballot);
     return ballot;
   }
