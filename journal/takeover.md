@@ -77,7 +77,7 @@ its gain.
 | It forgets undecided slots | Random seeds | `virtual_synchrony` |
 | It forgets the senders' sequences | Random seeds | `accepted_delivered` |
 | It takes waiting slots as durable | Archive seeds | `total_order` |
-| It appends to its predecessor's segment | Random seeds | `virtual_synchrony` |
+| It appends to its predecessor's segment | Random seeds | A read of an overwritten entry; rarely `virtual_synchrony` alone |
 | It resumes module instances | A script that counts their starts | An instance starts twice |
 | It does not repeat its own runs | Random seeds | `no_deadlock` |
 | A node votes for members that have not acknowledged | Random seeds | `majority_required` |

@@ -28,10 +28,15 @@ final class MutatedStack implements AutoCloseable {
     @Override
     public List<String> apply(Long seed, String searchName) {
       List<Violation> violations = Search.valueOf(searchName).runSeed(seed);
-      return violations.stream()
-              .allMatch(
-                  it ->
-                      it.isInvariant() || it.check().equals(TakeoverScripts.RESUMED_INSTANCE_CHECK))
+      // Only simulated memory notices the read of an overwritten entry. A file returns wrong bytes.
+      boolean readsOverwrittenEntry =
+          violations.stream().anyMatch(it -> it.detail().contains("there is no entry at address"));
+      return readsOverwrittenEntry
+              || violations.stream()
+                  .allMatch(
+                      it ->
+                          it.isInvariant()
+                              || it.check().equals(TakeoverScripts.RESUMED_INSTANCE_CHECK))
           ? violations.stream().map(Violation::toString).toList()
           : List.of();
     }
