@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.core.platform.Platform.ThreadRole;
+import org.baton.core.timing.Crowding;
 import org.junit.jupiter.api.Test;
 
 class RunForwarderTest {
@@ -15,7 +16,11 @@ class RunForwarderTest {
   private final List<Long> firstSequences = new ArrayList<>();
   private boolean isRingFull;
   private final RunForwarder forwarder =
-      new RunForwarder(queue, run -> !isRingFull && firstSequences.add(run.getFirstSequence()), 0);
+      new RunForwarder(
+          queue,
+          run -> !isRingFull && firstSequences.add(run.getFirstSequence()),
+          Crowding.NONE,
+          0);
 
   private long sendAndForward(long term) {
     queue.open();
