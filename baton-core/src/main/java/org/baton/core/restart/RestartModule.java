@@ -300,9 +300,22 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
               + generation
               + " was superseded by generation "
               + table.getFencedGeneration());
+    } else if (durability != null && hasLostIdentities(durability, table)) {
+      startup.terminateToRejoin(
+          "the restart as generation "
+              + generation
+              + " needs a data directory that has lost its view record");
     } else {
       inquire(table, replaying);
     }
+  }
+
+  /** Only another restart can give such a directory its former identity again. */
+  private static boolean hasLostIdentities(Durability provisional, StatusTable table) {
+    return provisional.getBaseViews().stream()
+        .anyMatch(
+            view ->
+                Tally.countAnswers(view.voters(), table, _ -> true, _ -> true).hasLostMajority());
   }
 
   private void inquire(StatusTable table, boolean everyone) {

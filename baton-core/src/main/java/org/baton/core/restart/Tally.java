@@ -68,6 +68,11 @@ record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
     return listMissing().isEmpty() || silent.size() + Math.max(faulty.size(), 1) < getMajority();
   }
 
+  /** Tells whether the intact directories would be no majority even with all silent ones. */
+  boolean hasLostMajority() {
+    return intact.size() + silent.size() < getMajority();
+  }
+
   List<Peer> listMissing() {
     return Stream.concat(silent.stream(), faulty.stream()).toList();
   }

@@ -17,6 +17,7 @@ import org.baton.core.node.NodeMembers;
 import org.baton.core.state.Command;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Joiner;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
@@ -89,10 +90,15 @@ final class ViewPlanner {
     viewChanger.run(
         new Command.ChangeView(
             state.getEpoch(),
-            joiners.listAdmissible(membership),
+            joiners.listAdmissible(membership).stream().filter(it -> !hasSilentNode(it)).toList(),
             learnerPolicy.selectPromotions(membership, removals.keySet()),
             List.copyOf(removals.values())),
         state);
+  }
+
+  /** Such a joiner could be evicted with its node before it has given up on that node. */
+  private boolean hasSilentNode(Joiner joiner) {
+    return liveness.listSilentNodes().stream().anyMatch(node -> node.id() == joiner.nodeId());
   }
 
   /** A new leader first observes for itself, which also limits the rate of resignations. */
