@@ -51,6 +51,33 @@ A follower has never run the node side. In JVMs without `Baton.warmUp`, the take
 224 ms of CPU, and 1.0 to 1.6 s of wall time on a saturated machine. `TakeoverWarmUp` rehearses two terms on the heap
 before the member joins, which left 14 to 22 ms of CPU.
 
+On real processes: `scenarios/takeovers.json`, 20 members on 5 emulated hosts and 16 cores of a machine whose other cores
+were busy, TLS and the archive, 150,000 FIX messages/s of 395 bytes on average, compressed 2.9 times. Every invariant
+held. Each cell has two runs of one seed, before and after the change that the next paragraph describes. `max_stall_ms`
+includes the successor's host, and subtracts a p99 of 23 to 68 ms.
+
+| Event | Highest latency among the other hosts, ms | `max_stall_ms` |
+| --- | --- | --- |
+| A delegate is paused | 76, 64 | 331, 212 |
+| The leader is paused | 197, 236 | 250.1, 181 |
+| A delegate is killed | 72, 90 | 70, 97 |
+| The leader is killed | 137, 168 | 106, 135 |
+| The leader leaves | 89, 181 | 63, 142 |
+| A delegate is paused during a swap | 120, 292 | 209, **315** |
+| The leader is killed as a swap commits | 194, 195 | 171, 155 |
+| Three of five delegates are paused | 318, 357 | 326, **354** |
+
+So the file still misses its limit. After a pause, detection takes 100 ms and the recovery 5 to 19. The successor then
+uses 65 to 85% of a core for at least 300 ms, and has caught up and recorded its term after 70 to 90. At first it also
+resent up to 960 runs that were waiting for a multicast instance. Holding them back cut its own host's latency from 242
+to 274 ms to 217 to 246 ms, in three pauses of a shorter run each. `-XX:NmethodSweepActivity=0`, which keeps unused
+compiled code, changed nothing.
+
+Not tried: a shorter timeout, which ordinary collections of 60 ms would trigger; and letting a node that is catching up
+start its new instances at the decision of its term instead of the execution.
+
+A stress run of 9 members with 103 takeovers and 20 swaps in 60 s kept every invariant, and completed every swap.
+
 ## What went wrong
 
 **The first run on real processes split the order**, after more than 1,000 seeds had passed. Two archives held different
