@@ -84,6 +84,10 @@ final class ClientProcess {
     return process.isAlive();
   }
 
+  String describeState() {
+    return isAlive() ? String.valueOf(view) : "exit code " + process.exitValue();
+  }
+
   private void readEvents() {
     process.inputReader(UTF_8).lines().forEach(this::handleLine);
   }

@@ -234,7 +234,7 @@ final class Cluster implements AutoCloseable {
       throw new StalledException(
           description
               + "; the clients have "
-              + Stream.of(clients).map(c -> c.isAlive() ? c.view : "exited").toList());
+              + Stream.of(clients).map(ClientProcess::describeState).toList());
     }
   }
 
