@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.state.Command.Credit;
+import org.baton.core.timing.Crowding;
 
 /** Turns the voters' reports into credits. Every node follows the pace, because any may lead. */
 final class CreditController {
@@ -37,6 +38,11 @@ final class CreditController {
   private long paceAdvanceNanos;
   private long saturationNanos;
   private boolean isMeasuringLatency;
+
+  void setCrowding(Crowding crowding) {
+    pace.setCrowding(crowding);
+    window.setCrowding(crowding);
+  }
 
   void setVoters(List<Peer> voters) {
     voterCount = voters.size();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.baton.api.Peer;
+import org.baton.core.timing.Crowding;
 import org.baton.core.timing.TimingConfig;
 
 /**
@@ -41,6 +42,12 @@ final class Pace {
 
   private Map<Long, Voter> voters = Map.of();
   private long index;
+  private long inactivityNanos = INACTIVITY_NANOS;
+
+  /** A healthy member that shares its core may not run for several slots. */
+  void setCrowding(Crowding crowding) {
+    inactivityNanos = INACTIVITY_NANOS * Math.max(1, crowding.membersPerCore());
+  }
 
   void setVoters(List<Peer> members) {
     Map<String, Integer> countsByHost = new HashMap<>();
@@ -89,7 +96,7 @@ final class Pace {
     int slowestHostCount = 0;
     int count = 0;
     for (Voter voter : voters.values()) {
-      boolean isActive = nowNanos - voter.progressNanos < INACTIVITY_NANOS;
+      boolean isActive = nowNanos - voter.progressNanos < inactivityNanos;
       positions[count] = voter.getPosition();
       activePositions[count] = isActive ? voter.getPosition() : Long.MAX_VALUE;
       if (activePositions[count++] < slowestPosition) {

@@ -15,9 +15,6 @@ final class TargetDelay {
   /** To a writer, through the overlay, a vote, a sync report, a flow report and a credit. */
   private static final int ROUND_TRIP_COUNT = 10;
 
-  /** Followers read and write only once per slot, and the window needs room to grow. */
-  private static final int SLOTS_PER_ROUND_TRIP = 2;
-
   private final long batchIntervalNanos;
   private long declaredLatencyNanos;
   private long syncNanos;
@@ -26,8 +23,7 @@ final class TargetDelay {
   private boolean isSampleUnloaded;
 
   TargetDelay(Duration batchInterval, Crowding crowding) {
-    batchIntervalNanos =
-        Math.max(batchInterval.toNanos(), SLOTS_PER_ROUND_TRIP * crowding.getSlotIntervalNanos());
+    batchIntervalNanos = Math.max(batchInterval.toNanos(), crowding.getSlotIntervalNanos());
   }
 
   void setDeclaredLatency(long latencyNanos) {

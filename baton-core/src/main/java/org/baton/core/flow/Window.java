@@ -3,6 +3,7 @@ package org.baton.core.flow;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.baton.core.state.Command.Credit;
+import org.baton.core.timing.Crowding;
 
 /**
  * The cost that all senders together may have beyond the pace: what the pace passes in one target
@@ -34,9 +35,15 @@ final class Window {
   private long maxCost = Long.MAX_VALUE;
   private long updateNanos;
   private long releaseNanos;
+  private long idleCostPerVoter = MIN_COST_PER_VOTER;
+
+  /** With longer slots, the window needs more and grows more slowly. */
+  void setCrowding(Crowding crowding) {
+    idleCostPerVoter = MIN_COST_PER_VOTER * Math.max(1, crowding.membersPerCore());
+  }
 
   void setVoterCount(int voterCount) {
-    idleCost = (double) Math.max(MIN_COST, voterCount * MIN_COST_PER_VOTER);
+    idleCost = (double) Math.max(MIN_COST, voterCount * idleCostPerVoter);
   }
 
   /** Every node holds the whole window, and leaves the rest of its memory to laggards. */

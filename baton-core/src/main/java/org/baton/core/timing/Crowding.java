@@ -13,11 +13,11 @@ public record Crowding(int membersPerCore) {
 
   /** Returns the least time between two slots, each of which every follower acknowledges. */
   public long getSlotIntervalNanos() {
-    return membersPerCore * MICROSECONDS.toNanos(1700);
+    return membersPerCore * MICROSECONDS.toNanos(3300);
   }
 
   /** Returns the least time between two turns that followers cause on their delegate. */
   public long getSignalIntervalNanos() {
-    return membersPerCore * MICROSECONDS.toNanos(170);
+    return membersPerCore * MICROSECONDS.toNanos(250);
   }
 }

@@ -33,14 +33,18 @@ public final class MemberJvmOptions {
 
   /** Adds what a scenario needs. The variable BATON_MEMBER_JAVA_OPTIONS overrides the result. */
   static List<String> listScenarioOptions(
-      Workload workload, int memberCount, long memoryBudgetMib, Path logDirectory)
+      Workload workload,
+      int memberCount,
+      long memoryBudgetMib,
+      long nodeBudgetMib,
+      Path logDirectory)
       throws IOException {
     List<String> options =
         new ArrayList<>(listProductionOptions(memberCount, !workload.needsWarmUp()));
     options.addAll(
         List.of(
             "-Xmx" + memoryBudgetMib + "m",
-            "-XX:MaxDirectMemorySize=" + memoryBudgetMib + "m",
+            "-XX:MaxDirectMemorySize=" + nodeBudgetMib + "m",
             "-XX:+ExitOnOutOfMemoryError",
             // Standard output carries the reports.
             "-XX:+DisplayVMOutputToStderr",

@@ -27,7 +27,7 @@ final class MemberLauncher {
   private static final long MIB = 1 << 20;
   private static final int CROWDED_MEMBERS_PER_CORE = 2;
   private static final long SEND_INTERVAL_NANOS_PER_MEMBER = 500_000;
-  private static final long CROWDED_SEND_INTERVAL_NANOS_PER_MEMBER = 1_200_000;
+  private static final long CROWDED_SEND_INTERVAL_NANOS_PER_MEMBER = 2_000_000;
 
   private final Workload workload;
   private final RunOptions options;
@@ -35,7 +35,7 @@ final class MemberLauncher {
   private final Testbed testbed;
   private final Path scratchDirectory;
   private final IntFunction<List<String>> extraOptions;
-  private final long memoryBudgetBytes;
+  private final long nodeBudgetBytes;
   private final Deployment deployment;
   private final Deployment.GroupIdentity identity;
   private final int localMemberCount;
@@ -61,11 +61,19 @@ final class MemberLauncher {
     localMemberCount = Math.ceilDiv(workload.scenario().members(), deployment.getMachineCount());
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    memoryBudgetBytes = Math.clamp(machineBytes * 4 / 5 / localMemberCount, 256 * MIB, 4096 * MIB);
+    // Only delegates retain messages.
+    int nodeCount = Math.ceilDiv(localMemberCount, workload.scenario().membersPerHost());
+    nodeBudgetBytes = Math.clamp(machineBytes * 4 / 5 / nodeCount, 256 * MIB, 4096 * MIB);
+    long memoryBudgetBytes =
+        Math.clamp(machineBytes * 4 / 5 / localMemberCount, 256 * MIB, 4096 * MIB);
     Path logDirectory = Files.createDirectories(directory.path().resolve("logs"));
     jvmOptions =
         MemberJvmOptions.listScenarioOptions(
-            workload, localMemberCount, memoryBudgetBytes / MIB, logDirectory);
+            workload,
+            localMemberCount,
+            memoryBudgetBytes / MIB,
+            nodeBudgetBytes / MIB,
+            logDirectory);
   }
 
   /** Returns a directory that is on the class path of the member at {@code index} alone. */
@@ -128,7 +136,7 @@ final class MemberLauncher {
             workload.payloadFile().map(Path::toString).orElse(""),
             workload.scenario().archiveMembers(),
             getDataDirectory(directory).resolve(MemberNames.formatName(index)).toString(),
-            memoryBudgetBytes / 2,
+            nodeBudgetBytes / 2,
             deployment.getClockOffsetNanos(),
             computeSendIntervalNanos(),
             monitor.map(MonitorConfig::bindAddress).orElse(""),
