@@ -98,3 +98,43 @@ With [bounded backlogs](backlog-control.md), C2 for only the hottest methods, pr
 batch interval, the 400 members kept every promise under the full offered load, and delivered half of it: 148,000
 messages/s, and about 180,000 at the peak of a ramp. A delivery took 143 to 200 ns, of which 36 to 39% was the recorder's
 checksum. The protocol threads took 11 to 13 of the 32 cores. Blocks of 512 KB did not help.
+
+## Fourth attempt: followers
+
+With [nodes](node-memory.md), only one member of a host runs the protocol. **The target is still missed.** All figures are single runs at 12.5 members per core,
+with FIX payloads (mean 394 B, compressed 3 times), TLS and three archives. Most are of 200 members on 16 cores, while builds and simulations saturated the other 16.
+
+A mock follower came first: the real memory, delivery loop and recorder, without senders or a protocol. It took 220 ns of the 267 per delivery with slots
+of 20 ms, and 240 with slots of 10 ms. Each of these changes was measured by itself there, with 36 followers on 4 cores:
+
+| Change | Delivery thread, ns per message | Kept |
+| --- | --- | --- |
+| [No copy of the payload](application-threads.md) | 172 to 138 | Yes |
+| Loading every sender's state in one loop before a batch | 115 to 103 | Yes |
+| Huge pages for the log, by `MADV_COLLAPSE` | 115 to 102, and 124 to 112 | No: the call can compact memory on the protocol thread, and the p99 doubled |
+| Touching the payloads ahead | 115 to 125, and 124 to 129 | No |
+| `-XX:UseAVX=2` | 173 to 181 | No |
+| The default inlining limits | 173 to 161 | No: in real members C2 then took three times as long |
+
+The wrong guess was that the roofline program, at 13 cores, left room for the rest. Its wake-up runs one small loop. A real follower's runs a few hundred methods
+of C1 code from cold caches: about 200 µs on the node thread and 100 µs on a sender thread, with a flat profile.
+
+| Run, with 300,000/s offered | Delivered, thousands/s | What limited it |
+| --- | --- | --- |
+| Slots of 6 or 12 ms, with or without coalesced wake-ups | 110 to 160 | Node threads took 18% of the cores, senders 10%, C2 13%. Other jobs used the cores too |
+| Slots of 10 ms, applied every 25 ms; a lower priority for followers | 160 to 200 | The window of 150 ms was shorter than the loop. 15% idle |
+| The same run with a window of 350 ms, applied every 15 ms | 309 for one second | 6% idle |
+| Slots of 20 ms, a window of about 1 s | 20 to 220, four takeovers and six evictions | The first takeover coincided with a collection. We infer that its safepoint waited for a delivery thread at nice 12 |
+| A window of 400 ms; a delegate's threads keep their priority, followers' callbacks at nice 15 | 190, then 40 to 110 | The pace skipped followers that waited for a core. They read from the archives, and decompressed by themselves |
+| Slots of 40 ms, callbacks at nice 9, a pace that waits 1.2 s, 2 GiB of retention; C2 thresholds times 20 | 199 on average, through six swaps and the leader's crash | Deliveries took 200 ns, with small methods not inlined. Those thresholds were dropped |
+
+The rows differ in several changes, so they do not give each one's own gain. Two more things failed:
+
+- Wake-ups that only acknowledge, with the slots applied later in batches. The node thread still took 13.5 ms a second at 85 slots a second.
+- With slots more than 12 ms apart, each send woke the node thread, which preempted the sender and forwarded one message. Both threads woke 190 times a second.
+  A send now waits for the next slot.
+
+At half the load, 100 members on 8 cores with slots of 30 ms settled at a median of 73 ms and a p99 of 110 to 190 ms, 20 s after the start. In every run the first
+two seconds delivered under half of the load, while the window grew and the delivery loop was compiled again.
+
+What is left to try: one thread for reading and delivering, a follower's path that is a single compiled loop, and acknowledgements from a rotating majority.

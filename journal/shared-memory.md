@@ -1,5 +1,7 @@
 # One copy of each block per host
 
+This cache was later replaced by [the node's log](node-memory.md).
+
 ## Problem
 
 400 members on one machine need 400 × 118 MB/s = 47 GB/s. Loopback TCP carries about half of that,

@@ -204,7 +204,7 @@ final class DeliveryRecorder {
 
   /**
    * On a shared core, a large batch finds each sender's state evicted from the caches. Here those
-   * misses overlap. See journal/harness-cost.md.
+   * misses overlap. See journal/dense-machines.md.
    */
   private void prefetchSenders() {
     long sum = 0;
