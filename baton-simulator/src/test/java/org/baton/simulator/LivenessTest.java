@@ -79,20 +79,24 @@ final class LivenessTest {
         });
   }
 
+  /** Among 5 members, the second replacement needs those that have just stopped archiving. */
   @Test
   void silentArchiveMajorityStallsDeliveryForUnderHalfASecond() {
     RestartScripts.runScript(
-        7,
+        5,
         cluster -> {
-          List<SimulatedMember> archiving = RestartScripts.listArchiving(cluster);
-          SimulatedMember sender = RestartScripts.listOthers(cluster, archiving).getLast();
-          archiving
-              .subList(1, 3)
-              .forEach(it -> cluster.getFaults().pause(it, Duration.ofSeconds(1)));
-          long sequence = sender.send(new byte[8]);
+          SimulatedMember sender = Scripts.getLeader(cluster);
+          for (int replacementIndex = 0; replacementIndex < 2; replacementIndex++) {
+            RestartScripts.listArchiving(cluster).stream()
+                .filter(it -> !it.equals(sender))
+                .limit(2)
+                .forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(600)));
+            long sequence = sender.send(new byte[8]);
 
-          Scripts.awaitCondition(
-              cluster, () -> sender.getAcceptedSequence() >= sequence, Duration.ofMillis(450));
+            Scripts.awaitCondition(
+                cluster, () -> sender.getAcceptedSequence() >= sequence, Duration.ofMillis(450));
+            cluster.runFor(Duration.ofMillis(700));
+          }
         });
   }
 

@@ -53,6 +53,7 @@ final class Archiver {
   private @Nullable ArchiveSession session;
   private @Nullable ArchiveSession closedSession;
   private long highestReportedSlot;
+  private long lastOpenNanos;
   private long nextOpenNanos = Long.MIN_VALUE;
   private long failureEndNanos = Long.MIN_VALUE;
 
@@ -145,7 +146,7 @@ final class Archiver {
 
   private void openSession(DurabilityGate gate, long generation) {
     LOG.info("{} starts to archive after {}", local.self(), gate.getArchivedPosition());
-    nextOpenNanos = clock.getNanos() + RETRY_DELAY_NANOS;
+    lastOpenNanos = clock.getNanos();
     session = new ArchiveSession(local, clock, protocolExecutor, reserve, onProgress);
     session.open(generation, gate.getArchivedPosition());
     retainedHashes = Set.of();
@@ -166,6 +167,7 @@ final class Archiver {
     if (failure != null) {
       LOG.error("{} stops archiving: {}", local.self(), failure);
       failureCount.increment();
+      nextOpenNanos = lastOpenNanos + RETRY_DELAY_NANOS;
       failureEndNanos = clock.getNanos() + RETRY_DELAY_NANOS;
       closeSession();
     }
