@@ -81,6 +81,31 @@ All links time out together, so their connection attempts stay in phase, 850 ms 
 all other links at once. With 16 links in one JVM and outages of about 8 s, the last link delivered after 286 to 779 ms before, and after 40 to 225 ms now (5 runs each).
 A shorter lease would shrink the backlog. We kept 3.5 s, because a cold takeover or a starved machine would otherwise refuse sends.
 
+### What further seeds found
+
+- **A majority of a view that applications did not know** (two seeds). A bare majority of a committed view kept its lease while the log stalled. The lease now
+  waits for the epoch's first slot, and ends if the log stalls before that slot is durable.
+- **A view that reached applications 2 s after its commit.** We suspected the checker. But a member that had just stopped archiving waited 3 s to start again.
+
+## Real processes
+
+Single runs on a shared machine, with TLS, the archive and FIX of 395 B that compressed 2.6 to 3 times. The first three rows are a 62 s excerpt of `faults_at_peak.json`
+on 16 cores. Every invariant held, and nobody was evicted unexpectedly. The stalls' limits are 100, 250 and 250 ms, and sends must resume in 2 s.
+
+| Run | A member pauses | The leader pauses | The leader crashes in a swap | Sends resume |
+| --- | --- | --- | --- | --- |
+| Before (95e8415): 16 members, 200,000/s | 158 ms | 122 ms | 151 ms | 2.8 s |
+| The rebuild, with the first window: the same | Not measured | 132 ms | 253 ms | 5.0 s |
+| Later, at 150,000/s: the first probe after a fixed 40 ms, faster reconnection, and a window that outlasts a stall | 35 ms | 142 ms | 182 ms | 2.3 s |
+| The whole file at e1cc19c: 32 members, 300,000/s, 32 cores | 279 ms | 209 ms | 257 ms | 7.1 s |
+
+**The whole file misses its limits**, and those on joins, recovery and refusals too. That machine was 82% busy at the offered load, and delivered at most 345,000/s
+with a backlog. The million messages of a partition cannot drain in 2 s at that rate.
+
+`detector_storm.json` at half size (50 members, 15,000/s, 16 cores) held every invariant, refused nothing, completed both swaps, and removed the crash in 2.5 s.
+**It misses `max_recovery_s`**, because its median never fell below 110 ms, and its stall could not be measured. It wrote 850 blocks a second, where eight paced lanes allow 320.
+We suspect the leaves, each of whose compressed runs becomes a block. The simulator, without costs, stalls such a storm for at most 300 ms.
+
 ## The review's counts
 
 | Kind | 54a3ae6 | Now |
