@@ -61,3 +61,17 @@ because otherwise a minority without probe blocks shows a faulty module. The tri
 
 The audit rolled a module back if most nodes repaired 40% of their blocks, which a lossy network also causes. It now allows for the loss of slots, which travel on fixed routes.
 A network fault that cuts only the writers' links can still look like a faulty module.
+
+## On real processes
+
+Single runs of `slow_hosts.json`.
+
+| Run | Result |
+| --- | --- |
+| 24 members at half the rate, one slow host at a time for 7 s, on 16 shared cores | Every invariant, swap, eviction and stall limit held, and the longest gap was 59 ms. The p99 in faults was 130 ms, against a limit of 75 |
+| The full file on 32 cores, at commit 5596bb2 | Failed. The others kept their rate beside slow CPUs and capped links, and both swaps completed. But the group collapsed under `grid` once the caps ended, and a host of slow consumers never caught up |
+
+In that grid, leaves in one row of four could more than double the upload of the rest, which probably made those leaves too. A small grid now deals its leaves to the rows: 1.5 instead of 2.2 with a quarter
+of 20 nodes. The three slow consumers of a host each fetched their own copy from the archives, which their link could not carry.
+
+Not solved: the median latency is about 40 ms without any fault. A leader that runs 8 ms in every 20 doubles it, but is never 25 ms late, so it stays.

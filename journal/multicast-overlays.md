@@ -84,6 +84,9 @@ their own position on, so their searches overlapped, and one departure shifted a
 The grid had a similar case. A substitute in a writer's row needs a link to a whole column, so writers now skip a vacant column. Skipping all
 of them raised the highest upload with 30% demoted from under 2.0 to 2.17, so they skip at most an eighth.
 
+`LinkStabilityTest` counts the links of every channel that carry a frame after a removal, and were not open before it. With 1,000 members and three removals each, no member
+had more than 3 under `striped-tree`, and none more than 2 under `grid` or `mesh`. It removes no coordinator, whose successor opens a link to each relay.
+
 ## Small groups
 
 With whole columns, 20 relays upload 1.0, but 18 or 19 upload 1.17, so one [leaf](leaves.md) cost a simulated overload 810,000 to 630,000 messages/s.
