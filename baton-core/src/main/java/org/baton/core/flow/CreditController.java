@@ -63,6 +63,10 @@ final class CreditController {
     window.recordExecuted(firstIndex, lastIndex, byteCount, nowNanos);
   }
 
+  void recordDurable(long index, long nowNanos) {
+    window.recordDurable(index, nowNanos);
+  }
+
   /** Tells whether so little is beyond the pace that it causes no queue. */
   boolean isUnloaded() {
     return window.getBacklogCost() <= Window.MIN_COST;

@@ -171,6 +171,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
       targetDelay.recordExecuted(slot.getSlotIndex(), controller.isUnloaded(), nowNanos);
     }
     targetDelay.recordDurable(getDurableSlot(), nowNanos);
+    controller.recordDurable(archives.getDurablePoint().position().lastIndex(), nowNanos);
     for (Command command : slot.getCommands()) {
       if (command instanceof Credit newCredit) {
         publishGrant(new StreamRecord.Grant(newCredit, Map.of()));

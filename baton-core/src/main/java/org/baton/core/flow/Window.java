@@ -22,6 +22,11 @@ final class Window {
   private static final long PEAK_DECAY_NANOS = SECONDS.toNanos(2);
 
   private final CostLedger executed = new CostLedger();
+
+  /** Has no costs. Its age is the applications' part of the lag. */
+  private final CostLedger durable = new CostLedger();
+
+  private long durableIndex;
   private double idleCost = MIN_COST;
 
   /** Below {@link #idleCost} only if the applications need over a target delay even for that. */
@@ -49,6 +54,13 @@ final class Window {
   /** Every node holds the whole window, and leaves the rest of its memory to laggards. */
   void setRetentionBytes(long retentionBytes) {
     maxCost = retentionBytes / 2;
+  }
+
+  void recordDurable(long index, long nowNanos) {
+    if (index > durableIndex) {
+      durable.addRange(durableIndex + 1, index, 0, nowNanos);
+      durableIndex = index;
+    }
   }
 
   void recordExecuted(long firstIndex, long lastIndex, long byteCount, long nowNanos) {
@@ -80,7 +92,8 @@ final class Window {
     peakCost = Math.max(recentCost, peakDecay * peakCost);
     releaseNanos = releasedCost > 0 ? nowNanos : releaseNanos;
 
-    long lagNanos = getLagNanos(nowNanos);
+    durable.releaseUpTo(paceIndex);
+    long lagNanos = durable.getAge(nowNanos);
     if (lagNanos > targetDelayNanos && releasedCost > 0) {
       floorCost = Math.clamp(recentCost, (double) CostLedger.computeCost(1, 0), floorCost);
     } else if (lagNanos < targetDelayNanos / 2) {
