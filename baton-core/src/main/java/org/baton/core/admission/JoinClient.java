@@ -165,6 +165,8 @@ public final class JoinClient {
       case AdmissionMessage.Redirect next -> {
         recordAnswer();
         if (redirect == null || !redirect.leader().equals(next.leader())) {
+          // The new leader may belong to a generation that restarted at a lower epoch.
+          selectionEpoch = 0;
           applyTo(next.leader());
         }
         redirect = next;
