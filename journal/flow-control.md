@@ -9,8 +9,8 @@ of backlog, and stopped all senders for one slow host. All figures below are sin
 | | Before | After |
 | --- | --- | --- |
 | Controls | 13, in five packages | The send buffer, the credit and the window |
-| Named constants in their classes | 36, of which 24 are times | 22, of which 11 are times, and 5 of those derived |
-| Lines in those classes | 783, plus rules inside `Leadership`, `ProposalGate` and the archive | About 1,150, with the reports and the late senders |
+| Named constants in their classes | 36, of which 24 are times | 28, of which 13 are times |
+| Lines in those classes | 783, plus rules inside `Leadership`, `ProposalGate` and the archive | About 1,340, with the reports and the late senders |
 
 ## The design
 
@@ -69,3 +69,25 @@ The longer timeout hid a host with half of its link in seed 15, which fell to 63
 
 **A queue limit of 2 s.** Senders that ignore refusals then ran dry in a test that the old limit had passed. It is 3 s. The limit applies only after two target
 delays of overload, because a failover must refuse nothing. At ten times the capacity, the messages of that time wait for up to 6 s; they waited for 32 s.
+
+**Round trips predict the latency.** On 40 real machines with a 2 ms round trip, a message took 60 to 120 ms. That filled a window of 150 ms, and a burst of
+600,000/s got 300,000 to 550,000/s. The target delay is now at least 2.5 times the measured release latency, up to 560 ms. The first estimator had a selection
+bias; its correction took a quiet sender's p99 from 550 to 220 ms. The same burst, beside four slow hosts, then got about 525,000/s, and 570,000/s with a fixed 300 ms.
+
+**Any lag may lower the floor.** With an fsync of 500 ms, the floor fell to about 600 bytes, and a group with idle applications delivered 61 of 10,000 messages.
+It now drops only if most of the lag arises after the messages are durable, and that group delivers over 9,000.
+
+## Later options
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| A minimum target delay of 100 or 140 ms | Seed 113: 49% or 77% goodput. Quiet p99: 120 to 140, or 160 to 170 ms | 140 ms |
+| Spread a large release over time | Seed 170: 13% to 83%, together with a change of the routes | Kept |
+| Resend a lost repetition early | Seed 5091: a gap of 520 ms instead of 3,190 | Kept |
+| Average the rate over four target delays | 60 and 75% against 58 and 77%; on real processes 0.67 against 0.56 | Rejected: no clear gain |
+
+## Open
+
+- `overload.json` misses its limits. At half size, goodput was 0.67 and the quiet p99 234 ms. The dip follows the kill of the leading delegate, whose successor orders little for 300 to 750 ms.
+- Overload seeds 36, 38, 129, 175 and 216 reach 57 to 68%, mostly while a hot sender drains alone. Seed 120 missed a removal, which we did not investigate.
+- A burst with 400 real members reached about 350,000/s and timed out. We do not know why.

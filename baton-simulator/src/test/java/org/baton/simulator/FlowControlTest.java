@@ -147,6 +147,24 @@ final class FlowControlTest {
         });
   }
 
+  /** The applications are idle, so the floor of the window must not drop. */
+  @Test
+  void fsyncLongerThanTheTargetDelayDoesNotReduceTheRate() {
+    Scripts.assertPasses(
+        1,
+        createSettings(5).withArchive(new ClusterSettings.Archive(3, 8 << 20)),
+        cluster -> {
+          SimulatedMember sender = Scripts.listOrdinary(cluster).getLast();
+          for (SimulatedMember member : cluster.getMembers()) {
+            cluster.getFaults().slowDisk(member, Duration.ofMillis(500), Duration.ofSeconds(12));
+          }
+          scheduleLoad(cluster, sender, 1, 100, 12);
+          cluster.runFor(Duration.ofSeconds(2));
+
+          assertThat(countDeliveries(cluster, sender, 10)).isGreaterThan(9000);
+        });
+  }
+
   /** Blocks take far longer than the round trips of control frames suggest, as on busy machines. */
   @Test
   void windowFollowsALatencyThatRoundTripsDoNotShow() {
