@@ -127,14 +127,16 @@ of C1 code from cold caches: about 200 µs on the node thread and 100 µs on a s
 | Slots of 20 ms, a window of about 1 s | 20 to 220, four takeovers and six evictions | The first takeover coincided with a collection. We infer that its safepoint waited for a delivery thread at nice 12 |
 | A window of 400 ms; a delegate's threads keep their priority, followers' callbacks at nice 15 | 190, then 40 to 110 | The pace skipped followers that waited for a core. They read from the archives, and decompressed by themselves |
 | Slots of 40 ms, callbacks at nice 9, a pace that waits 1.2 s, 2 GiB of retention; C2 thresholds times 20 | 199 on average, through six swaps and the leader's crash | Deliveries took 200 ns, with small methods not inlined. Those thresholds were dropped |
+| The same with the default C2 thresholds, and no events | 260 on average | Deliveries took about 140 ns. C2 started only after 2^18 calls, to spare its CPU time |
+| The same with 2^16 calls again (chosen) | 316 on average; caught up after 26 s, then a median of 190 ms and a p99 of 290 to 350 ms | Deliveries took about 120 ns. 0.03% of the sends met backpressure |
 
-The rows differ in several changes, so they do not give each one's own gain. Two more things failed:
+The last row changes one option. The others differ in several, so they do not give each one's own gain. Two more things failed:
 
 - Wake-ups that only acknowledge, with the slots applied later in batches. The node thread still took 13.5 ms a second at 85 slots a second.
 - With slots more than 12 ms apart, each send woke the node thread, which preempted the sender and forwarded one message. Both threads woke 190 times a second.
   A send now waits for the next slot.
 
-At half the load, 100 members on 8 cores with slots of 30 ms settled at a median of 73 ms and a p99 of 110 to 190 ms, 20 s after the start. In every run the first
-two seconds delivered under half of the load, while the window grew and the delivery loop was compiled again.
+At half the load, 100 members on 8 cores with slots of 30 ms settled at a median of 73 ms and a p99 of 110 to 190 ms, 20 s after the start. At the full load, the first
+two seconds delivered at most about half of the load, while the window grew and the delivery loop was compiled again.
 
 What is left to try: one thread for reading and delivering, a follower's path that is a single compiled loop, and acknowledgements from a rotating majority.
