@@ -144,8 +144,7 @@ class RollingUpgradeTest {
             .createCommand(
                 "member",
                 "--json",
-
-"--config=" + directory.resolve("member.toml"),
+                "--config=" + directory.resolve("member.toml"),
                 "--data-directory=" + directory.resolve(name),
                 "--name=" + name,
                 "--host=" + name,
