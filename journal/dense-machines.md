@@ -129,8 +129,9 @@ of C1 code from cold caches: about 200 µs on the node thread and 100 µs on a s
 | Slots of 40 ms, callbacks at nice 9, a pace that waits 1.2 s, 2 GiB of retention; C2 thresholds times 20 | 199 on average, through six swaps and the leader's crash | Deliveries took 200 ns, with small methods not inlined. Those thresholds were dropped |
 | The same with the default C2 thresholds, and no events | 260 on average | Deliveries took about 140 ns. C2 started only after 2^18 calls, to spare its CPU time |
 | The same with 2^16 calls again (chosen) | 316 on average; caught up after 26 s, then a median of 190 ms and a p99 of 290 to 350 ms | Deliveries took about 120 ns. 0.03% of the sends met backpressure |
+| The same with slots of 60 ms | 302 on average; a p99 near 1 s from 15 s, then a median of 245 ms and a p99 of 310 to 370 ms from 24 s | 19% idle at the end, but the leader changed five times without a fault |
 
-The last row changes one option. The others differ in several, so they do not give each one's own gain. Two more things failed:
+The last two rows change one option each. The others differ in several, so they do not give each one's own gain. Two more things failed:
 
 - Wake-ups that only acknowledge, with the slots applied later in batches. The node thread still took 13.5 ms a second at 85 slots a second.
 - With slots more than 12 ms apart, each send woke the node thread, which preempted the sender and forwarded one message. Both threads woke 190 times a second.
