@@ -2,6 +2,7 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.listArchiving;
+import static org.baton.simulator.RestartScripts.listOnArchiveHosts;
 import static org.baton.simulator.RestartScripts.listOthers;
 import static org.baton.simulator.Scripts.awaitCondition;
 
@@ -73,7 +74,7 @@ class CatchUpTest {
 
   @ParameterizedTest(name = "{0} per host")
   @ValueSource(ints = {1, 2})
-  void nodeWithoutBlocksPinsNoMemoryOfOthers(int membersPerHost) {
+  void laggingNodeCompletesTheMajorityAfterAllArchivesCrash(int membersPerHost) {
     RestartScripts.runScript(
         RestartScripts.createSettings(8 * membersPerHost)
             .withHostCount(8)
@@ -81,7 +82,7 @@ class CatchUpTest {
         cluster -> {
           cluster.forbidEvictions();
           cluster.getWorkload().start(LOAD);
-          SimulatedMember laggard = selectNonArchiving(cluster);
+          SimulatedMember laggard = RestartScripts.listOnNonArchiveHost(cluster).getLast();
           String host = laggard.getSelf().host();
           SimulatedNetwork network = cluster.getWorld().getNetwork();
           network.setInterceptor(
@@ -90,18 +91,14 @@ class CatchUpTest {
                       ? Scripts.dropFrame(it)
                       : it);
           cluster.runFor(Duration.ofSeconds(8));
-          assertThat(cluster.listRunning())
-              .filteredOn(it -> !it.getSelf().host().equals(host))
-              .map(it -> it.getProcess().getRetainedBytes())
-              .allMatch(byteCount -> byteCount < RETENTION_BYTES);
           long orderedIndex = Scripts.getLeader(cluster).getStatus().orderedIndex();
 
+          assertThat(listOnArchiveHosts(cluster)).hasSize(3 * membersPerHost);
+          RestartScripts.losePower(cluster, listOnArchiveHosts(cluster));
           network.setInterceptor(it -> it);
 
           awaitCondition(
-              cluster, () -> laggard.getApplication().getLastIndex() > orderedIndex, TIMEOUT);
-          cluster.runFor(Duration.ofSeconds(1));
-          assertThat(cluster.sumCounter("history_blocks_fetched")).isGreaterThan(500);
+              cluster, () -> laggard.getApplication().getLastIndex() > orderedIndex + 500, TIMEOUT);
         });
   }
 

@@ -69,6 +69,20 @@ final class RestartScripts {
     return cluster.listActive().stream().filter(it -> !excluded.contains(it)).toList();
   }
 
+  static List<SimulatedMember> listOnArchiveHosts(Cluster cluster) {
+    return listOnHostsOf(cluster, listArchiving(cluster));
+  }
+
+  /** Returns the members of one host without an archive. */
+  static List<SimulatedMember> listOnNonArchiveHost(Cluster cluster) {
+    return listOnHostsOf(cluster, List.of(listOthers(cluster, listOnArchiveHosts(cluster)).getLast()));
+  }
+
+  private static List<SimulatedMember> listOnHostsOf(Cluster cluster, List<SimulatedMember> members) {
+    List<String> hosts = members.stream().map(it -> it.getSelf().host()).toList();
+    return cluster.listActive().stream().filter(it -> hosts.contains(it.getSelf().host())).toList();
+  }
+
   static void losePower(Cluster cluster, List<SimulatedMember> members) {
     members.forEach(member -> cluster.getFaults().crash(member, true));
     cluster.runFor(Duration.ofMillis(10));

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.util.collection.LongObjectHashMap;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,7 +61,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Links links;
   private final boolean isLive;
   private final Counters.Counter repairedBlocks;
-  private final Counters.Counter archivedBlocks;
   private final Counters.Counter duplicateBlocks;
   private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
   private final Set<Lane> lanesWithUnorderedBlocks = new LinkedHashSet<>();
@@ -102,7 +99,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.repair = new BlockRepair(context, this::onRepairRequest);
     this.links = context.require(Links.SERVICE);
     this.isLive = isLive;
-    this.archivedBlocks = local.counters().register("history_blocks_fetched");
     this.repairedBlocks = local.counters().register("blocks_repaired");
     this.duplicateBlocks = local.counters().register("blocks_duplicated");
     if (isLive) {
@@ -300,24 +296,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   public @Nullable Block findBlock(BlockId id) {
     Lane.Entry entry = findEntry(id);
     return entry == null ? null : entry.block;
-  }
-
-  /** Stores a copy of {@code bytes} and returns true, if this node lacks that block. */
-  public boolean addArchivedBlock(ByteBuffer bytes) {
-    BlockId id = Block.peekId(Unpooled.wrappedBuffer(bytes));
-    Lane lane = lanes.get(id.writerId());
-    if (lane == null || !lane.isMissing(id.sequence()) || !blockLog.hasSpace()) {
-      return false;
-    }
-    ByteBuf copy = allocator.buffer(bytes.remaining(), bytes.remaining());
-    try {
-      store(lane, Block.parse(copy.writeBytes(bytes)));
-    } finally {
-      copy.release();
-    }
-    watchGap(lane, 0);
-    archivedBlocks.increment();
-    return true;
   }
 
   /** Fills a new store with a predecessor's blocks, and continues this node's lane after them. */

@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
@@ -30,7 +30,6 @@ final class DeliveryFilter {
     final Block block;
     final BitSet orderedRuns = new BitSet();
     int unresolvedRunCount;
-    boolean isDelivered;
 
     OpenBlock(Block block) {
       this.block = block;
@@ -55,16 +54,13 @@ final class DeliveryFilter {
     }
   }
 
-  private final BiConsumer<BlockId, Boolean> resolvedBlocks;
+  private final Consumer<BlockId> resolvedBlocks;
   private final LongObjectHashMap<Sender> senders = new LongObjectHashMap<>();
   private final Map<BlockId, OpenBlock> partlyOrderedBlocks = new LinkedHashMap<>();
   private long orderedIndex;
 
-  /**
-   * {@code resolvedBlocks} receives each block once the filter no longer refers to it, and whether
-   * a run of it is known to be delivered.
-   */
-  DeliveryFilter(BiConsumer<BlockId, Boolean> resolvedBlocks) {
+  /** {@code resolvedBlocks} receives each block once the filter no longer refers to it. */
+  DeliveryFilter(Consumer<BlockId> resolvedBlocks) {
     this.resolvedBlocks = resolvedBlocks;
   }
 
@@ -212,7 +208,6 @@ final class DeliveryFilter {
   private void deliver(
       Sender sender, OpenBlock source, int runIndex, List<ExecutedSlot.DeliveredRun> output) {
     int messageCount = source.block.getMessageCount(runIndex);
-    source.isDelivered = true;
     sender.lastSequence += messageCount;
     orderedIndex += messageCount;
     output.add(new ExecutedSlot.DeliveredRun(sender.peer, source.block, runIndex));
@@ -221,7 +216,7 @@ final class DeliveryFilter {
 
   private void resolve(OpenBlock source) {
     if (--source.unresolvedRunCount == 0) {
-      resolvedBlocks.accept(source.block.getId(), source.isDelivered);
+      resolvedBlocks.accept(source.block.getId());
     }
   }
 }

@@ -2,6 +2,7 @@ package org.baton.core.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,8 +43,8 @@ import org.slf4j.Logger;
 public final class DeliveryModule implements ProtocolModule, Group {
   private static final Logger LOG = PlainTextLogger.getLogger(DeliveryModule.class);
 
-  /** A node keeps this part of {@code retentionBytes} for nodes that can use the archives. */
-  private static final int RETENTION_DIVISOR = 16;
+  /** A block that no slot after {@code slotIndex} refers to. */
+  private record ResolvedBlock(long slotIndex, BlockId id) {}
 
   /** What changes together as commands are executed. */
   private record Current(EpochStart epochStart, GroupState state, Roster roster) {}
@@ -56,12 +57,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final Events events;
   private final DeliveryFilter filter;
   private final Map<Long, Long> lanePositions = new HashMap<>();
-  private final BlockReleaser releaser;
+  private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
   private @Nullable Current current;
   private Optional<EpochStart.RestartNotice> restartNotice = Optional.empty();
   private long executedSlot;
   private long stableSlot;
-  private long commonSlot;
 
   /** The state that has removed this node. */
   private @Nullable GroupState finalState;
@@ -73,9 +73,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     this.log = context.require(GroupLog.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.events = context.getNotifier(Group.SERVICE);
-    this.releaser = new BlockReleaser(lanes, local.config().retentionBytes() / RETENTION_DIVISOR);
-    this.filter =
-        new DeliveryFilter((id, isDelivered) -> releaser.addBlock(id, executedSlot, isDelivered));
+    this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
     context.subscribe(GroupLog.SERVICE, this::executeDecidedSlots);
     context.provide(Group.SERVICE, this);
   }
@@ -120,16 +118,6 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return filter.listPartlyOrderedBlocks();
   }
 
-  /** Returns the last slot that only lagging nodes need. A successor does not inherit it. */
-  public long getExpiredSlot() {
-    return releaser.getExpiredSlot();
-  }
-
-  /** Tells whether a retained block belongs to such a slot. */
-  public boolean isExpired(BlockId id) {
-    return releaser.isExpired(id);
-  }
-
   public SavedState saveState() {
     Current saved = requireNonNull(current);
     return new SavedState(
@@ -160,7 +148,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     for (BlockId id : blockIds) {
       boolean isCut = id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L);
       if (isCut ? !openIds.contains(id) : !roster.isVoter(id.writerId())) {
-        releaser.addBlock(id, executedSlot, false);
+        resolvedBlocks.add(new ResolvedBlock(executedSlot, id));
       }
     }
     events.onEpoch(saved.epochStart());
@@ -292,7 +280,6 @@ public final class DeliveryModule implements ProtocolModule, Group {
     for (Command command : slot.commands()) {
       if (command instanceof Command.Checkpoint checkpoint) {
         stableSlot = Math.max(stableSlot, checkpoint.stableSlot());
-        commonSlot = checkpoint.commonSlot();
         log.discardBefore(stableSlot);
         events.onCheckpoint(checkpoint);
       }
@@ -374,7 +361,13 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   private void releaseBlocks() {
-    long releasedSlot = members.getReleasedSlot();
-    releaser.releaseBlocks(Math.min(stableSlot, releasedSlot), Math.min(commonSlot, releasedSlot));
+    long releasableSlot = Math.min(stableSlot, members.getReleasedSlot());
+    List<BlockId> blocks = new ArrayList<>();
+    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= releasableSlot) {
+      blocks.add(resolvedBlocks.remove().id());
+    }
+    if (!blocks.isEmpty()) {
+      lanes.release(blocks);
+    }
   }
 }

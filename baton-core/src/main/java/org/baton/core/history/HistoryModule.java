@@ -9,7 +9,6 @@ import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.archive.HistoryRetention;
-import org.baton.core.node.ArchivedBlocks;
 import org.baton.core.node.OwnNode;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
@@ -27,8 +26,8 @@ import org.baton.spi.service.Timer;
 import org.slf4j.Logger;
 
 /**
- * Serves this member's archives to others, and fetches what its own application, node or archive
- * lacks. A memory-only member has no such module.
+ * Serves this member's archives to others, and fetches what its own application or archive lacks. A
+ * memory-only member has no such module.
  */
 public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private static final Logger LOG = PlainTextLogger.getLogger(HistoryModule.class);
@@ -47,8 +46,6 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final FileTransfer<HistoryRequest> transfer;
   private final HistoryClient catchUpClient;
   private final HistoryClient backfillClient;
-  private final HistoryClient blockClient;
-  private final BlockFetcher blockFetcher;
   private final HistoryReader reader;
   private final Backfill backfill;
   private final DiskQueue trimQueue;
@@ -75,13 +72,6 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             context, local, protocolExecutor, HistoryRequest.class, MAX_UPLOAD_COUNT, exporter);
     catchUpClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
-    blockClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
-    blockFetcher =
-        new BlockFetcher(
-            new HistoryReader(blockClient),
-            () -> generation,
-            protocolExecutor,
-            local.platform().getBackgroundExecutor());
     reader = new HistoryReader(catchUpClient);
     backfill =
         new Backfill(context, local, protocolExecutor, retention, backfillClient, this::isSynced);
@@ -93,10 +83,6 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         local.config().retentionBytes() / RETENTION_DIVISOR,
         () -> protocolExecutor.execute(this::fetchDroppedSlots));
     context.subscribe(OwnNode.SERVICE, this);
-  }
-
-  public ArchivedBlocks getBlockFetcher() {
-    return blockFetcher;
   }
 
   /** Deletes the spooled files. Called when the member terminates. */
@@ -116,9 +102,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     if (!latest.equals(sources)) {
       sources = latest;
       catchUpClient.setSources(sources);
-      List<Peer> others = sources.stream().filter(it -> !it.equals(local.self())).toList();
-      blockClient.setSources(others);
-      backfillClient.setSources(others);
+      backfillClient.setSources(sources.stream().filter(it -> !it.equals(local.self())).toList());
     }
     boolean wasArchiving = isArchiving;
     isArchiving = state.isArchiving(local.self().id());

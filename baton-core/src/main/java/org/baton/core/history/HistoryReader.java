@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.timing.TimingConfig;
 
-/** Fetches executed slots from whichever archives have them, in batches that suit the path. */
+/** Fetches durable slots from whichever archives have them, in batches that suit the path. */
 final class HistoryReader {
   static final int MAX_BATCH_BYTES = 8 << 20;
 
@@ -22,9 +22,8 @@ final class HistoryReader {
   }
 
   /**
-   * Fetches the next entries after {@code position}, up to {@code lastSlot}. Archives also have
-   * decided slots that are not yet durable. {@code onUnavailable} runs if no archive can supply the
-   * first of them now.
+   * Fetches the next entries after {@code position}, up to the durable {@code lastSlot}. {@code
+   * onUnavailable} runs if no archive can supply the first of them now.
    */
   void fetchEntries(
       long generation,

@@ -71,11 +71,11 @@ final class Replica {
     votable = boundary;
   }
 
-  SavedReplica save(long minBaseIndex) {
+  SavedReplica save() {
     return new SavedReplica(
         getPromisedRound(),
         firstProposerId,
-        log.getPosition(Math.max(log.getBase().index(), minBaseIndex)),
+        log.getBase(),
         executed,
         log.getDecidedIndex(),
         log.getLastIndex());

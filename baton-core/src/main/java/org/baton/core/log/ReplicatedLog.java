@@ -49,7 +49,6 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final ArrayDeque<Deferred> futureMessages = new ArrayDeque<>();
   private final Map<Long, Long> sentDecisions = new HashMap<>();
   private @Nullable Replica replica;
-  private long expiredSlot;
 
   public ReplicatedLog(ModuleContext context, LocalMember local) {
     this.self = local.self();
@@ -225,13 +224,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         responsibleId == self.id() && !state.ownsPromisedRound());
   }
 
-  /** Makes {@link #saveReplica} omit the executed slots up to {@code slotIndex}. */
-  public void setExpiredSlot(long slotIndex) {
-    expiredSlot = slotIndex;
-  }
-
   public SavedReplica saveReplica() {
-    return getReplica().save(expiredSlot);
+    return getReplica().save();
   }
 
   /** See {@link SlotLog#takeUnsavedSlots}. */

@@ -229,7 +229,7 @@ final class SlotLog {
     return new LogMessage.Chain(slots, decision, last);
   }
 
-  Position getPosition(long index) {
+  private Position getPosition(long index) {
     return index == base.index() ? base : requireNonNull(find(index)).getPosition();
   }
 }

@@ -155,8 +155,7 @@ final class Delegation {
             port.report(),
             port.sendQueue(),
             port.sendQueue().getCredit(),
-            port.library().get()::createProxy,
-            port.archives().get());
+            port.library().get()::createProxy);
     LocalMember nodeSide = local.withSelf(Node.createPeer(memory.getNodeId(), local.self()));
     NodeStack node = new NodeStack(nodeSide, delegate, log, guard);
     term = new Term(log, node, follower);

@@ -1,8 +1,6 @@
 package org.baton.core.member;
 
-import java.util.Optional;
 import java.util.function.Supplier;
-import org.baton.core.node.ArchivedBlocks;
 import org.baton.core.node.MemberReport;
 import org.baton.core.transfer.JarLibrary;
 
@@ -11,5 +9,4 @@ record MemberPort(
     Supplier<MemberReport> report,
     SendQueue sendQueue,
     SlotBacklog backlog,
-    Supplier<JarLibrary> library,
-    Supplier<Optional<ArchivedBlocks>> archives) {}
+    Supplier<JarLibrary> library) {}

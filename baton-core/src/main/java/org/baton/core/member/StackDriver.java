@@ -8,7 +8,6 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.ProtocolStack;
 import org.baton.core.block.Lanes;
-import org.baton.core.history.HistoryModule;
 import org.baton.core.node.MemberReport;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.NodeStack;
@@ -51,8 +50,7 @@ final class StackDriver implements Network.Receiver {
             this::createReport,
             sendQueue,
             deliveryQueue.getBacklog(),
-            () -> getModules().library(),
-            () -> getModules().history().map(HistoryModule::getBlockFetcher));
+            () -> getModules().library());
     this.modules = MemberModules.install(local, deliveryQueue, output, status, port, lifecycle);
     this.stack = modules.stack();
     this.consumer = modules.node().getConsumer();

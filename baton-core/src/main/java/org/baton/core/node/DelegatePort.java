@@ -1,6 +1,5 @@
 package org.baton.core.node;
 
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.baton.core.delivery.SendPort;
@@ -14,5 +13,4 @@ public record DelegatePort(
     Supplier<MemberReport> report,
     SendPort sends,
     Command.Credit lastCredit,
-    Function<ModuleContext, ProtocolModule> libraryProxy,
-    Optional<ArchivedBlocks> archives) {}
+    Function<ModuleContext, ProtocolModule> libraryProxy) {}

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Predicate;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockLog;
 import org.baton.core.block.BlockStoreModule;
@@ -165,11 +164,12 @@ public final class NodeLog implements BlockLog {
     return requireNonNull(blockPositions.get(id), () -> id + " is not in the node's log");
   }
 
-  void forgetReleasedBlocks(Predicate<BlockId> isReleased) {
-    while (!blockPositions.isEmpty() && isReleased.test(blockPositions.firstEntry().getKey())) {
+  void forgetReleasedBlocks(BlockStoreModule store) {
+    while (!blockPositions.isEmpty()
+        && store.findBlock(blockPositions.firstEntry().getKey()) == null) {
       blockPositions.pollFirstEntry();
     }
-    while (!unloggedBlocks.isEmpty() && isReleased.test(unloggedBlocks.element())) {
+    while (!unloggedBlocks.isEmpty() && store.findBlock(unloggedBlocks.element()) == null) {
       unloggedBlocks.remove();
     }
   }

@@ -22,7 +22,6 @@ import org.baton.core.health.HealthInspector;
 import org.baton.core.health.HealthModule;
 import org.baton.core.liveness.LivenessModule;
 import org.baton.core.log.ReplicatedLog;
-import org.baton.core.platform.Network;
 import org.baton.core.relay.RelayModule;
 import org.baton.core.replacement.ReplacementModule;
 import org.baton.core.replacement.SwappableServices;
@@ -44,7 +43,6 @@ public final class NodeStack {
   private final NodeNetwork network;
   private final NodeLog log;
   private final RecoveryLog recovery;
-  private final Optional<ArchiveRepair> archiveRepair;
   private final ReplicatedLog replicatedLog;
   private final NodeMembersModule members;
   private final StreamPublisher stream;
@@ -107,10 +105,6 @@ public final class NodeStack {
     recovery =
         new RecoveryLog(
             log, new RecoveryLog.Modules(store, replicatedLog, delivery, durability, liveness));
-    archiveRepair =
-        delegate
-            .archives()
-            .map(it -> new ArchiveRepair(it, store, delivery, local.platform()::nanoTime));
     store.setBlockLog(log);
     services.start();
   }
@@ -136,13 +130,8 @@ public final class NodeStack {
       stack.advanceClock();
       members.pollFollowers(outbox::addRun);
     }
-    archiveRepair.ifPresent(ArchiveRepair::storeFetchedBlocks);
     stack.runOnce();
-    if (archiveRepair.isPresent() && delivery.getEpochStart().isPresent()) {
-      archiveRepair.get().fetchIfStalled(replicatedLog.getDecidedIndex());
-    }
-    replicatedLog.setExpiredSlot(delivery.getExpiredSlot());
-    log.forgetReleasedBlocks(id -> delivery.isExpired(id) || store.findBlock(id) == null);
+    log.forgetReleasedBlocks(store);
     if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
       recovery.saveChanges();
     } else {

@@ -2,7 +2,6 @@ package org.baton.core.node;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.baton.api.ModuleSpec;
@@ -40,12 +39,7 @@ public final class TakeoverWarmUp {
             self, member.config(), member.hasState(), member.platform(), new Counters());
     var port =
         new DelegatePort(
-            self.id(),
-            report,
-            () -> null,
-            SendCredit.INITIAL_CREDIT,
-            EmptyLibrary::new,
-            Optional.empty());
+            self.id(), report, () -> null, SendCredit.INITIAL_CREDIT, EmptyLibrary::new);
     var heap = new InProcessNode(CHUNK_BYTES, null, () -> 0);
     try (NodeMemory memory = heap.attach(self.id(), self.id(), InProcessNode.NodeThread.NONE);
         NodeMemory _ = heap.attach(self.id(), ~self.id(), InProcessNode.NodeThread.NONE)) {

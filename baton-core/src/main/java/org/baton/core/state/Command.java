@@ -34,9 +34,8 @@ public sealed interface Command {
    *
    * @param stableSlot every member has executed the slots up to this one
    * @param expectsEviction a node is silent to the leader
-   * @param commonSlot the few members that have not executed this slot can use the archives
    */
-  record Checkpoint(long stableSlot, boolean expectsEviction, long commonSlot) implements Command {
+  record Checkpoint(long stableSlot, boolean expectsEviction) implements Command {
 
     @Override
     public boolean repeats(Command other) {

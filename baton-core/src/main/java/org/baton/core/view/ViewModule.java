@@ -1,8 +1,6 @@
 package org.baton.core.view;
 
 import java.util.Optional;
-import java.util.TreeMap;
-import org.baton.api.Peer;
 import org.baton.core.admission.PendingJoiners;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
@@ -26,9 +24,6 @@ import org.baton.spi.service.Clock;
 
 /** Keeps the view current. On the leader, it submits the checkpoints and the view changes. */
 public final class ViewModule implements ProtocolModule, Group.Events {
-  /** Only one in this many voters may depend on the archives, so that a majority rarely does. */
-  private static final int VOTERS_PER_ARCHIVE_READER = 8;
-
   private final Clock clock;
   private final GroupLog log;
   private final PeerLiveness liveness;
@@ -91,31 +86,17 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     long periodIndex = clock.getNanos() / liveness.getTiming().getHeartbeatIntervalNanos();
     if (periodIndex > checkpointPeriodIndex) {
       checkpointPeriodIndex = periodIndex;
-      submitCheckpoint(state, roster);
+      submitCheckpoint(roster);
     }
     planner.changeView(state, roster);
   }
 
-  private void submitCheckpoint(GroupState state, Roster roster) {
-    long stableSlot = findExecutedSlot(roster, -1);
-    long commonSlot =
-        state.durability().isPresent()
-            ? findExecutedSlot(roster, roster.getTotalWeight() / VOTERS_PER_ARCHIVE_READER)
-            : stableSlot;
-    log.submit(
-        new Command.Checkpoint(stableSlot, !liveness.listSilentNodes().isEmpty(), commonSlot));
-  }
-
-  /** Returns the lowest executed slot, without the slowest nodes of up to {@code skippedWeight}. */
-  private long findExecutedSlot(Roster roster, int skippedWeight) {
-    TreeMap<Long, Integer> weightsBySlot = new TreeMap<>();
-    for (Peer node : roster.getMembers()) {
-      long slotIndex = statuses.findLastStatus(node).map(Status::executedSlot).orElse(0L);
-      weightsBySlot.merge(slotIndex, roster.getWeight(node), Integer::sum);
-    }
-    while (weightsBySlot.firstEntry().getValue() <= skippedWeight) {
-      skippedWeight -= weightsBySlot.pollFirstEntry().getValue();
-    }
-    return weightsBySlot.firstKey();
+  private void submitCheckpoint(Roster roster) {
+    long stableSlot =
+        roster.getMembers().stream()
+            .mapToLong(node -> statuses.findLastStatus(node).map(Status::executedSlot).orElse(0L))
+            .min()
+            .orElseThrow();
+    log.submit(new Command.Checkpoint(stableSlot, !liveness.listSilentNodes().isEmpty()));
   }
 }

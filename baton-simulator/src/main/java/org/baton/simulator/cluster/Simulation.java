@@ -35,7 +35,6 @@ public final class Simulation {
           "archive_snapshots",
           "archive_failures",
           "history_messages_fetched",
-          "history_blocks_fetched",
           "history_segments_copied");
 
   private final long seed;

@@ -30,9 +30,11 @@ enum PlantedBug {
       "slot == null || slot.round().epoch() != current.state().getEpoch()",
       "slot == null"),
   BLOCKS_FREED_BEFORE_DELIVERY(
-      "delivery/DeliveryModule", "Math.min(stableSlot, releasedSlot)", "stableSlot"),
+      "delivery/DeliveryModule", "Math.min(stableSlot, members.getReleasedSlot())", "stableSlot"),
   BLOCKS_FREED_BEFORE_STABLE(
-      "delivery/DeliveryModule", "Math.min(stableSlot, releasedSlot)", "releasedSlot"),
+      "delivery/DeliveryModule",
+      "Math.min(stableSlot, members.getReleasedSlot())",
+      "members.getReleasedSlot()"),
 
   SEND_BEFORE_COMMIT(
       "member/Delegation",
