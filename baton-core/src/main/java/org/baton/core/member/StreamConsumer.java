@@ -243,6 +243,8 @@ final class StreamConsumer {
   }
 
   private void depart(boolean voluntary, String reason) {
+    // The protocol thread may terminate the member before the node thread ends this batch.
+    output.flushSlots();
     terminator.accept(
         new Termination(voluntary ? Termination.Cause.LEFT : Termination.Cause.EVICTED, reason));
   }
