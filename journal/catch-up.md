@@ -28,8 +28,20 @@ The queue drops its *oldest* slots, because blocks and the node's log are releas
 that ends at the live position, so the reader never chases the tail of an archive. Dropping exactly to the limit would never let a
 gap close, since each fetch lets more slots fall out. It therefore drops a quarter of the limit at once.
 
-The limit is 512 MiB by default, above the target of 256 MB per member. The ten members of a slow host each fetch for themselves,
-so a low limit would multiply that host's traffic early. We reasoned this, and did not measure it.
+The limit was first a quarter of `retentionBytes` before compression, which is 2.7 s of `slow_hosts.json`. In a real run of that
+scenario, three slow members of one host each fetched over 900 MB through its 40 MB/s link, and never caught up. An open gap
+grows at the live rate, so each member needs more than that rate from the archives. `SlowConsumerHostTest` has these
+proportions in the cost model, at 300 messages/s. Single runs:
+
+| Limit | Slow for | Missing messages | The other hosts' highest latency |
+| --- | --- | --- | --- |
+| A quarter, uncompressed | 5 s | 4,158 after 20 s, and rising | 1,004 ms |
+| **Half, compressed** | 5 s | 0 after 6 s, with none fetched | 134 ms |
+| The same | 9 s | 4,277 after 22 s, and rising | 984 ms |
+| The same, with one chunk in flight instead of eight | 9 s | 4,322 after 22 s, and rising | 851 ms |
+
+The limit now has the eviction's unit. That costs a laggard up to 1 GiB by default, and the instability remains beyond it.
+Removing it takes one fetch per host, or a spill to the laggard's own disk. Neither was built. The run below had the first limit.
 
 There is no rule for falling out of the history: such a member consumes nothing, which already evicts.
 
@@ -52,14 +64,12 @@ peaked at 1.3 GB. The transfer adds more than the target of 10 ms. Batches are s
 | --- | --- |
 | Skip to a peer's execution state, and let each member fetch the gap | Every module on both sides must survive missed states, views and acceptances |
 | Peers spill blocks to their own disks | Forty hosts write the full load because one is slow |
-| **Peers keep the slots, and archives supply the blocks** | An entry has its original blocks with their ids, so this is one more source of repairs. The node executes as usual |
+| Peers keep the slots, and archives supply the blocks | Built and removed, because it breaks `majority_required` |
+| **Peers keep the blocks until the node is evicted** | Each node holds up to three quarters of `retentionBytes` beside a lagging one |
 
-Blocks whose runs were all duplicates are in no archive, so peers keep those. A node asks the archives after 500 ms without
-executing a decided slot. A node behind a slow link receives every block in order, and so asks for nothing.
-
-The price is liveness. If the group needs a lagging node for its majority, and all archives with its blocks have crashed, it stalls.
-With three hosts, that takes only two faults. Peers therefore free blocks early only for an eighth of the voters, so three eighths must crash
-first. A node is still evicted at three quarters of `retentionBytes`: by then its parents' send queues overflow, and it would collect blocks that it cannot execute.
+A node votes only when it has all earlier blocks, and the archives are a minority that may crash together. We first let only an
+eighth of the voters depend on them, which made a stall rare and not impossible: with one of eight hosts lagging and the three archives
+crashed, `CatchUpTest` saw no recovery in 40 s. A laggard may depend on the archives only once it is no voter, and there is no such transition.
 
 ## Mistakes
 

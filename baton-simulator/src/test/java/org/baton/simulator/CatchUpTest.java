@@ -170,7 +170,7 @@ class CatchUpTest {
       cluster.runFor(Duration.ofSeconds(1));
       assertThat(cluster.listRunning())
           .map(it -> it.getProcess().getRetainedBytes())
-          .allMatch(byteCount -> byteCount < RETENTION_BYTES / 2);
+          .allMatch(byteCount -> byteCount < RETENTION_BYTES / 4 * 3);
     }
     assertThat(others)
         .map(it -> Duration.ofNanos(it.getApplication().takeMaxLatencyNanos()))

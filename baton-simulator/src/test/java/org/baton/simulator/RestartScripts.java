@@ -75,10 +75,12 @@ final class RestartScripts {
 
   /** Returns the members of one host without an archive. */
   static List<SimulatedMember> listOnNonArchiveHost(Cluster cluster) {
-    return listOnHostsOf(cluster, List.of(listOthers(cluster, listOnArchiveHosts(cluster)).getLast()));
+    return listOnHostsOf(
+        cluster, List.of(listOthers(cluster, listOnArchiveHosts(cluster)).getLast()));
   }
 
-  private static List<SimulatedMember> listOnHostsOf(Cluster cluster, List<SimulatedMember> members) {
+  private static List<SimulatedMember> listOnHostsOf(
+      Cluster cluster, List<SimulatedMember> members) {
     List<String> hosts = members.stream().map(it -> it.getSelf().host()).toList();
     return cluster.listActive().stream().filter(it -> hosts.contains(it.getSelf().host())).toList();
   }

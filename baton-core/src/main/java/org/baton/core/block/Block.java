@@ -317,6 +317,11 @@ public final class Block {
     return view.limit();
   }
 
+  /** Returns the size in which the block travelled, and in which the nodes retain it. */
+  public int getStoredByteCount() {
+    return compressedBytes == null ? getByteCount() : compressedBytes.readableBytes();
+  }
+
   /** Returns the whole block, for {@link #parseCopy}. Thread-safe. */
   public ByteBuffer sliceBytes() {
     return view.slice(0, view.limit());

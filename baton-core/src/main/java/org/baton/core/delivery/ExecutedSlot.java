@@ -22,6 +22,9 @@ public final class ExecutedSlot {
     }
   }
 
+  /** A slot's share of its blocks, if the runs of a block had equal sizes. */
+  public record Size(long storedBytes, long uncompressedBytes) {}
+
   private final long slotIndex;
   private final long firstIndex;
   private final long lastIndex;
@@ -64,16 +67,21 @@ public final class ExecutedSlot {
     return lastIndex - firstIndex + 1;
   }
 
-  /** Returns the uncompressed size of the messages, if the runs of a block had equal sizes. */
   public long estimateByteCount() {
+    return estimateSize().uncompressedBytes();
+  }
+
+  public Size estimateSize() {
     if (packedRuns != null) {
-      return packedRuns.getByteCount();
+      return packedRuns.getSize();
     }
-    long byteCount = 0;
+    long storedBytes = 0;
+    long uncompressedBytes = 0;
     for (DeliveredRun run : getRuns()) {
-      byteCount += run.block().getUncompressedByteCount() / run.block().getRunCount();
+      storedBytes += run.block().getStoredByteCount() / run.block().getRunCount();
+      uncompressedBytes += run.block().getUncompressedByteCount() / run.block().getRunCount();
     }
-    return byteCount;
+    return new Size(storedBytes, uncompressedBytes);
   }
 
   /** Tells whether the archives store the group's state with this slot. */

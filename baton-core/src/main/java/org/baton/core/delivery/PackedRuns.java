@@ -35,7 +35,7 @@ public final class PackedRuns {
 
   private final ByteBuffer table;
   private final int runCount;
-  private final long byteCount;
+  private final ExecutedSlot.Size size;
   private final ByteBuffer[] blockRecords;
   private final LongObjectHashMap<Peer> sendersById;
   private final ByteBufAllocator copyAllocator;
@@ -43,12 +43,12 @@ public final class PackedRuns {
   /** Keeps its arguments, which must not change. See {@link Block#borrow} for the blocks. */
   public PackedRuns(
       ByteBuffer table,
-      long byteCount,
+      ExecutedSlot.Size size,
       ByteBuffer[] blockRecords,
       LongObjectHashMap<Peer> sendersById,
       ByteBufAllocator copyAllocator) {
     this.table = table;
-    this.byteCount = byteCount;
+    this.size = size;
     this.runCount = table.limit() / BYTES_PER_RUN;
     this.blockRecords = blockRecords;
     this.sendersById = sendersById;
@@ -70,8 +70,8 @@ public final class PackedRuns {
     }
   }
 
-  long getByteCount() {
-    return byteCount;
+  ExecutedSlot.Size getSize() {
+    return size;
   }
 
   long findLastSequence(long senderId) {

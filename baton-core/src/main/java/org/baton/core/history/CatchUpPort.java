@@ -9,7 +9,7 @@ public interface CatchUpPort {
   record Gap(ArchivePosition position, long lastSlot) {}
 
   /**
-   * Allows dropping the oldest slots beyond {@code maxBytes}.
+   * Allows dropping the oldest slots once their compressed blocks exceed {@code maxBytes}.
    *
    * @param onGapChanged runs on any thread when {@link #findGap} may have a result, and must not
    *     block

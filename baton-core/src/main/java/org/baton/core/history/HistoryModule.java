@@ -36,8 +36,11 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   /** Each upload is one connection, which competes with the live ones for the source's link. */
   private static final int MAX_UPLOAD_COUNT = 2;
 
-  /** A member queues this part of {@code retentionBytes} for its application. */
-  private static final int RETENTION_DIVISOR = 4;
+  /**
+   * A member queues this part of {@code retentionBytes} for its application. A dropped slot crosses
+   * the host's link again for each member, so slots are dropped only shortly before an eviction.
+   */
+  private static final int RETENTION_DIVISOR = 2;
 
   private final LocalMember local;
   private final OwnNode node;

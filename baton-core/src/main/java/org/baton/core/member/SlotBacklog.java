@@ -29,7 +29,7 @@ final class SlotBacklog implements CatchUpPort {
   /** One batch is fetched while the application consumes another. */
   private static final int MAX_BATCH_COUNT = 2;
 
-  private record SizedSlot(ExecutedSlot slot, long byteCount) {}
+  private record SizedSlot(ExecutedSlot slot, ExecutedSlot.Size size) {}
 
   private final Runnable onBatchAdded;
   private final ArrayDeque<EntryBatch> batches = new ArrayDeque<>();
@@ -39,8 +39,12 @@ final class SlotBacklog implements CatchUpPort {
   private final ArrayDeque<ExecutedSlot> newSlots = new ArrayDeque<>();
 
   private Runnable onGapChanged = () -> {};
-  private long maxBytes = Long.MAX_VALUE;
-  private long olderBytes;
+  private long maxStoredBytes = Long.MAX_VALUE;
+  private long maxUncompressedBytes = Long.MAX_VALUE;
+
+  // The size of olderSlots.
+  private long storedBytes;
+  private long uncompressedBytes;
 
   /** Null until the application has its state. */
   private @Nullable SnapshotPosition position;
@@ -69,8 +73,9 @@ final class SlotBacklog implements CatchUpPort {
 
   synchronized void addSlots(List<ExecutedSlot> slots) {
     for (ExecutedSlot slot = newSlots.poll(); slot != null; slot = newSlots.poll()) {
-      olderSlots.add(new SizedSlot(slot, slot.estimateByteCount()));
-      olderBytes += olderSlots.getLast().byteCount();
+      olderSlots.add(new SizedSlot(slot, slot.estimateSize()));
+      storedBytes += olderSlots.getLast().size().storedBytes();
+      uncompressedBytes += olderSlots.getLast().size().uncompressedBytes();
     }
     newSlots.addAll(slots);
     releaseSlots();
@@ -147,16 +152,14 @@ final class SlotBacklog implements CatchUpPort {
     return position != null && Math.max(position.slotIndex(), readSlot) < gapEndSlot;
   }
 
-  /** Lowers the limit, unless slots may not be dropped. */
+  /** Also limits the uncompressed size, as long as slots may be dropped. */
   synchronized void capMemory(long limitBytes) {
-    if (maxBytes < Long.MAX_VALUE) {
-      maxBytes = Math.min(maxBytes, limitBytes);
-    }
+    maxUncompressedBytes = limitBytes;
   }
 
   /** Keeps every later slot in memory, so that the gap closes. */
   synchronized void stopDropping() {
-    maxBytes = Long.MAX_VALUE;
+    maxStoredBytes = Long.MAX_VALUE;
   }
 
   synchronized void clear() {
@@ -166,7 +169,7 @@ final class SlotBacklog implements CatchUpPort {
 
   @Override
   public synchronized void limitMemory(long limitBytes, Runnable listener) {
-    maxBytes = limitBytes;
+    maxStoredBytes = limitBytes;
     onGapChanged = listener;
   }
 
@@ -207,15 +210,20 @@ final class SlotBacklog implements CatchUpPort {
         next = peekSlot()) {
       removeSlot();
     }
-    if (olderBytes > maxBytes) {
+    if (maxStoredBytes < Long.MAX_VALUE && exceedsLimits(1)) {
       // The margin lets a gap close before the next slots are dropped.
-      while (olderBytes > maxBytes / 4 * 3) {
+      while (exceedsLimits(0.75)) {
         gapEndSlot = removeSlot().isArchived() ? removedSlot : gapEndSlot;
       }
       onGapChanged.run();
     }
     releasedSlot = removedSlot;
     consumedSlot = Math.min(reachedSlot, removedSlot);
+  }
+
+  private boolean exceedsLimits(double fraction) {
+    return storedBytes > fraction * maxStoredBytes
+        || uncompressedBytes > fraction * maxUncompressedBytes;
   }
 
   private @Nullable ExecutedSlot peekSlot() {
@@ -225,7 +233,10 @@ final class SlotBacklog implements CatchUpPort {
   private ExecutedSlot removeSlot() {
     SizedSlot older = olderSlots.poll();
     ExecutedSlot slot = older == null ? newSlots.remove() : older.slot();
-    olderBytes -= older == null ? 0 : older.byteCount();
+    if (older != null) {
+      storedBytes -= older.size().storedBytes();
+      uncompressedBytes -= older.size().uncompressedBytes();
+    }
     removedSlot = slot.getSlotIndex();
     return slot;
   }

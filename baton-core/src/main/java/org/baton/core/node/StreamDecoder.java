@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reverses {@link StreamEncoder}, without copying a message. One thread at a time uses it. */
 public final class StreamDecoder {
-  private static final int BYTE_COUNT_OFFSET = 4 * Long.BYTES + 1;
-  private static final int BLOCK_TABLE_OFFSET = BYTE_COUNT_OFFSET + Long.BYTES;
+  private static final int SIZE_OFFSET = 4 * Long.BYTES + 1;
+  private static final int BLOCK_TABLE_OFFSET = SIZE_OFFSET + 2 * Long.BYTES;
 
   private final LongFunction<ByteBuffer> recordReader;
   private final ByteBufAllocator allocator;
@@ -109,8 +109,9 @@ public final class StreamDecoder {
     for (int index = 0; index < blockRecords.length; index++) {
       blockRecords[index] = recordReader.apply(blockTable.getLong());
     }
-    return new PackedRuns(
-        runTable, body.getLong(BYTE_COUNT_OFFSET), blockRecords, sendersById, allocator);
+    var size =
+        new ExecutedSlot.Size(body.getLong(SIZE_OFFSET), body.getLong(SIZE_OFFSET + Long.BYTES));
+    return new PackedRuns(runTable, size, blockRecords, sendersById, allocator);
   }
 
   private static ByteBuffer readTable(ByteBuffer body, int rowBytes) {

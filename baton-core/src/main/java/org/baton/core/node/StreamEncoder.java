@@ -29,7 +29,7 @@ import org.baton.spi.codec.Codec;
  * size   field
  *    8   {@link NodeLog#getFloorPosition}
  *   25   slot index, first message index, last message index, whether it archives the state
- *    8   {@link ExecutedSlot#estimateByteCount}
+ *   16   {@link ExecutedSlot#estimateSize}
  *    4   block count; then 8 per block: its position
  *    4   run count; then the table of {@link PackedRuns}
  *    4   length of the encoded {@link Effects}, or 0; then their bytes
@@ -40,7 +40,7 @@ final class StreamEncoder {
   static final Codec<StreamRecord.Notice> NOTICE_CODEC = Codec.of(StreamRecord.Notice.class);
   static final Codec<Effects> EFFECTS_CODEC = Codec.of(Effects.class);
   static final Codec<SyncReportList> REPORTS_CODEC = Codec.of(SyncReportList.class);
-  private static final int FIXED_SLOT_BYTES = 57;
+  private static final int FIXED_SLOT_BYTES = 65;
   private static final byte[] NO_BYTES = {};
 
   /** What every member needs of a slot, besides its messages. */
@@ -114,13 +114,15 @@ final class StreamEncoder {
             + PackedRuns.BYTES_PER_RUN * runs.size()
             + effectBytes.length
             + reportBytes.length;
+    ExecutedSlot.Size size = slot.estimateSize();
     Consumer<ByteBuffer> bodyWriter =
         body -> {
           body.putLong(log.getFloorPosition()).putLong(slot.getSlotIndex());
           body.putLong(slot.getLastIndex() - slot.getMessageCount() + 1)
               .putLong(slot.getLastIndex());
           body.put((byte) (slot.archivesState() ? 1 : 0))
-              .putLong(slot.estimateByteCount())
+              .putLong(size.storedBytes())
+              .putLong(size.uncompressedBytes())
               .putInt(blockIndexes.size());
           blockIndexes.keySet().forEach(block -> body.putLong(log.getBlockPosition(block.getId())));
           body.putInt(runs.size());

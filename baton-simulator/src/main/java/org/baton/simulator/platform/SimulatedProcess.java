@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.CompositeByteBuf;
 import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -275,8 +275,12 @@ public final class SimulatedProcess implements Platform, Network {
     world.getTrace().updateHash(self.id() + 31L * Arrays.hashCode(frame.header()) + byteCount);
     ByteBuf buffer =
         world.findInterner() != null && frame.body().length > 0
-            ? Unpooled.wrappedBuffer(
-                allocator.wrapShared(frame.header()), allocator.wrapShared(frame.body()))
+            ? new CompositeByteBuf(
+                allocator,
+                false,
+                2,
+                allocator.wrapShared(frame.header()),
+                allocator.wrapShared(frame.body()))
             : allocator
                 .heapBuffer(byteCount, byteCount)
                 .writeBytes(frame.header())

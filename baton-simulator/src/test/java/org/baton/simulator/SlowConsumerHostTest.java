@@ -1,0 +1,74 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.cost.CostModel;
+import org.baton.simulator.cost.Hardware;
+import org.baton.simulator.cost.Host;
+import org.junit.jupiter.api.Test;
+
+/**
+ * All three applications of a host consume 30% of the load for a while. The load is 5 MB/s after
+ * compression, so the host's link has no room for three more copies of it.
+ */
+class SlowConsumerHostTest {
+  private static final int HOST_COUNT = 5;
+  private static final int MESSAGES_PER_SECOND = 300;
+  private static final Workload.Settings LOAD =
+      new Workload.Settings(MESSAGES_PER_SECOND, 1, 1, 50_000, 0, 0);
+  private static final Duration MESSAGE_COST = Duration.ofMillis(11);
+  private static final Host.Capacity HOST = new Host.Capacity(8, 1, 13.5e6, 300e6);
+  private static final CostModel COSTS = new CostModel(20_000, 15_000, 1, 3_000_000, 200);
+
+  @Test
+  void hostCatchesUpFromItsOwnMemory() {
+    ClusterSettings settings =
+        ClusterSettings.of(3 * HOST_COUNT)
+            .withHostCount(HOST_COUNT)
+            .withBuffers(8 << 20, 48 << 20)
+            .withArchive(new ClusterSettings.Archive(3, 8 << 20));
+    Outcome outcome =
+        new Simulation(1, settings, null)
+            .run(
+                cluster -> {
+                  var _ =
+                      new Hardware(
+                          cluster.getWorld(), COSTS, Collections.nCopies(HOST_COUNT, HOST));
+                  cluster.startInitialMembers();
+                },
+                SlowConsumerHostTest::runSlowPeriod);
+
+    assertThat(outcome.violations()).isEmpty();
+  }
+
+  private static void runSlowPeriod(Cluster cluster) {
+    RestartScripts.awaitFullArchive(cluster);
+    cluster.forbidEvictions();
+    cluster.getWorkload().start(LOAD);
+    cluster.runFor(Duration.ofSeconds(2));
+    List<SimulatedMember> laggards = RestartScripts.listOnNonArchiveHost(cluster);
+    Duration duration = Duration.ofSeconds(5);
+    laggards.forEach(it -> cluster.getFaults().slowConsumer(it, MESSAGE_COST, duration));
+    cluster.runFor(duration);
+    assertThat(countMissingMessages(cluster, laggards)).isGreaterThan(3L * MESSAGES_PER_SECOND);
+
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(countMissingMessages(cluster, laggards)).isLessThan(MESSAGES_PER_SECOND);
+    cluster.getWorkload().stop();
+  }
+
+  private static long countMissingMessages(Cluster cluster, List<SimulatedMember> laggards) {
+    return Scripts.getLeader(cluster).getStatus().orderedIndex()
+        - laggards.stream().mapToLong(it -> it.getApplication().getLastIndex()).min().orElseThrow();
+  }
+}
