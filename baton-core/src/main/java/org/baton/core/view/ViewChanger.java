@@ -3,12 +3,10 @@ package org.baton.core.view;
 import static org.baton.core.state.DurableView.collectIds;
 import static org.baton.core.state.DurableView.listIds;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.archive.Archives;
 import org.baton.core.liveness.PeerLiveness;
@@ -130,9 +128,7 @@ final class ViewChanger {
     if (durability.prepared() ? !change.removals().isEmpty() : !change.isEmpty()) {
       return Optional.of(change);
     }
-    Set<Long> formerIds =
-        addLostIdentity(
-            policy.listFormerIdentities(membership.voters()), membership.voters(), durability);
+    Set<Long> formerIds = policy.listFormerIdentities(membership.voters());
     if (policy.canAdopt(nomineeIds, durability)
         && durability.getBaseViews().stream()
             .allMatch(view -> DurableView.hasMajority(view.voters(), formerIds))) {
@@ -180,40 +176,10 @@ final class ViewChanger {
         prepared.archiveMembers().equals(durability.getArchiveMembers())
             || DurableView.hasMajority(prepared.archiveMembers(), archives.listCaughtUpIds());
     long durableIndex = archives.getDurablePoint().position().lastIndex();
-    Set<Long> syncedIds = policy.listIdentitiesAt(revision, membership);
-    List<Peer> syncedVoters =
-        membership.voters().stream().filter(it -> syncedIds.contains(it.id())).toList();
     return areArchivesReady
-            && durability
-                .record()
-                .hasVoterMajorities(addLostIdentity(syncedIds, syncedVoters, durability))
+            && durability.record().hasVoterMajorities(policy.listIdentitiesAt(revision, membership))
         ? Optional.of(new Command.CommitView(revision, change, durableIndex))
         : Optional.empty();
-  }
-
-  /**
-   * A directory can lose its record between a restart's ballot and the first view. As in that
-   * ballot, it then counts by name, but only if all other voters of its view are in {@code ids}.
-   */
-  private static Set<Long> addLostIdentity(
-      Set<Long> ids, List<Peer> members, Durability durability) {
-    if (durability.established()) {
-      return ids;
-    }
-    Set<Long> allIds = new HashSet<>(ids);
-    for (DurableView view : durability.getBaseViews()) {
-      List<Peer> missing = view.voters().stream().filter(it -> !ids.contains(it.id())).toList();
-      if (missing.size() == 1
-          && view.voters().size() > 1
-          && members.stream().anyMatch(it -> isSuccessor(it, missing.getFirst()))) {
-        allIds.add(missing.getFirst().id());
-      }
-    }
-    return allIds;
-  }
-
-  private static boolean isSuccessor(Peer member, Peer former) {
-    return member.name().equals(former.name()) && member.address().equals(former.address());
   }
 
   private static Command.ChangeView restrict(
