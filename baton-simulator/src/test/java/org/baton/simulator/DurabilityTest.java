@@ -195,16 +195,19 @@ final class DurabilityTest {
         });
   }
 
+  /** A disk has room for one slot, which after a stall has the idle window of 1 MiB. */
   @ParameterizedTest
   @CsvSource({"3, false", "3, true", "6, false", "6, true"})
   void segmentsLeaveRoomForTheSnapshotThatFreesThem(int memberCount, boolean restartsWhileFull) {
     runScript(
-        withFrequentSnapshots(memberCount).withSnapshotBytes(100_000),
+        ClusterSettings.of(memberCount)
+            .withArchive(new ClusterSettings.Archive(3, 256 << 10))
+            .withSnapshotBytes(400_000),
         cluster -> {
-          cluster.listActive().forEach(it -> cluster.getDirectories().limitCapacity(it, 700_000));
+          cluster.listActive().forEach(it -> cluster.getDirectories().limitCapacity(it, 2_800_000));
           cluster.runFor(Duration.ofSeconds(1));
           AtomicBoolean failing = failSnapshots(cluster, new IllegalStateException("no snapshot"));
-          cluster.getWorkload().start(LARGE_MESSAGES);
+          cluster.getWorkload().start(new Workload.Settings(50, 1, 1, 16_000, 0, 0));
           cluster.runFor(Duration.ofSeconds(13));
           SimulatedMember sender = cluster.listActive().getFirst();
           long durableIndex = sender.getStatus().archive().durableIndex();
