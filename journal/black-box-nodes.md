@@ -18,7 +18,8 @@ truncated or corrupted a file, although a restart must now survive any one bad d
 
 These are single runs on a shared machine, which often had several runnable threads per core. No run lost,
 doubled or reordered a message. With 1 GiB of state and 3 archive members of 7, two paused ones were
-removed within 3,379 ms, and SIGKILL of all 4 s later lost nothing. Three runs failed another check:
+removed within 3,379 ms, and SIGKILL of all 4 s later lost nothing. Of 27 schedules, with 553 faults and about
+5 million accepted messages, 22 passed, three were aborted (see below), and two failed other checks:
 
 | Observation | Cause |
 | --- | --- |
