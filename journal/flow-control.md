@@ -91,3 +91,9 @@ It now drops only if most of the lag arises after the messages are durable, and 
 - `overload.json` misses its limits. At half size, goodput was 0.67 and the quiet p99 234 ms. The dip follows the kill of the leading delegate, whose successor orders little for 300 to 750 ms.
 - Overload seeds 36, 38, 129, 175 and 216 reach 57 to 68%, mostly while a hot sender drains alone. Seed 120 missed a removal, which we did not investigate.
 - A burst with 400 real members reached about 350,000/s and timed out. We do not know why.
+
+## The floor and network lag
+
+Lowering the floor only when the applications caused most of the lag was reverted. With it, `SaturatedNetworkTest` under `grid`
+did not remove a crashed leader within 5 s. Reverting either of two unrelated commits also made that test pass, so the
+removal on saturated links is marginal, and its mechanism is not yet understood.

@@ -160,8 +160,9 @@ final class JoinTest {
           cluster.getFaults().partition(List.of(joiner), false, Duration.ofSeconds(7));
           cluster.runFor(Duration.ofSeconds(7));
 
-          assertThat(joiner.getApplication().getTermination().detail())
-              .contains("no member supplied");
+          Scripts.awaitCondition(cluster, () -> !joiner.isRunning(), Duration.ofSeconds(5));
+          assertThat(joiner.getApplication().getTermination().shouldRejoin()).isTrue();
+          Scripts.awaitCondition(cluster, () -> cluster.listActive().size() == 4, TIMEOUT);
         });
   }
 

@@ -93,9 +93,8 @@ final class Window {
     releaseNanos = releasedCost > 0 ? nowNanos : releaseNanos;
 
     durable.releaseUpTo(paceIndex);
-    long lagNanos = getLagNanos(nowNanos);
-    boolean isApplicationLag = durable.getAge(nowNanos) > lagNanos / 2;
-    if (lagNanos > targetDelayNanos && isApplicationLag && releasedCost > 0) {
+    long lagNanos = durable.getAge(nowNanos);
+    if (lagNanos > targetDelayNanos && releasedCost > 0) {
       floorCost = Math.clamp(recentCost, (double) CostLedger.computeCost(1, 0), floorCost);
     } else if (lagNanos < targetDelayNanos / 2) {
       floorCost = Math.min(floorCost / decay, idleCost);
