@@ -63,3 +63,13 @@ voters' disks once the new archives had files, which was too late: the record ha
 | 300 with 41 to 100 members, 2 to 10 per host | 1.85 |
 
 The profile is flat: no method has over 4.2%, the members' own code has 74% and the checker 3%. The simulator was not optimized.
+
+## Seeds that still fail
+
+At e67446e, 2 of 30,000 archive seeds and 1 of 5,000 seeds at 41 to 100 members fail, all on `no_deadlock`.
+
+| Seed | What happens |
+| --- | --- |
+| `--archive` 14161 | The restart waits for a member whose directory was emptied. The mechanism is not confirmed |
+| `--archive` 20598 | The schedule deletes the only archive of a view of one member |
+| `--members 41..100 --members-per-host 2..10` 3501 | A joiner is never admitted. Not diagnosed |
