@@ -118,8 +118,11 @@ class RollingUpgradeTest {
       assertThat(stoppedArchiveMembers).hasSizeGreaterThanOrEqualTo(2);
       assertThat(client.getStatus().departures()).hasSize(3).allMatch(Departure::voluntary);
       assertEverySendWasDelivered();
+      // The archives also retain the messages from before the client joined.
+      long firstIndex = List.copyOf(deliveries).getFirst().index();
       for (String name : listArchiveMembers(client)) {
-        assertClientDelivers(readArchive(name));
+        assertClientDelivers(
+            readArchive(name).stream().dropWhile(it -> it.index() < firstIndex).toList());
       }
       for (Daemon daemon : daemons) {
         assertThat(readVersion(daemon)).isEqualTo(NEW_VERSION);
