@@ -39,7 +39,7 @@ final class ArchiveReadCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "INDEX",
-      description = "The first index. Default: the oldest that is retained.")
+      description = "The first index. Default: the oldest after the last gap.")
   private @Nullable Long fromIndex;
 
   @Option(
@@ -64,7 +64,7 @@ final class ArchiveReadCommand implements Callable<Integer> {
     try (FileDisk disk = FileDisk.openReadOnly(directory)) {
       ArchivedMessages messages = ArchivedMessages.open(disk, Optional.ofNullable(generation));
       long oldestIndex = messages.getFirstIndex();
-      nextIndex = Objects.requireNonNullElse(fromIndex, oldestIndex);
+      nextIndex = fromIndex != null ? fromIndex : messages.getFirstContiguousIndex();
       if (Math.min(nextIndex, lastIndex) < oldestIndex) {
         throw new IllegalArgumentException(
             "index %d is before %d, the oldest that %s retains"

@@ -81,6 +81,19 @@ public final class ArchivedMessages {
     return archives.getFirst().getStart().lastIndex() + 1;
   }
 
+  /** Returns the first index after the last gap. A member that rejoins fills a gap only later. */
+  public long getFirstContiguousIndex() throws IOException {
+    long firstIndex = archives.getLast().getStart().lastIndex() + 1;
+    for (Archive archive : archives.reversed()) {
+      long startIndex = archive.getStart().lastIndex() + 1;
+      if (startIndex < firstIndex
+          && readArchive(archive, firstIndex - 1, firstIndex - 1, _ -> {}) >= firstIndex) {
+        firstIndex = startIndex;
+      }
+    }
+    return firstIndex;
+  }
+
   /**
    * Tells whether the group has restarted since, and may have replaced the archive's last messages.
    */
