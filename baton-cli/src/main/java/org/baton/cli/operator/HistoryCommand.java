@@ -14,13 +14,18 @@ import picocli.CommandLine.ExitCode;
     description = "List the group's recent swaps, oldest first.",
     exitCodeList = {
       "0:Success.",
-      "1:The member has no majority, so its history may be out of date.",
+      "1:The member has no majority or is still joining, so its history may be out of date.",
       AdminCommand.EXIT_BAD_INPUT_HELP,
       AdminCommand.EXIT_UNREACHABLE_HELP
     })
 public final class HistoryCommand extends AdminCommand {
   @Override
   int run(AdminClient client, MemberReport report) {
+    if (report.status().hasMajority() && report.status().modules().isEmpty()) {
+      console.printError(
+          report.member() + " does not know the durable history yet; retry, or ask another member");
+      return EXIT_FAILED;
+    }
     List<SwapRecord> swaps = report.status().swaps();
     List<List<?>> rows = new ArrayList<>();
     rows.add(List.of("REQUEST", "INDEX", "OUTCOME", "REQUESTER", "MODULES", "REASON"));

@@ -2,10 +2,8 @@ package org.baton.core.archive;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
-import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.delivery.EpochStart;
@@ -15,7 +13,8 @@ import org.baton.core.state.GroupState;
 
 /**
  * Holds executed slots until they are durable. Everything that a restart must not undo passes
- * through it: callbacks, the acceptance of sends, and the departures that resolve unknown sends.
+ * through it: callbacks, the acceptance of sends, swap outcomes, and the departures that resolve
+ * unknown sends.
  *
  * <p>On a member that archives, only the protocol thread changes it.
  */
@@ -28,8 +27,8 @@ public final class DurabilityGate {
     /** This member's messages up to {@code sequence} are accepted. */
     void onAccepted(long sequence, long firstIndex, long lastIndex);
 
-    /** No restart can change the last messages of these members any more. */
-    void onDeparturesFinal(List<Departure> departures);
+    /** No restart can change the departures or the swap outcomes of {@code state} any more. */
+    void onStateFinal(GroupState state);
   }
 
   private final Peer self;
@@ -61,13 +60,16 @@ public final class DurabilityGate {
     long firstIndex = position.lastIndex() + 1;
     while (!heldEntries.isEmpty() && heldEntries.element().slot().getSlotIndex() <= durableSlot) {
       LogEntry entry = heldEntries.remove();
+      // A crash can discard a generation until its first view is durable. That view is in the slot
+      // after the one that establishes the generation.
+      boolean isGenerationFinal = !state.isProvisional();
       position = entry.getPosition();
       state = entry.state();
       if (entry.slot().isArchived()) {
         archivedPosition = position;
       }
-      if (entry.slot().archivesState()) {
-        output.onDeparturesFinal(state.membership().departures());
+      if (isGenerationFinal && entry.slot().archivesState()) {
+        output.onStateFinal(state);
       }
       acceptedSequence = Math.max(acceptedSequence, entry.slot().findLastSequence(self.id()));
       output.deliver(entry.slot());

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
-import org.baton.api.Departure;
 import org.baton.core.archive.DurabilityGate;
 import org.baton.core.delivery.AcceptanceMonitor;
 import org.baton.core.delivery.ExecutedSlot;
@@ -13,6 +12,7 @@ import org.baton.core.diagnostics.LatencyHistogram;
 import org.baton.core.diagnostics.MessageTap;
 import org.baton.core.diagnostics.SendLatencyRecorder;
 import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
 
 /**
  * Passes durable slots to the application's threads. The {@link StreamConsumer}'s lock guards it.
@@ -100,7 +100,7 @@ final class DurableOutput implements DurabilityGate.Output {
   }
 
   @Override
-  public void onDeparturesFinal(List<Departure> departures) {
-    status.setFinalDepartures(departures);
+  public void onStateFinal(GroupState state) {
+    status.setFinalState(state);
   }
 }

@@ -42,10 +42,11 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
           ArchiveStatus.NONE,
           Map.of());
 
+  private final FinalState finalState = new FinalState();
   private volatile MemberStatus status = INITIAL_STATUS;
 
   private volatile long orderedIndex;
-  private volatile List<Departure> finalDepartures = List.of();
+
   private volatile boolean hasMajority;
   private volatile List<ArchiveMember> archiveMembers = List.of();
   private @Nullable GroupState state;
@@ -61,6 +62,7 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState newState, Roster roster) {
     state = newState;
+    finalState.setExecutedState(newState);
     stale = true;
   }
 
@@ -81,8 +83,8 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
     orderedIndex = index;
   }
 
-  void setFinalDepartures(List<Departure> departures) {
-    finalDepartures = departures;
+  void setFinalState(GroupState durableState) {
+    finalState.setDurableState(durableState);
   }
 
   boolean isStale(long nowNanos) {
@@ -101,10 +103,10 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
         new MemberStatus(
             view,
             state == null ? INITIAL_STATUS.roles() : state.membership().roles(),
-            deployment.map(Deployment::getModules).orElse(List.of()),
+            List.of(),
             hasMajority,
             executedIndex,
-            deployment.map(it -> it.history().listRecords()).orElse(List.of()),
+            List.of(),
             state == null ? List.of() : state.membership().departures(),
             archive,
             counters);
@@ -118,10 +120,10 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
     return new MemberStatus(
         published.view(),
         published.roles(),
-        published.modules(),
-        hasMajority && !published.modules().isEmpty(),
+        finalState.getModules(),
+        hasMajority && !published.view().members().isEmpty(),
         Math.max(published.orderedIndex(), orderedIndex),
-        published.swaps(),
+        finalState.getSwaps(),
         published.departures(),
         getArchiveStatus(published.archive()),
         published.counters());
@@ -130,23 +132,21 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   /** Adds what changes while a follower's protocol thread sleeps. */
   private ArchiveStatus getArchiveStatus(ArchiveStatus published) {
     List<ArchiveMember> states = archiveMembers;
-    if (states.isEmpty()
-        || !states.stream().map(ArchiveMember::member).toList().equals(published.members())) {
-      return published;
-    }
+    boolean areStatesCurrent =
+        states.stream().map(ArchiveMember::member).toList().equals(published.members());
     return new ArchiveStatus(
         published.generation(),
         published.members(),
-        Math.max(published.durableIndex(), orderedIndex),
+        published.members().isEmpty() ? published.durableIndex() : orderedIndex,
         published.restart(),
         published.pendingRestart(),
-        states);
+        areStatesCurrent ? states : published.memberStates());
   }
 
   /** See {@link Member#resolve}. Thread-safe. */
   Resolution resolve(MessageId id) {
     MemberStatus published = status;
-    for (Departure departure : finalDepartures) {
+    for (Departure departure : finalState.getDepartures()) {
       if (departure.member().id() == id.senderId()) {
         return id.sequence() <= departure.lastSequence()
             ? Resolution.DELIVERED

@@ -142,6 +142,13 @@ public final class SimulatedMember {
     return result;
   }
 
+  /** Calls {@link Member#resolve}, and records the answer for the checker. */
+  public Resolution resolve(MessageId id) {
+    Resolution resolution = recorder.resolve(id);
+    cluster.getTotals().add("resolutions", resolution.name(), 1);
+    return resolution;
+  }
+
   public CompletableFuture<Restart> forceRestart() {
     return member.forceRestart();
   }
@@ -160,8 +167,7 @@ public final class SimulatedMember {
     long acceptedSequence = earlier.readHistory().getSends().getAcceptedSequence();
     if (acceptedSequence < earlier.sentSequence) {
       for (long sequence : new long[] {acceptedSequence + 1, earlier.sentSequence}) {
-        Resolution resolution = recorder.resolve(new MessageId(earlier.getSelf().id(), sequence));
-        cluster.getTotals().add("resolutions", resolution.name(), 1);
+        resolve(new MessageId(earlier.getSelf().id(), sequence));
       }
     }
   }

@@ -1,0 +1,107 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.FOREVER;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.baton.api.MessageId;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Resolution;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.junit.jupiter.api.Test;
+
+/** No member gives a final answer that a crash can still change. */
+final class FinalAnswerTest {
+  private static final ModuleSpec SWIM = ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "swim");
+
+  @Test
+  void resolutionHoldsIfTheRestartIsRepeatedWithALongerArchive() {
+    runScript(
+        ClusterSettings.of(4).withArchive(new ClusterSettings.Archive(4, 1 << 20)),
+        cluster -> {
+          List<SimulatedMember> lagging = cluster.listActive().subList(0, 3);
+          SimulatedMember sender = lagging.getFirst();
+          lagging.forEach(member -> cluster.getFaults().hangDisk(member, FOREVER));
+          var id = new MessageId(sender.getSelf().id(), sender.send(new byte[16]));
+          cluster.runFor(Duration.ofMillis(300));
+          losePower(cluster, cluster.listRunning());
+          cluster.getFaults().liftAll();
+
+          List<SimulatedMember> early = restart(cluster, lagging);
+          Set<Resolution> answers = EnumSet.noneOf(Resolution.class);
+          awaitCondition(
+              cluster,
+              () -> {
+                early.forEach(member -> answers.add(member.resolve(id)));
+                answers.remove(Resolution.PENDING);
+                return !answers.isEmpty();
+              },
+              TIMEOUT);
+          restartAll(cluster);
+
+          assertThat(answers).containsExactly(cluster.listActive().getFirst().resolve(id));
+        });
+  }
+
+  @Test
+  void swapIsPreparingUntilItsOutcomeIsDurable() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember member = cluster.listActive().getFirst();
+          hangAllDisks(cluster);
+          var result = member.swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(SWIM)));
+          cluster.runFor(Duration.ofSeconds(3));
+          SimulatedMember joiner = admitJoiner(cluster);
+
+          assertThat(member.getStatus().swaps())
+              .extracting(SwapRecord::state)
+              .containsExactly(SwapRecord.State.PREPARING);
+          assertThat(member.getStatus().modules()).isNotEmpty().doesNotContain(SWIM);
+          assertThat(joiner.getStatus().swaps()).isEmpty();
+
+          cluster.getFaults().liftAll();
+          SwapRecord outcome = cluster.await(result);
+          assertThat(member.getStatus().swaps()).containsExactly(outcome);
+          assertThat(member.getStatus().modules()).contains(SWIM);
+        });
+  }
+
+  @Test
+  void joinerReportsNoDurableIndexThatTheDisksLack() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember member = cluster.listActive().getFirst();
+          hangAllDisks(cluster);
+          cluster.runFor(Duration.ofMillis(500));
+
+          assertThat(admitJoiner(cluster).getStatus().archive().durableIndex())
+              .isLessThanOrEqualTo(member.getStatus().archive().durableIndex());
+        });
+  }
+
+  private static void hangAllDisks(Cluster cluster) {
+    cluster.listActive().forEach(member -> cluster.getFaults().hangDisk(member, FOREVER));
+  }
+
+  private static SimulatedMember admitJoiner(Cluster cluster) {
+    SimulatedMember joiner = cluster.getFaults().join();
+    awaitCondition(cluster, () -> joiner.getStatus().hasMajority(), TIMEOUT);
+    return joiner;
+  }
+}
