@@ -18,7 +18,10 @@ public interface Disk {
   /** Returns the free space that this member may use. */
   long getUsableBytes() throws IOException;
 
-  /** Creates an empty file, or throws {@link java.nio.file.FileAlreadyExistsException}. */
+  /**
+   * Creates an empty file for appending, or throws {@link
+   * java.nio.file.FileAlreadyExistsException}.
+   */
   File createFile(String name) throws IOException;
 
   /** Opens a file for reading, or throws {@link java.nio.file.NoSuchFileException}. */
@@ -39,7 +42,10 @@ public interface Disk {
     /** Fills {@code destination} from {@code offset} on, or throws {@link java.io.EOFException}. */
     void read(long offset, ByteBuffer destination) throws IOException;
 
-    /** Consumes {@code sources}. After a failure, the file may end with any prefix of them. */
+    /**
+     * Consumes {@code sources}. After a failure, the file may end with any prefix of them. If
+     * another program truncated the file before this call, zeros may replace the missing bytes.
+     */
     void append(ByteBuffer... sources) throws IOException;
 
     void sync() throws IOException;

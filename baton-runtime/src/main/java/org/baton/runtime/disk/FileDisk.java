@@ -1,5 +1,6 @@
 package org.baton.runtime.disk;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -125,7 +126,8 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public File createFile(String name) throws IOException {
     try (Call _ = beginCall()) {
-      return new ChannelFile(FileChannel.open(resolveForWriting(name), CREATE_NEW, READ, WRITE));
+      // Without APPEND, a write that races with a truncation would restore the size, and hide it.
+      return new ChannelFile(FileChannel.open(resolveForWriting(name), CREATE_NEW, APPEND));
     }
   }
 

@@ -96,6 +96,27 @@ class FileDiskTest {
   }
 
   @Test
+  void appendDoesNotHideTruncation() throws IOException {
+    try (FileDisk disk = FileDisk.open(directory);
+        Disk.File file = disk.createFile("log")) {
+      file.append(ByteBuffer.allocate(100));
+      Files.write(directory.resolve("log"), new byte[0]);
+      file.append(ByteBuffer.allocate(10));
+      assertThat(file.getSize()).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void syncOfTruncatedSegmentFails() throws IOException {
+    try (FileDisk disk = FileDisk.open(directory);
+        ArchiveWriter writer = new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN)) {
+      writer.append(new ArchivePosition(1, 1), List.of(), ByteBuffer.allocate(100));
+      Files.write(directory.resolve(disk.listFiles().getFirst()), new byte[0]);
+      assertThatThrownBy(writer::sync).hasMessageContaining("has 0 bytes");
+    }
+  }
+
+  @Test
   void noWriteFollowsClose() throws Exception {
     FileDisk disk = FileDisk.open(directory);
     Disk.File file = disk.createFile("log");

@@ -126,7 +126,10 @@ public final class SimulatedDisk implements Disk {
     durableFiles.remove(name);
   }
 
-  /** Shortens an existing file to at most {@code size} bytes. Open files see the change. */
+  /**
+   * Shortens an existing file to at most {@code size} bytes. Open files see the change, and the
+   * next append leaves a hole of zeros.
+   */
   public void truncateFile(String name, int size) {
     Content content = requireNonNull(files.get(name), name);
     content.size = Math.min(content.size, size);
@@ -258,6 +261,7 @@ public final class SimulatedDisk implements Disk {
     private final Content content;
     private final int powerLossCountAtOpen = powerLossCount;
     private boolean closed;
+    private int appendOffset;
 
     OpenFile(Content content) {
       this.content = content;
@@ -283,6 +287,10 @@ public final class SimulatedDisk implements Disk {
     public void append(ByteBuffer... sources) throws IOException {
       checkOpen();
       countOperation();
+      if (content.size < appendOffset) {
+        Arrays.fill(content.bytes, content.size, appendOffset, (byte) 0);
+        content.size = appendOffset;
+      }
       for (ByteBuffer source : sources) {
         long freeBytes = getUsableBytes();
         int length = Math.clamp(freeBytes, 0, source.remaining());
@@ -291,6 +299,7 @@ public final class SimulatedDisk implements Disk {
         }
         source.get(content.bytes, content.size, length);
         content.size += length;
+        appendOffset = content.size;
         writtenBytes += length;
         if (source.hasRemaining()) {
           throw new IOException("No space left on device");

@@ -51,6 +51,30 @@ final class ArchiveRun {
     if (random.nextBoolean(0.2)) {
       runForcedRestart();
     }
+    if (random.nextBoolean(0.25)) {
+      runTruncations();
+    }
+  }
+
+  /** Truncates files of running archive members, each after the previous one's repair. */
+  private void runTruncations() {
+    List<SimulatedMember> archiving =
+        cluster.listRunning().stream().filter(SimulatedMember::isArchiveMember).toList();
+    for (SimulatedMember member : random.sample(archiving, 3)) {
+      cluster.getWorkload().start(settings.workload());
+      cluster.runFor(Duration.ofNanos(random.nextNanos(10, 1000)));
+      FaultyDirectory directory = new FaultyDirectory(cluster, member.getIndex());
+      directory.truncateLastSegment();
+      if (random.nextBoolean(0.3)) {
+        directory.truncateFiles();
+      }
+      cluster.runFor(Duration.ofNanos(random.nextNanos(10, 1000)));
+      // Further traffic would cause snapshots, which make the truncated segment obsolete.
+      cluster.getWorkload().stop();
+      cluster.runFor(REPAIR_TIME);
+    }
+    losePowerUnderLoad();
+    demandRecovery();
   }
 
   /** Damages another directory, which is safe only if the group has repaired the first. */

@@ -1,6 +1,7 @@
 package org.baton.simulator.schedule;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.DirectoryFaults;
@@ -49,8 +50,7 @@ final class FaultyDirectory {
       case RESTORE ->
           directories.restoreDirectory(
               owner, random.nextBoolean(0.5) ? backups.getLast() : random.choose(backups));
-      case TRUNCATE ->
-          chooseFiles().forEach(name -> directories.truncateFile(owner, name, drawOffset(name)));
+      case TRUNCATE -> truncateFiles();
       case FLIP_BIT ->
           chooseFiles().forEach(name -> directories.flipBit(owner, name, drawOffset(name)));
       case DELETE -> deleteFiles();
@@ -60,6 +60,20 @@ final class FaultyDirectory {
   /** The owner may be running. */
   void deleteFiles() {
     chooseFiles().forEach(name -> directories.deleteFile(getOwner(), name));
+  }
+
+  /** The owner may be running. */
+  void truncateFiles() {
+    chooseFiles().forEach(name -> directories.truncateFile(getOwner(), name, drawOffset(name)));
+  }
+
+  /** Truncates the segment to which a running owner appends. */
+  void truncateLastSegment() {
+    SimulatedDisk files = directories.getFiles(getOwner());
+    files.listFiles().stream()
+        .filter(name -> name.endsWith(".segment") && files.getSize(name) > 0)
+        .max(Comparator.naturalOrder())
+        .ifPresent(name -> directories.truncateFile(getOwner(), name, drawOffset(name)));
   }
 
   /** Chooses one file that is not empty, all that have its extension, or all. */

@@ -21,6 +21,7 @@ final class RecordWriter implements Closeable {
   private final int formatVersion;
   private final List<ByteBuffer> queuedBuffers = new ArrayList<>();
   private long size;
+  private long appendedSize;
   private long syncedSize;
   private boolean published;
 
@@ -45,6 +46,7 @@ final class RecordWriter implements Closeable {
       ByteBuffer preamble = ByteBuffer.allocate(RecordHeader.PREAMBLE_BYTES);
       writer.file.append(preamble.putInt(RecordHeader.MAGIC).putInt(formatVersion).flip());
       writer.size = RecordHeader.PREAMBLE_BYTES;
+      writer.appendedSize = writer.size;
       writer.appendRecord(RecordKind.START, start);
       return writer;
     } catch (IOException e) {
@@ -65,7 +67,9 @@ final class RecordWriter implements Closeable {
     queueRecord(kind, position, parts);
     ByteBuffer[] buffers = queuedBuffers.toArray(ByteBuffer[]::new);
     queuedBuffers.clear();
+    verifySize();
     file.append(buffers);
+    appendedSize = size;
   }
 
   /** Adds a record to the next {@link #appendRecord}, until which {@code parts} must stay valid. */
@@ -90,6 +94,17 @@ final class RecordWriter implements Closeable {
 
   void sync() throws IOException {
     file.sync();
+    verifySize();
+  }
+
+  /** Appends and syncs succeed on a file that another program has truncated or extended. */
+  private void verifySize() throws IOException {
+    long actualSize = file.getSize();
+    if (actualSize != appendedSize) {
+      throw new IOException(
+          "the file %s in %s has %d bytes, but %d were written"
+              .formatted(name, disk, actualSize, appendedSize));
+    }
   }
 
   void syncIfDue() throws IOException {
@@ -105,7 +120,7 @@ final class RecordWriter implements Closeable {
   }
 
   void publishAs(String fileName) throws IOException {
-    file.sync();
+    sync();
     disk.renameFile(name + TEMPORARY_SUFFIX, fileName);
     published = true;
     disk.syncDirectory();
