@@ -73,6 +73,10 @@ final class RuntimeMember implements ManagedMember {
                   .getThreadPriorities()
                   .addThread(Thread.currentThread(), ThreadPriorities.Role.PROTOCOL);
               loop.run(member);
+            },
+            failure -> {
+              member.fail(failure);
+              member.runOnce();
             });
     // This thread keeps the JVM alive while the member runs.
     watchdogThread =

@@ -6,16 +6,18 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.baton.core.stack.AbandonedThreadError;
+import java.util.function.Consumer;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.HandlerTimeBudget;
 import org.baton.core.text.PlainTextLogger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
  * Starts the protocol thread, and replaces it when one supervised handler has run for {@link
  * HandlerTimeBudget#MAX_HANDLER_NANOS}. It also replaces it after the release of a jar, whose
- * thread-local values would pin its classes.
+ * thread-local values would pin its classes. If a protocol thread ends with an exception, the
+ * watchdog terminates the member.
  *
  * <p>The watchdog counts its own ticks and never reads a clock. A stopped process or a long garbage
  * collection suspends both threads, and counts as one tick.
@@ -27,27 +29,52 @@ final class Watchdog implements Runnable {
   private static final double MIN_TICK_WEIGHT = 0.2;
   private static final Logger LOG = PlainTextLogger.getLogger(Watchdog.class);
 
-  /** A handler cannot be abandoned during a call into the stack, but those calls are short. */
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(1);
+  /**
+   * Ends a protocol thread between two tasks. It has no class of its own, which a full heap could
+   * not load.
+   */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // Only its identity is used.
+  private static final Error REPLACEMENT_SIGNAL =
+      new Error("the protocol thread is being replaced");
 
-  /** Ends a protocol thread between two tasks. */
-  private static final class ReplacementSignal extends Error {
-    private static final long serialVersionUID = 1;
+  /** Runs the loop on one thread, and keeps its exception without allocating. */
+  private final class LoopTask implements Runnable {
+    volatile @Nullable Throwable failure;
+
+    @Override
+    public void run() {
+      try {
+        protocolLoop.run();
+      } catch (Throwable thrown) {
+        failure = thrown;
+      }
+    }
   }
 
   private final HandlerGuard guard;
   private final Thread.Builder protocolThreads;
   private final Runnable protocolLoop;
+  private final Consumer<Throwable> terminator;
   private final AtomicLong abandonedThreadCount = new AtomicLong();
   private Runnable tickListener = () -> {};
-  private volatile boolean replacementRequested;
 
-  /** {@code protocolLoop} runs on each new protocol thread. */
-  Watchdog(HandlerGuard guard, Thread.Builder.OfPlatform protocolThreads, Runnable protocolLoop) {
+  /**
+   * Creates a watchdog that has yet to run.
+   *
+   * @param protocolLoop runs on each new protocol thread
+   * @param terminator gets the exception that ended a protocol thread, and is called again until it
+   *     returns
+   */
+  Watchdog(
+      HandlerGuard guard,
+      Thread.Builder.OfPlatform protocolThreads,
+      Runnable protocolLoop,
+      Consumer<Throwable> terminator) {
     this.guard = guard;
     // An abandoned thread may never end, and must not keep the JVM alive.
     this.protocolThreads = protocolThreads.daemon();
     this.protocolLoop = protocolLoop;
+    this.terminator = terminator;
   }
 
   /** Call it before {@link #run}. {@code condition} is evaluated once for each tick. */
@@ -57,7 +84,7 @@ final class Watchdog implements Runnable {
           if (condition.getAsBoolean()) {
             protocolExecutor.execute(
                 () -> {
-                  throw new ReplacementSignal();
+                  throw REPLACEMENT_SIGNAL;
                 });
           }
         };
@@ -70,64 +97,75 @@ final class Watchdog implements Runnable {
   /** Returns when a protocol thread that was neither abandoned nor replaced has ended. */
   @Override
   public void run() {
-    while (true) {
-      replacementRequested = false;
-      Thread thread = protocolThreads.start(this::runProtocolLoop);
-      if (watchThread(thread)) {
-        abandonedThreadCount.incrementAndGet();
-        thread.interrupt();
-      } else if (!replacementRequested) {
+    Throwable failure;
+    try {
+      failure = runProtocolThreads();
+    } catch (Throwable startFailure) {
+      failure = startFailure;
+    }
+    while (failure != null) {
+      try {
+        terminator.accept(failure);
         return;
+      } catch (Throwable _) {
+        // The terminator logs its own failures. While the heap is full, no class can be resolved,
+        // so
+        // this waits for one tick with a method that has run before.
+        joinThread(Thread.currentThread(), TICK);
       }
     }
   }
 
-  private void runProtocolLoop() {
-    try {
-      protocolLoop.run();
-    } catch (ReplacementSignal _) {
-      replacementRequested = true;
-    } catch (AbandonedThreadError e) {
-      LOG.debug("an abandoned thread has ended", e);
+  /** Returns the exception that ended the last thread, or null. */
+  private @Nullable Throwable runProtocolThreads() {
+    while (true) {
+      LoopTask task = new LoopTask();
+      Thread thread = protocolThreads.start(task);
+      HandlerGuard.Execution abandoned = watchThread(thread);
+      if (abandoned != null) {
+        abandonedThreadCount.incrementAndGet();
+        Throwable location = new Throwable("the stack of " + thread.getName());
+        location.setStackTrace(thread.getStackTrace());
+        thread.interrupt();
+        LOG.error(
+            "a handler of {} did not return in time; abandoning its thread",
+            abandoned.getModuleName(),
+            location);
+      } else if (!REPLACEMENT_SIGNAL.equals(task.failure)) {
+        return task.failure;
+      }
     }
   }
 
-  /** Returns true if it has abandoned {@code thread}, and false if the thread has ended. */
-  private boolean watchThread(Thread thread) {
+  /**
+   * Returns the execution in which it has abandoned {@code thread}, or null if the thread has
+   * ended.
+   */
+  private HandlerGuard.@Nullable Execution watchThread(Thread thread) {
     HandlerGuard.Execution previous = null;
     long previousCpuNanos = 0;
     double handlerTicks = 0;
     while (!joinThread(thread, TICK)) {
-      tickListener.run();
-      HandlerGuard.Execution current = guard.getCurrentExecution();
-      if (current != null) {
-        long cpuNanos = getCpuNanos(thread);
-        handlerTicks =
-            current == previous ? handlerTicks + weighTick(thread, cpuNanos - previousCpuNanos) : 0;
-        if (handlerTicks >= MAX_HANDLER_TICKS && abandonExecution(current, thread)) {
-          return true;
+      try {
+        tickListener.run();
+        HandlerGuard.Execution current = guard.getCurrentExecution();
+        if (current != null) {
+          long cpuNanos = getCpuNanos(thread);
+          handlerTicks =
+              current == previous
+                  ? handlerTicks + weighTick(thread, cpuNanos - previousCpuNanos)
+                  : 0;
+          if (handlerTicks >= MAX_HANDLER_TICKS && current.tryAbandon()) {
+            return current;
+          }
+          previousCpuNanos = cpuNanos;
         }
-        previousCpuNanos = cpuNanos;
-      }
-      previous = current;
-    }
-    return false;
-  }
-
-  /** Returns false if the handler has returned first. */
-  private boolean abandonExecution(HandlerGuard.Execution execution, Thread thread) {
-    while (!execution.tryAbandon()) {
-      if (joinThread(thread, RETRY_INTERVAL) || guard.getCurrentExecution() != execution) {
-        return false;
+        previous = current;
+      } catch (OutOfMemoryError _) {
+        // The protocol thread may outlast a full heap, and then still needs its watchdog.
       }
     }
-    Throwable location = new Throwable("the stack of " + thread.getName());
-    location.setStackTrace(thread.getStackTrace());
-    LOG.error(
-        "a handler of {} did not return in time; abandoning its thread",
-        execution.getModuleName(),
-        location);
-    return true;
+    return null;
   }
 
   /**

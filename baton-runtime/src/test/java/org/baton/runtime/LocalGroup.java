@@ -173,18 +173,21 @@ final class LocalGroup implements AfterEachCallback {
     return application;
   }
 
+  /** Runs {@code task} outside any handler, on a member that was added with a loader. */
+  void executeOnProtocolThread(Member member, Runnable task) {
+    platforms.get(member.getSelf()).getProtocolExecutor().execute(task);
+  }
+
   /** Blocks the member's protocol thread, outside any handler, until the result is completed. */
   CompletableFuture<Void> pauseMember(Member member) {
     CompletableFuture<Void> paused = new CompletableFuture<>();
     CompletableFuture<Void> resume = new CompletableFuture<>();
-    platforms
-        .get(member.getSelf())
-        .getProtocolExecutor()
-        .execute(
-            () -> {
-              paused.complete(null);
-              blockUntil(resume);
-            });
+    executeOnProtocolThread(
+        member,
+        () -> {
+          paused.complete(null);
+          blockUntil(resume);
+        });
     paused.join();
     return resume;
   }

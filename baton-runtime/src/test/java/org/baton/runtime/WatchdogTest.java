@@ -32,7 +32,7 @@ class WatchdogTest {
   private final ServiceStack stack = new ServiceStack(() -> clock.getAsLong());
   private final List<Throwable> faults = new CopyOnWriteArrayList<>();
   private final Watchdog watchdog =
-      new Watchdog(stack.getGuard(), Thread.ofPlatform(), this::runStack);
+      new Watchdog(stack.getGuard(), Thread.ofPlatform(), this::runStack, faults::add);
   private long lastModuleId;
 
   private void runStack() {
@@ -79,6 +79,26 @@ class WatchdogTest {
     interrupted.join();
     assertThat(watchdog.getAbandonedThreadCount()).isEqualTo(1);
     assertThat(faults).singleElement().asString().contains("did not return");
+  }
+
+  @Test
+  void exceptionOfTheProtocolThreadGoesToTheTerminatorUntilThatReturns() {
+    var failure = new OutOfMemoryError("planted");
+    new Watchdog(
+            stack.getGuard(),
+            Thread.ofPlatform(),
+            () -> {
+              throw failure;
+            },
+            cause -> {
+              faults.add(cause);
+              if (faults.size() < 3) {
+                throw new OutOfMemoryError("the heap is still full");
+              }
+            })
+        .run();
+
+    assertThat(faults).containsExactly(failure, failure, failure);
   }
 
   @Test

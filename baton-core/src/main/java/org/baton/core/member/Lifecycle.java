@@ -1,11 +1,9 @@
 package org.baton.core.member;
 
-import java.util.Objects;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
@@ -13,6 +11,7 @@ import org.baton.core.platform.Platform;
 import org.baton.core.stack.AbandonedThreadError;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.text.ThrowableCopy;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -26,6 +25,10 @@ import org.slf4j.Logger;
 final class Lifecycle {
   private static final Logger LOG = PlainTextLogger.getLogger(Lifecycle.class);
 
+  /** Allocated in advance, because it stands for a failure that there was no memory to describe. */
+  private static final Termination HEAP_EXHAUSTION =
+      new Termination(Termination.Cause.FAILED, "java.lang.OutOfMemoryError: the heap was full");
+
   private final Peer self;
   private final Platform platform;
   private final SendQueue sendQueue;
@@ -35,6 +38,7 @@ final class Lifecycle {
   private final CompletableFuture<Termination> callbacksEnded = new CompletableFuture<>();
   private final CompletableFuture<IllegalStateException> terminated = new CompletableFuture<>();
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
+  private final ResumableSteps terminationSteps = new ResumableSteps();
   private volatile boolean hasDeliveredFirstView;
 
   Lifecycle(LocalMember local, SendQueue sendQueue, DeliveryQueue deliveryQueue) {
@@ -88,12 +92,18 @@ final class Lifecycle {
     if (failure instanceof AbandonedThreadError abandonment) {
       throw abandonment;
     }
-    LOG.error("{}: the protocol thread failed", self, failure);
-    failWith(describeCauses(failure));
+    try {
+      LOG.error("{}: the protocol thread failed", self, failure);
+      failWith(ThrowableCopy.describeChain(failure));
+    } catch (OutOfMemoryError _) {
+      deliveryQueue.stop();
+      sendQueue.close();
+      termination.compareAndSet(null, HEAP_EXHAUSTION);
+    }
   }
 
   void onCallbackFailed(Throwable cause) {
-    failWith("an application callback threw " + describeCauses(cause));
+    failWith("an application callback threw " + ThrowableCopy.describeChain(cause));
   }
 
   void failWith(String detail) {
@@ -126,34 +136,44 @@ final class Lifecycle {
   }
 
   /**
-   * Carries out the requested termination. The protocol thread calls it once.
+   * Carries out the requested termination, on the thread that owns the stack. If it throws, as on a
+   * full heap, the next call continues.
    *
    * @param stopWork fails the outstanding calls with the given error, before the platform stops
    * @param releaseBlocks runs on the delivery thread, after its last message
    */
   void terminate(
       Termination cause, Consumer<IllegalStateException> stopWork, Runnable releaseBlocks) {
-    LOG.debug("{} terminates: {}", self, cause);
     IllegalStateException error =
         new IllegalStateException(self + " terminated as " + cause.cause() + ": " + cause.detail());
-    sendQueue.terminate();
-    stopWork.accept(error);
-    try {
-      // The address is free before onTerminated, which may rejoin on it.
-      platform.shutDown();
-    } finally {
-      completeFuture(() -> joined.completeExceptionally(error));
-      completeFuture(() -> terminated.complete(error));
-      if (cause.cause() != Termination.Cause.LEFT) {
-        completeFuture(() -> left.completeExceptionally(error));
-      }
-      deliveryQueue.finish(
-          cause,
-          releaseBlocks,
-          () -> {
-            completeLeave();
-            callbacksEnded.complete(cause);
-          });
+    Runnable onCallbacksEnded =
+        () -> {
+          completeLeave();
+          callbacksEnded.complete(cause);
+        };
+    terminationSteps.runRemaining(
+        List.of(
+            () -> logTermination(cause),
+            sendQueue::terminate,
+            () -> stopWork.accept(error),
+            // The address is free before onTerminated, which may rejoin on it.
+            platform::shutDown,
+            () -> failFutures(cause, error),
+            () -> deliveryQueue.finish(cause, releaseBlocks, onCallbacksEnded)));
+  }
+
+  private void logTermination(Termination cause) {
+    if (cause.equals(HEAP_EXHAUSTION)) {
+      LOG.error("{}: the protocol thread failed: {}", self, cause.detail());
+    }
+    LOG.debug("{} terminates: {}", self, cause);
+  }
+
+  private void failFutures(Termination cause, IllegalStateException error) {
+    completeFuture(() -> joined.completeExceptionally(error));
+    completeFuture(() -> terminated.complete(error));
+    if (cause.cause() != Termination.Cause.LEFT) {
+      completeFuture(() -> left.completeExceptionally(error));
     }
   }
 
@@ -181,12 +201,5 @@ final class Lifecycle {
         fail(failure);
       }
     }
-  }
-
-  private static String describeCauses(Throwable failure) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .limit(8)
-        .map(Throwable::toString)
-        .collect(Collectors.joining(", caused by "));
   }
 }

@@ -36,6 +36,7 @@ final class StackDriver implements Network.Receiver {
   private final PendingCalls pendingCalls;
   private volatile MemberReport.Details details = MemberReport.Details.INITIAL;
   private boolean leaveRequested;
+  private boolean isTerminating;
   private boolean shutDown;
 
   StackDriver(
@@ -135,8 +136,10 @@ final class StackDriver implements Network.Receiver {
       return Long.MAX_VALUE;
     }
     try {
-      runStacks();
-      publishResults();
+      if (!isTerminating) {
+        runStacks();
+        publishResults();
+      }
     } catch (Throwable failure) {
       lifecycle.fail(failure);
     }
@@ -146,9 +149,10 @@ final class StackDriver implements Network.Receiver {
       attachment.endTurn(sleepNanos);
       return sleepNanos;
     }
-    shutDown = true;
+    isTerminating = true;
     status.setMajority(false);
     lifecycle.terminate(cause, this::stopWork, attachment::close);
+    shutDown = true;
     return Long.MAX_VALUE;
   }
 

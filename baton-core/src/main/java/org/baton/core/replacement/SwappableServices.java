@@ -3,6 +3,7 @@ package org.baton.core.replacement;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -10,7 +11,6 @@ import org.baton.core.adapter.AdaptingContext;
 import org.baton.core.adapter.MulticastContext;
 import org.baton.core.relay.LogSettings;
 import org.baton.core.stack.Supervisor;
-import org.baton.spi.ContractViolation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
@@ -29,6 +29,10 @@ import org.baton.spi.service.WallClock;
 /** Maps module kinds to services, and starts their modules. */
 public final class SwappableServices {
   private static final int MAX_REASON_LENGTH = 400;
+
+  /** The messages of these exceptions explain themselves. */
+  private static final Pattern REDUNDANT_CLASS_NAME =
+      Pattern.compile("^[a-z.]+\\.(ContractViolation|IllegalArgumentException): ");
 
   private static final List<Service<?, ?, ?>> COMMON_SERVICES =
       List.of(
@@ -106,10 +110,7 @@ public final class SwappableServices {
 
   /** Describes a fault for the swap history. */
   static String describeFault(Peer member, Throwable cause) {
-    boolean selfExplanatory =
-        cause instanceof ContractViolation || cause instanceof IllegalArgumentException;
-    return describeFault(
-        member, selfExplanatory ? String.valueOf(cause.getMessage()) : cause.toString());
+    return describeFault(member, REDUNDANT_CLASS_NAME.matcher(cause.toString()).replaceFirst(""));
   }
 
   /** Bounds the length, because the description is ordered and retained on every member. */

@@ -1,7 +1,6 @@
 package org.baton.core.stack;
 
 import java.util.List;
-import org.baton.core.stack.HandlerGuard.Execution;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
 import org.jspecify.annotations.Nullable;
@@ -23,36 +22,26 @@ abstract class Handle {
   abstract void enqueue(Invocation invocation);
 
   final void submitCall(String methodName, Invocation invocation) {
-    if (!owner.isSupervised()) {
-      enqueue(invocation);
-      return;
+    if (owner.isSupervised()) {
+      admitSupervisedCall(methodName, invocation.getReferenceArguments());
     }
-    Execution execution = enterStack(methodName, invocation.getReferenceArguments());
-    try {
-      enqueue(invocation);
-    } finally {
-      leaveStack(execution);
-    }
+    enqueue(invocation);
   }
 
   final Object getQueryTarget() {
     return route.getQueryTarget();
   }
 
-  /** The caller passes the result to {@link #leaveStack} or {@link #failQuery}. */
-  final @Nullable Execution beginQuery(String methodName) {
-    return owner.isSupervised() ? enterStack(methodName, Invocation.NO_ARGUMENTS) : null;
-  }
-
-  static Throwable failQuery(Throwable cause, @Nullable Execution execution, String methodName) {
-    leaveStack(execution);
-    return new IllegalStateException("the query " + methodName + " failed", cause);
-  }
-
-  static void leaveStack(@Nullable Execution execution) {
-    if (execution != null) {
-      execution.returnToModule();
+  final void beginQuery(String methodName) {
+    if (owner.isSupervised()) {
+      admitSupervisedCall(methodName, Invocation.NO_ARGUMENTS);
     }
+  }
+
+  static Throwable failQuery(Throwable cause, String methodName) {
+    return cause instanceof Error
+        ? cause
+        : new IllegalStateException("the query " + methodName + " failed", cause);
   }
 
   static void checkArgument(@Nullable Object argument, int index, String methodName) {
@@ -61,24 +50,21 @@ abstract class Handle {
     }
   }
 
-  /** A call runs later, so it must not see a list that its caller has changed since. */
-  static List<?> copyList(List<?> argument) {
-    return List.copyOf(argument);
-  }
-
-  private @Nullable Execution enterStack(String methodName, Object[] arguments) {
-    Execution execution = owner.enterStack();
-    try {
-      admitSupervisedCall(methodName, arguments);
-      return execution;
-    } catch (Throwable refusal) {
-      leaveStack(execution);
-      throw refusal;
+  /**
+   * A call runs later, so it must not see a list that its caller has changed since. An element that
+   * is no {@code elementType} fails the caller, and not the provider.
+   */
+  static List<?> copyList(List<?> argument, Class<?> elementType) {
+    List<?> copy = List.copyOf(argument);
+    for (Object element : copy) {
+      var _ = elementType.cast(element);
     }
+    return copy;
   }
 
   /** A module names only its own listeners, so it cannot forge a message to another module. */
   private void admitSupervisedCall(String methodName, Object[] arguments) {
+    owner.checkInHandler();
     if (!owner.isActive()) {
       throw new ContractViolation(owner + " called " + methodName + " before it started");
     }

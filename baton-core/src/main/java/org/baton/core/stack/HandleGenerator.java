@@ -22,6 +22,8 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +47,11 @@ import java.util.stream.IntStream;
  *
  * public long getNanos() {
  *   Clock target = (Clock) handle.getQueryTarget();
- *   Execution execution = handle.beginQuery("getNanos");
+ *   handle.beginQuery("getNanos");
  *   try {
- *     long result = target.getNanos();
- *     leaveStack(execution);
- *     return result;
+ *     return target.getNanos();
  *   } catch (Throwable cause) {
- *     throw failQuery(cause, execution, "getNanos");
+ *     throw failQuery(cause, "getNanos");
  *   }
  * }
  * }</pre>
@@ -121,9 +121,18 @@ final class HandleGenerator {
         emitHandleCall(code.aload(slot).loadConstant(index).ldc(method.getName()), "checkArgument");
       }
       if (parameterTypes[index] == List.class) {
-        emitHandleCall(code.aload(slot), "copyList").astore(slot);
+        code.aload(slot)
+            .ldc(describeClass(getElementType(method.getGenericParameterTypes()[index])));
+        emitHandleCall(code, "copyList").astore(slot);
       }
     }
+  }
+
+  private static Class<?> getElementType(Type listType) {
+    return listType instanceof ParameterizedType list
+            && list.getActualTypeArguments()[0] instanceof Class<?> elementType
+        ? elementType
+        : Object.class;
   }
 
   private void emitCall(CodeBuilder code, Method method, ClassDesc invocationClass) {
@@ -133,15 +142,13 @@ final class HandleGenerator {
   }
 
   private void emitQuery(CodeBuilder code, Method method) {
-    int executionSlot = code.allocateLocal(TypeKind.REFERENCE);
     emitHandleCall(loadHandle(code), "getQueryTarget");
-    emitHandleCall(loadHandle(code).ldc(method.getName()), "beginQuery").astore(executionSlot);
+    emitHandleCall(loadHandle(code).ldc(method.getName()), "beginQuery");
     Label tryStart = code.newBoundLabel();
     emitServiceCall(loadParameters(code, method), method);
-    emitHandleCall(code.aload(executionSlot), "leaveStack")
-        .return_(TypeKind.from(method.getReturnType()));
+    code.return_(TypeKind.from(method.getReturnType()));
     Label catchStart = code.newBoundLabel();
-    emitHandleCall(code.aload(executionSlot).ldc(method.getName()), "failQuery").athrow();
+    emitHandleCall(code.ldc(method.getName()), "failQuery").athrow();
     code.exceptionCatchAll(tryStart, catchStart, catchStart);
   }
 

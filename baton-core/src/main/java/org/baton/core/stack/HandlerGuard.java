@@ -1,24 +1,27 @@
 package org.baton.core.stack;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a watchdog thread take the stack away from a supervised handler that never returns.
  *
- * <p>The handoff is safe because it can succeed only while the thread runs the module's own code.
- * Each transition from there into the stack is a compare-and-set, which fails after the handoff and
- * unwinds the old thread with {@link AbandonedThreadError}.
+ * <p>The handoff is safe because a supervised handler changes no state of the stack: its queries
+ * only read, and its calls join the queue after it has returned. That return is a compare-and-set,
+ * which fails after the handoff and unwinds the old thread with {@link AbandonedThreadError}.
  */
 public final class HandlerGuard {
   /** One execution of a supervised handler. */
   public static final class Execution {
-    private static final long IN_MODULE = 0;
-    private static final long IN_STACK = 1;
-    private static final long ABANDONED = 2;
+    private enum State {
+      RUNNING,
+      RETURNED,
+      ABANDONED
+    }
 
     private final InstalledModule module;
-    private final AtomicLong state = new AtomicLong(IN_MODULE);
+    private final Thread thread = Thread.currentThread();
+    private final AtomicReference<State> state = new AtomicReference<>(State.RUNNING);
 
     private Execution(InstalledModule module) {
       this.module = module;
@@ -29,17 +32,17 @@ public final class HandlerGuard {
      * must drive the stack; its first run removes the module. Thread-safe.
      */
     public boolean tryAbandon() {
-      return state.compareAndSet(IN_MODULE, ABANDONED);
+      return state.compareAndSet(State.RUNNING, State.ABANDONED);
     }
 
-    void enterStack() {
-      if (!state.compareAndSet(IN_MODULE, IN_STACK)) {
+    boolean isOnCurrentThread() {
+      return thread.equals(Thread.currentThread());
+    }
+
+    void throwIfAbandoned() {
+      if (state.get() == State.ABANDONED) {
         throw new AbandonedThreadError();
       }
-    }
-
-    void returnToModule() {
-      state.setRelease(IN_MODULE);
     }
 
     public String getModuleName() {
@@ -61,7 +64,8 @@ public final class HandlerGuard {
   }
 
   void end(Execution execution) {
-    execution.enterStack();
+    execution.state.compareAndSet(Execution.State.RUNNING, Execution.State.RETURNED);
+    execution.throwIfAbandoned();
     current = null;
   }
 

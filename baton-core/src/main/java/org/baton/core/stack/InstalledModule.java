@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.baton.core.text.ThrowableCopy;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Service;
+import org.baton.spi.codec.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /** One module instance: its declarations, its life cycle, and the execution of its handlers. */
@@ -39,8 +41,15 @@ final class InstalledModule implements FixedModuleContext {
   private final List<Declaration> subscriptions = new ArrayList<>();
   private final Map<Class<?>, List<Handler>> listenersByReplyType = new HashMap<>();
   private final IntObjectHashMap<Declaration> listenersById = new IntObjectHashMap<>();
+
+  /**
+   * A supervised handler's calls. Its stack may overflow anywhere, so it never changes the queue.
+   */
+  private final List<Call> pendingCalls = new ArrayList<>();
+
   private @Nullable ProtocolModule instance;
-  private HandlerGuard.@Nullable Execution execution;
+  private volatile HandlerGuard.@Nullable Execution execution;
+  private volatile @Nullable ContractViolation threadViolation;
   private int maxListenerIndex = -1;
   private Phase phase = Phase.DECLARING;
 
@@ -149,8 +158,7 @@ final class InstalledModule implements FixedModuleContext {
   void validateRequirements() {
     for (Route route : requiredRoutes) {
       if (!route.isSatisfiable()) {
-        throw new ContractViolation(
-            this + " requires " + route.getService() + ", which no module provides");
+        throw createMissingProviderViolation(route.getService());
       }
     }
     for (Route route : publishedRoutes) {
@@ -178,7 +186,7 @@ final class InstalledModule implements FixedModuleContext {
     phase = Phase.REVOKED;
   }
 
-  /** Runs one handler, and returns what it threw, or null. */
+  /** Runs one handler, and returns what it threw, or null. The result runs no supervised code. */
   @Nullable Throwable invoke(Object target, Call call) {
     if (supervisor == null) {
       return call.invoke(target);
@@ -186,28 +194,49 @@ final class InstalledModule implements FixedModuleContext {
     HandlerGuard.Execution started = stack.getGuard().begin(this);
     execution = started;
     budget.beginHandler(stack.getNanos(), stack.hasDeferredCalls());
-    Throwable failure = call.invoke(target);
+    Throwable thrown = call.invoke(target);
+    Throwable failure = thrown == null ? null : copyFailure(thrown);
     stack.getGuard().end(started);
     execution = null;
+    // An interrupt status would close the next file or socket that the stack uses.
+    Thread.interrupted();
+    pendingCalls.forEach(stack::enqueue);
+    pendingCalls.clear();
     budget.endHandler(stack.getNanos());
-    return budget.getViolation() != null ? budget.getViolation() : failure;
+    ContractViolation violation = threadViolation != null ? threadViolation : budget.getViolation();
+    return violation != null ? violation : failure;
+  }
+
+  private static Throwable copyFailure(Throwable thrown) {
+    ThrowableCopy copy = ThrowableCopy.of(thrown);
+    return thrown instanceof MalformedMessageException
+        ? new MalformedMessageException(copy.toString(), copy)
+        : copy;
   }
 
   /**
-   * Keeps the thread from being abandoned while it runs stack code for this module.
-   *
-   * @return the execution that the caller must return to the module, or null for a fixed module
+   * Throws unless the calling thread runs a handler of this supervised module, and owns the stack.
    */
-  HandlerGuard.@Nullable Execution enterStack() {
-    if (supervisor == null) {
-      return null;
-    }
+  void checkInHandler() {
     HandlerGuard.Execution running = execution;
-    if (running == null) {
-      throw new ContractViolation(this + " used a service outside its handlers");
+    if (running == null || !running.isOnCurrentThread()) {
+      var violation =
+          new ContractViolation(
+              "%s used a service outside its handlers, on the thread '%s'"
+                  .formatted(this, Thread.currentThread().getName()));
+      threadViolation = violation;
+      throw violation;
     }
-    running.enterStack();
-    return running;
+    running.throwIfAbandoned();
+  }
+
+  void submitCall(Endpoint endpoint, Invocation invocation) {
+    Call call = new Call(this, endpoint, invocation);
+    if (isSupervised()) {
+      pendingCalls.add(call);
+    } else {
+      stack.enqueue(call);
+    }
   }
 
   boolean owns(Listener<?> listener) {
@@ -279,14 +308,16 @@ final class InstalledModule implements FixedModuleContext {
     if (phase != Phase.DECLARING) {
       throw new ContractViolation(this + " declared " + service + " outside its constructor");
     }
-    HandlerGuard.Execution running = enterStack();
-    try {
-      return stack.getRoute(identity.scope().resolve(service));
-    } finally {
-      if (running != null) {
-        running.returnToModule();
-      }
+    Service<?, ?, ?> resolved = identity.scope().resolve(service);
+    if (!isSupervised()) {
+      return stack.getRoute(resolved);
     }
+    checkInHandler();
+    return stack.findRoute(resolved).orElseThrow(() -> createMissingProviderViolation(resolved));
+  }
+
+  private ContractViolation createMissingProviderViolation(Service<?, ?, ?> service) {
+    return new ContractViolation(this + " requires " + service + ", which no module provides");
   }
 
   private Route declareInterception(Service<?, ?, ?> service) {

@@ -24,7 +24,7 @@ final class ServiceHandles {
         new Handle(owner, route) {
           @Override
           void enqueue(Invocation invocation) {
-            stack.enqueue(new Call(owner, route.getRequestEntry(), invocation));
+            owner.submitCall(route.getRequestEntry(), invocation);
           }
         });
   }
@@ -37,7 +37,7 @@ final class ServiceHandles {
           @Override
           void enqueue(Invocation invocation) {
             if (route.isProvidedBy(owner)) {
-              stack.enqueue(new Call(owner, route.getNotificationEntry(), invocation));
+              owner.submitCall(route.getNotificationEntry(), invocation);
             }
           }
         });
@@ -79,7 +79,7 @@ final class ServiceHandles {
         new Handle(owner, route) {
           @Override
           void enqueue(Invocation invocation) {
-            stack.enqueue(new Call(owner, endpoint, invocation));
+            owner.submitCall(endpoint, invocation);
           }
         });
   }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.baton.core.text.PlainTextLogger;
@@ -310,6 +311,11 @@ public final class ServiceStack {
       throw new IllegalStateException("two different services are named " + service);
     }
     return route;
+  }
+
+  Optional<Route> findRoute(Service<?, ?, ?> service) {
+    return Optional.ofNullable(routes.get(service.name()))
+        .filter(route -> route.getService().equals(service));
   }
 
   boolean hasDeferredCalls() {

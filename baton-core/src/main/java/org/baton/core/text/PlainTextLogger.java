@@ -13,8 +13,6 @@ import org.slf4j.helpers.MessageFormatter;
  * PlainText#escape} to its messages and to their exceptions.
  */
 public final class PlainTextLogger extends LegacyAbstractLogger {
-  /** Also ends a cyclic chain of causes. */
-  private static final int MAX_CAUSE_DEPTH = 16;
 
   /** A backend that needs every line on the thread that logs it, as a simulation's trace does. */
   public interface SynchronousBackend extends Logger {}
@@ -58,7 +56,8 @@ public final class PlainTextLogger extends LegacyAbstractLogger {
       Object @Nullable [] arguments,
       @Nullable Throwable error) {
     String text = PlainText.escape(MessageFormatter.basicArrayFormat(pattern, arguments));
-    var line = new LogQueue.Line(delegate, level, text, escapeError(error, MAX_CAUSE_DEPTH));
+    var line =
+        new LogQueue.Line(delegate, level, text, error == null ? null : ThrowableCopy.of(error));
     if (delegate instanceof SynchronousBackend) {
       line.write("");
     } else if (limitsRepeats && level.toInt() >= Level.INFO.toInt()) {
@@ -66,17 +65,6 @@ public final class PlainTextLogger extends LegacyAbstractLogger {
     } else {
       QueueHolder.QUEUE.addLine(line);
     }
-  }
-
-  /** Returns an exception with the stack trace of {@code error} and its escaped description. */
-  private static @Nullable Throwable escapeError(@Nullable Throwable error, int remainingDepth) {
-    if (error == null || remainingDepth == 0) {
-      return null;
-    }
-    var copy =
-        new Throwable(PlainText.escape(error), escapeError(error.getCause(), remainingDepth - 1));
-    copy.setStackTrace(error.getStackTrace());
-    return copy;
   }
 
   @Override

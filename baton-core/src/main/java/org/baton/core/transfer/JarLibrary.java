@@ -28,6 +28,7 @@ import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.ThrowableCopy;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
@@ -91,7 +92,7 @@ public final class JarLibrary implements ProtocolModule {
   public static String describeFailure(Throwable failure) {
     return failure instanceof ModuleLoader.Refused
         ? String.valueOf(failure.getMessage())
-        : failure.toString();
+        : ThrowableCopy.of(failure).toString();
   }
 
   private void loadModule(ModuleSpec spec, Results results) {

@@ -282,7 +282,10 @@ class ServiceStackTest {
     launchEcho(_ -> {});
     stack.runPending();
 
-    assertThat(faults).singleElement().isInstanceOf(IndexOutOfBoundsException.class);
+    assertThat(faults)
+        .singleElement()
+        .asString()
+        .startsWith(IndexOutOfBoundsException.class.getName());
     assertThat(client.replies).endsWith(3, 4);
   }
 

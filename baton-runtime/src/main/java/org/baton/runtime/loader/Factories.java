@@ -1,5 +1,6 @@
 package org.baton.runtime.loader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
@@ -17,6 +18,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.core.platform.ModuleLoader.Refused;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.text.ThrowableCopy;
 import org.baton.spi.ModuleFactory;
 import org.slf4j.Logger;
 
@@ -30,7 +32,7 @@ final class Factories {
   private Factories(String source, ClassLoader loader) {
     this.source = source;
     for (ModuleFactory factory : ServiceLoader.load(ModuleFactory.class, loader)) {
-      ModuleDescription module = factory.describe();
+      ModuleDescription module = requireNonNull(factory.describe(), "describe() returned null");
       if (listModules().stream().anyMatch(other -> isNamed(other, module.kind(), module.name()))) {
         throw new ServiceConfigurationError(source + " has two modules named " + module.name());
       }
@@ -42,7 +44,8 @@ final class Factories {
     try {
       return new Factories("the class path", Factories.class.getClassLoader());
     } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
-      throw new Refused("cannot load the modules on the class path: " + describeError(e), e);
+      throw new Refused(
+          "cannot load the modules on the class path: " + ThrowableCopy.describeChain(e), e);
     }
   }
 
@@ -88,7 +91,7 @@ final class Factories {
       step.set("creating the jar's factories");
       loaded = new Factories("the jar", loader);
     } catch (Throwable e) {
-      throw new Refused(step.get() + " failed: " + describeError(e));
+      throw new Refused(step.get() + " failed: " + ThrowableCopy.describeChain(e));
     }
     if (loaded.factories.isEmpty()) {
       throw new Refused(
@@ -120,9 +123,5 @@ final class Factories {
 
   private static boolean isNamed(ModuleDescription module, ModuleKind kind, String name) {
     return module.kind() == kind && module.name().equals(name);
-  }
-
-  private static String describeError(Throwable error) {
-    return error.getCause() == null ? error.toString() : error + ", caused by " + error.getCause();
   }
 }

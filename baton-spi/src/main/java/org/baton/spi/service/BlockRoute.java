@@ -1,5 +1,7 @@
 package org.baton.spi.service;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -15,6 +17,10 @@ import org.baton.spi.codec.MalformedMessageException;
  * @param index any value that the relays need, such as the index of a tree
  */
 public record BlockRoute(int attempt, int originRank, int index, RoleRanks roles) {
+
+  public BlockRoute {
+    requireNonNull(roles, "roles");
+  }
 
   /** Creates a route for an overlay that does not change. */
   public static BlockRoute ofIndex(int index) {
@@ -37,9 +43,14 @@ public record BlockRoute(int attempt, int originRank, int index, RoleRanks roles
   public record RoleRanks(
       List<Integer> coordinators, List<Integer> demoted, List<Integer> archives) {
     public RoleRanks {
-      coordinators = List.copyOf(coordinators);
-      demoted = List.copyOf(demoted);
-      archives = List.copyOf(archives);
+      coordinators = copyRanks(coordinators);
+      demoted = copyRanks(demoted);
+      archives = copyRanks(archives);
+    }
+
+    /** Unlike {@link List#copyOf}, this checks the class of each element. */
+    private static List<Integer> copyRanks(List<Integer> ranks) {
+      return List.of(ranks.toArray(Integer[]::new));
     }
 
     public static RoleRanks of(Roster roster) {

@@ -1,0 +1,159 @@
+package org.baton.simulator.kit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.baton.api.Artifact;
+import org.baton.api.MemberStatus;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.Scripts;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.spi.Listener;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.BlockRoute;
+import org.baton.spi.service.BlockStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each mistake fails only its module, whatever the module's kind, in a dry run and when active. */
+final class ModuleMistakeTest {
+  private static final List<String> BUILT_IN_NAMES = List.of("heartbeat", "direct", "sequencer");
+
+  /**
+   * A built-in module with one more handler, which runs every 10 ms while {@code isEnabled} is set.
+   */
+  private record Factory(
+      String builtInName,
+      BiFunction<ModuleContext, Roster, Runnable> declaration,
+      AtomicBoolean isEnabled)
+      implements ModuleFactory {
+    @Override
+    public ModuleDescription describe() {
+      return FaultyModule.findBuiltIn(builtInName).describe();
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      Runnable handler = declaration.apply(context, roster);
+      return new InstrumentedModule(
+              builtInName,
+              _ -> {
+                if (isEnabled.get()) {
+                  handler.run();
+                }
+              })
+          .create(context, roster, parameters);
+    }
+
+    SwapRecord requestSwap(Cluster cluster, SwapRequest.Mode mode) {
+      Artifact jar = cluster.getCatalog().createJar(List.of(this));
+      List<ModuleSpec> modules = List.of(jar.selectModule(describe().kind(), builtInName));
+      return cluster.await(Scripts.getLeader(cluster).swap(cluster.createSwap(mode, modules, jar)));
+    }
+  }
+
+  static Stream<Arguments> listCases() {
+    return Stream.of(ModuleMistake.values())
+        .flatMap(mistake -> BUILT_IN_NAMES.stream().map(name -> Arguments.of(mistake, name)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void mistakeAbortsADryRunAndRollsBackAnActiveModule(ModuleMistake mistake, String builtInName) {
+    assertContained(builtInName, mistake::declareHandler, mistake.getExpectedReason());
+  }
+
+  @Test
+  void routeWithoutRolesFailsOnlyItsModule() {
+    assertContained(
+        "direct",
+        (context, roster) -> {
+          BlockStore store = context.require(BlockStore.SERVICE);
+          Listener<BlockStore.Relay> relay = context.listen(BlockStore.SERVICE, (_, _, _) -> {});
+          return () ->
+              store.forward(
+                  new BlockId(1, 1), roster.getMembers(), new BlockRoute(0, 0, 0, null), relay);
+        },
+        "roles");
+  }
+
+  @Test
+  void interruptStatusDoesNotOutlastItsHandler() {
+    List<Boolean> interruptStatuses = new ArrayList<>();
+    runGroup(
+        cluster ->
+            InstrumentedModule.install(
+                cluster,
+                List.of(
+                    new InstrumentedModule(
+                        "sequencer",
+                        _ -> {
+                          interruptStatuses.add(Thread.currentThread().isInterrupted());
+                          Thread.currentThread().interrupt();
+                        }))));
+
+    assertThat(interruptStatuses).containsOnly(false);
+  }
+
+  private static void assertContained(
+      String builtInName,
+      BiFunction<ModuleContext, Roster, Runnable> declaration,
+      String expectedReason) {
+    var factory = new Factory(builtInName, declaration, new AtomicBoolean(true));
+    runGroup(
+        cluster -> {
+          List<ModuleSpec> original = getStatus(cluster).modules();
+          SwapRecord dryRun = factory.requestSwap(cluster, SwapRequest.Mode.DRY_RUN);
+          assertThat(dryRun.state()).isEqualTo(SwapRecord.State.ABORTED);
+          assertThat(dryRun.reason()).contains(expectedReason);
+
+          factory.isEnabled().set(false);
+          assertThat(factory.requestSwap(cluster, SwapRequest.Mode.SWAP).state())
+              .isEqualTo(SwapRecord.State.COMPLETED);
+          cluster.runFor(Duration.ofMillis(200));
+          factory.isEnabled().set(true);
+          Scripts.awaitCondition(
+              cluster, () -> getStatus(cluster).modules().equals(original), Duration.ofSeconds(10));
+          assertThat(getStatus(cluster).swaps().getLast().reason()).contains(expectedReason);
+        });
+  }
+
+  private static MemberStatus getStatus(Cluster cluster) {
+    return Scripts.getLeader(cluster).getStatus();
+  }
+
+  private static void runGroup(Consumer<Cluster> script) {
+    int memberCount = 3;
+    Outcome outcome =
+        HandlerWatchdog.run(
+            new Simulation(1, ClusterSettings.of(memberCount), null),
+            Scripts.addLoad(
+                script.andThen(
+                    cluster -> {
+                      cluster.runFor(Duration.ofSeconds(1));
+                      assertThat(cluster.listActive()).hasSize(memberCount);
+                    })));
+    assertThat(outcome.violations()).isEmpty();
+    assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
+    assertThat(outcome.totals().get("terminations", "evicted")).isZero();
+  }
+}
