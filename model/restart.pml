@@ -13,6 +13,11 @@
  * restart with any record that was ever written and any prefix of the history. That covers an empty,
  * a truncated and a restored directory. Each disk is on its own host.
  *
+ * Each disk n in ALIASES could also pass for the member of disk n + 2: it was cloned from that disk,
+ * or has that member's former address. It counts for its own member, whose identity is its newest.
+ * If it is faulty, it is an old copy without an identity of its own, and counts for the other member
+ * unless that member's disk takes part too.
+ *
  * With FORCED, the last disk alone forces that generation, and crashes after any of its writes before
  * its first view is delivered. Other restarts have lower and higher generations.
  *
@@ -23,6 +28,9 @@
 #define ALL_DISKS 15 /* A set has one bit per disk. */
 #ifndef FAULTY
 #define FAULTY 1 /* One disk, or the empty set. No view may consist of it. */
+#endif
+#ifndef ALIASES
+#define ALIASES 0
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1
@@ -59,6 +67,15 @@
 #define countElements(set) (contains(set, 0) + contains(set, 1) + contains(set, 2) + contains(set, 3))
 #define getMajority(set) (countElements(set) / 2 + 1)
 #define isMajority(set, all) (countElements((set) & (all)) >= getMajority(all))
+
+/* The members of an earlier generation for which a set of disks counts. */
+#ifdef BUG_COUNT_DISK_TWICE
+#define matchMembers(set) ((set) | ((set) & ALIASES) << 2)
+#else
+#define getSoleCopy(set) ((set) & ALIASES & FAULTY & ~((set) >> 2))
+#define matchMembers(set) ((set) & ~getSoleCopy(set) | getSoleCopy(set) << 2)
+#endif
+#define matchHolders(view) (views[view].generation < _pid -> matchMembers(holders) : holders)
 
 typedef View {
   unsigned voters : 4;
@@ -140,7 +157,7 @@ inline checkSafety() {
 inline requireRecord() {
   holders = views[getView(self.record)].syncedDisks | FAULTY;
   for (i : 0 .. VIEW_COUNT - 1) {
-    isEnabled = isEnabled && (!contains(viewSet, i) || isMajority(holders, views[i].voters))
+    isEnabled = isEnabled && (!contains(viewSet, i) || isMajority(matchHolders(i), views[i].voters))
   }
 }
 
@@ -148,7 +165,7 @@ inline requireRecord() {
 inline requireArchives() {
   for (i : 0 .. VIEW_COUNT - 1) {
     isEnabled = isEnabled && (!contains(viewSet, i) || views[i].generation != source ||
-      isMajority(holders, views[i].archivers))
+      isMajority(matchHolders(i), views[i].archivers))
   }
 }
 
@@ -172,8 +189,9 @@ inline issueRecord(view, stage) {
 #else
 #define MARGIN 1
 #endif
+#define getSilent(set) ((set) & ~members)
 #define hasAnswered(set) \
-  (((set) & ~selectedDisks) == 0 || countElements((set) & ~selectedDisks) + MARGIN < getMajority(set))
+  (getSilent(set) == 0 || countElements(getSilent(set)) + MARGIN < getMajority(set))
 
 /* Sets highestRecord, viewSet and source, and isEnabled if selectedDisks are a quorum. */
 inline readRecords() {
@@ -191,6 +209,7 @@ inline readRecords() {
     :: else
     fi
   }
+  members = matchMembers(selectedDisks);
   viewSet = listViews(highestRecord);
 #ifdef BUG_FORGET_PREPARED_VIEW
   viewSet = viewSet & ~((getStage(highestRecord) == PREPARED) << getView(highestRecord));

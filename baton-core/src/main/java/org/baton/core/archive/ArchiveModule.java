@@ -2,7 +2,6 @@ package org.baton.core.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -85,7 +84,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     }
     return new DiskStatus(
         records.getSyncedRevision(),
-        durability.established() ? List.of() : records.listFormerIds(durability.getGeneration()),
+        records.listFormerIds(durability.record()),
         records.hasFailed() || archiver.hasFailed());
   }
 

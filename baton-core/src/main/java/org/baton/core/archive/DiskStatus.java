@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param recordedRevision the revision of the view record that it has synced in this generation, or
  *     0
- * @param formerIds in a provisional generation, the earlier identities of its data directory
+ * @param formerIds the earlier identities of its data directory that are voters in the view record,
+ *     oldest first
  * @param failed a write has lately failed, or has not returned
  */
 public record DiskStatus(long recordedRevision, List<Long> formerIds, boolean failed) {

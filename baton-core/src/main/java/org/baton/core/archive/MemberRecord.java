@@ -2,8 +2,11 @@ package org.baton.core.archive;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
@@ -87,6 +90,19 @@ public record MemberRecord(
     return Math.max(promise.generation(), view.version().generation());
   }
 
+  /** Returns the newest of this directory's identities that its view record describes. */
+  public Optional<Peer> findOwner() {
+    return Stream.of(view.listVoters(), view.listArchiveMembers(), view.departed())
+        .flatMap(List::stream)
+        .filter(member -> memberIds.contains(member.id()))
+        .max(Comparator.comparingInt(member -> memberIds.indexOf(member.id())));
+  }
+
+  MemberRecord dropIdsUpTo(long memberId) {
+    List<Long> laterIds = memberIds.subList(memberIds.indexOf(memberId) + 1, memberIds.size());
+    return new MemberRecord(group, hasState, List.copyOf(laterIds), promise, view, forcedRestart);
+  }
+
   MemberRecord withPromise(Ballot ballot) {
     return new MemberRecord(group, hasState, memberIds, ballot, view, forcedRestart);
   }
@@ -103,7 +119,8 @@ public record MemberRecord(
 
   MemberRecord withView(List<Long> addedIds, ViewRecord next) {
     List<Long> ids = new ArrayList<>(memberIds);
-    addedIds.stream().filter(id -> !memberIds.contains(id)).forEach(ids::add);
+    ids.removeAll(addedIds);
+    ids.addAll(addedIds);
     if (ids.size() > RECENT_ID_COUNT) {
       List<Long> listedIds = new ArrayList<>(DurableView.listIds(next.listVoters()));
       listedIds.addAll(DurableView.listIds(next.listArchiveMembers()));

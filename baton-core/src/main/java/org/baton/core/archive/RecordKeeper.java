@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
@@ -101,11 +102,34 @@ public final class RecordKeeper {
         : 0;
   }
 
-  /** Returns the earlier identities, unless they have promised to ignore {@code generation}. */
-  List<Long> listFormerIds(long generation) {
-    return latest == null || latest.getFencedGeneration() > generation
-        ? List.of()
-        : latest.memberIds().stream().filter(id -> id != local.self().id()).toList();
+  /**
+   * Returns the earlier identities among the voters of {@code view}, unless they have promised to
+   * ignore its generation.
+   */
+  List<Long> listFormerIds(ViewRecord view) {
+    if (latest == null || latest.getFencedGeneration() > view.version().generation()) {
+      return List.of();
+    }
+    return latest.memberIds().stream()
+        .filter(id -> id != local.self().id() && view.hasVoter(id))
+        .toList();
+  }
+
+  /**
+   * Call it for another member that runs now. If it is in the record, this directory is a copy of
+   * its own.
+   */
+  public void dropCopiedIds(Peer running) {
+    if (latest != null
+        && running.id() != local.self().id()
+        && latest.memberIds().contains(running.id())) {
+      LOG.warn(
+          "{} has a copy of the data directory of the running member {}, and no longer answers for that member",
+          local.self(),
+          running);
+      latest = latest.dropIdsUpTo(running.id());
+      writeIfChanged();
+    }
   }
 
   public boolean hasFailed() {

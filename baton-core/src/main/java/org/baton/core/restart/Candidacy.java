@@ -3,11 +3,10 @@ package org.baton.core.restart;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
@@ -131,15 +130,11 @@ final class Candidacy {
     if (!records.canAccept(record)) {
       return;
     }
-    Set<Long> ownIds = new LinkedHashSet<>();
+    List<Long> assignedIds = offered.assignedIds().getOrDefault(self.id(), List.of());
+    List<Long> ownIds = new ArrayList<>(assignedIds);
     records.getLatest().map(MemberRecord::memberIds).ifPresent(ownIds::addAll);
-    for (List<Peer> members : List.of(record.listVoters(), record.listArchiveMembers())) {
-      members.stream()
-          .filter(member -> Tally.isSuccessor(self, member, members))
-          .forEach(member -> ownIds.add(member.id()));
-    }
     if (!offered.hasArchiveMember(ownIds) || copier.copyTail(offered.history())) {
-      records.recordView(record, List.copyOf(ownIds));
+      records.recordView(record, assignedIds);
     }
   }
 
@@ -159,23 +154,24 @@ final class Candidacy {
       proposal = null;
       return Optional.empty();
     }
-    Proposal current = new Proposal(record, history);
+    Proposal current =
+        new Proposal(record, history, new DirectoryMatching(table).assignIds(record));
     channel.send(selectRecipients(current, table), current);
     acceptProposal(current);
 
-    Set<Long> acceptedIds = table.collectIds(it -> it.hasRecorded(record));
+    List<List<Long>> accepting = table.listDirectories(it -> it.hasRecorded(record));
     Optional<ArchiveReplay> replay =
         table.listMembers(it -> it.hasRecorded(record)).contains(self)
             ? copier.prepareReplay(history)
             : Optional.empty();
-    if (replay.isPresent() && current.isCommittedBy(acceptedIds)) {
+    if (replay.isPresent() && current.isCommittedBy(accepting)) {
       Restart restart = new Restart(generation, end.lastIndex(), false, List.of());
       return Optional.of(new Decision(restart, replay.get(), record));
     }
     List<Peer> missing =
         Stream.concat(record.listVoters().stream(), record.listArchiveMembers().stream())
             .distinct()
-            .filter(it -> !acceptedIds.contains(it.id()))
+            .filter(it -> accepting.stream().noneMatch(ids -> ids.contains(it.id())))
             .toList();
     unmetRequirement =
         Optional.of(
@@ -192,10 +188,14 @@ final class Candidacy {
                 && !it.getMemberIds().isEmpty()
                 && (!current.hasArchiveMember(it.getMemberIds())
                     || current.history().listTailOffers(it.inventory()).isEmpty());
-    boolean needsCopies = !current.isCommittedBy(table.collectIds(isReady));
+    boolean needsCopies = !current.isCommittedBy(table.listDirectories(isReady));
     return table
-        .listMembers(it -> !it.hasRecorded(current.record()) && (needsCopies || isReady.test(it)))
-        .stream()
+        .selectEntries(it -> needsCopies || isReady.test(it))
+        .filter(
+            it ->
+                !it.status().hasRecorded(current.record())
+                    || current.assignedIds().containsKey(it.member().id()))
+        .map(StatusTable.Entry::member)
         .filter(it -> !it.equals(self))
         .toList();
   }
@@ -240,7 +240,7 @@ final class Candidacy {
             views,
             highest.departed(),
             highest.formerArchiveMembers());
-    return new Proposal(record, history);
+    return new Proposal(record, history, Map.of());
   }
 
   /** Keeps the ballot unless another member has used its generation, or a later one. */

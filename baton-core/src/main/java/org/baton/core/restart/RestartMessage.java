@@ -2,8 +2,8 @@ package org.baton.core.restart;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.archive.MemberRecord;
 import org.baton.core.state.DurableView;
@@ -28,8 +28,14 @@ sealed interface RestartMessage {
   record Answer(RestartStatus status, Optional<ViewRecord> record, Optional<String> seedAddress)
       implements RestartMessage {}
 
-  /** A waiting receiver syncs {@code record}. An archive member first copies {@code history}. */
-  record Proposal(ViewRecord record, PooledHistory history) implements RestartMessage {
+  /**
+   * A waiting receiver syncs {@code record}. An archive member first copies {@code history}.
+   *
+   * @param assignedIds the identities that a directory has answered for by name, by the id of its
+   *     running member
+   */
+  record Proposal(ViewRecord record, PooledHistory history, Map<Long, List<Long>> assignedIds)
+      implements RestartMessage {
     boolean hasArchiveMember(Collection<Long> memberIds) {
       return listArchiveSets().stream()
           .flatMap(List::stream)
@@ -43,10 +49,11 @@ sealed interface RestartMessage {
           .toList();
     }
 
-    /** Tells whether every later restart finds this proposal at one of {@code memberIds}. */
-    boolean isCommittedBy(Set<Long> memberIds) {
-      return record.hasVoterMajorities(memberIds)
-          && listArchiveSets().stream().allMatch(it -> DurableView.hasMajority(it, memberIds));
+    /** Tells whether every later restart finds this proposal in one of {@code directories}. */
+    boolean isCommittedBy(List<List<Long>> directories) {
+      return record.hasVoterMajorities(directories)
+          && listArchiveSets().stream()
+              .allMatch(it -> DurableView.hasDirectoryMajority(it, directories));
     }
   }
 

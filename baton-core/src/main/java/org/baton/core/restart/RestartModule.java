@@ -188,8 +188,10 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         getPhase(),
         records
             .getSynced()
-            .map(MemberRecord::view)
-            .map(it -> new RestartStatus.Known(it.groupId(), it.version())),
+            .map(
+                it ->
+                    new RestartStatus.Known(
+                        it.view().groupId(), it.view().version(), it.findOwner())),
         records
             .getSynced()
             .filter(_ -> !records.hasFailed())
@@ -288,6 +290,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private void runActive(StatusTable table) {
     candidacy.withdraw();
     if (durability != null && durability.established()) {
+      inquireFormerIdentities(durability.record());
       return;
     }
     long generation =
@@ -310,12 +313,26 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     }
   }
 
+  /** An answer proves that this directory was copied from that of a running member. */
+  private void inquireFormerIdentities(ViewRecord record) {
+    List<Long> formerIds = archive.getDiskStatus().formerIds();
+    if (!formerIds.isEmpty()) {
+      channel.send(
+          record.listVoters().stream().filter(it -> formerIds.contains(it.id())).toList(),
+          new RestartMessage.Inquiry(
+              createStatus(), Optional.of(record.version()), Optional.empty(), Optional.empty()));
+    }
+  }
+
   /** Only another restart can give such a directory its former identity again. */
   private static boolean hasLostIdentities(Durability provisional, StatusTable table) {
+    DirectoryMatching matching = new DirectoryMatching(table);
     return provisional.getBaseViews().stream()
         .anyMatch(
             view ->
-                Tally.countAnswers(view.voters(), table, _ -> true, _ -> true).hasLostMajority());
+                Tally.countAnswers(
+                        view.voters(), matching.matchMembers(view.voters()), _ -> true, _ -> true)
+                    .hasLostMajority());
   }
 
   private void inquire(StatusTable table, boolean everyone) {
@@ -352,6 +369,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     switch (message) {
       case RestartMessage.Inquiry inquiry -> answerInquiry(source, inquiry, table);
       case RestartMessage.Answer answer -> {
+        records.dropCopiedIds(source);
         if (table != null && addStatus(table, source, answer.status())) {
           answer.record().ifPresent(table::addRecord);
           answer.seedAddress().ifPresent(address -> contacts.recordSeedAnswer(address, source));

@@ -1,8 +1,11 @@
 package org.baton.core.restart;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,7 +42,7 @@ record RestartQuorum(
     return new PendingRestart(
         record.version().generation(),
         record.listVoters(),
-        countVoters(record.listVoters()).listMissing(),
+        listMissing(record.views().stream().map(this::countVoters)),
         listMissingArchives(),
         table.findHistory().flatMap(_ -> candidate).map(StatusTable.Entry::member),
         table.getLastIndex(),
@@ -51,16 +54,23 @@ record RestartQuorum(
 
   /** Includes the former archive members only if the history is incomplete without them. */
   List<Peer> listMissingArchives() {
-    return countArchives(findMissingHistory().isPresent() ? listHolders() : listArchiveMembers())
-        .listMissing();
+    return findMissingHistory().isPresent()
+        ? countHolders().listMissing()
+        : listMissing(listArchiveViews().stream().map(this::countArchives));
+  }
+
+  private static List<Peer> listMissing(Stream<Tally> tallies) {
+    return tallies.flatMap(it -> it.listMissing().stream()).distinct().toList();
   }
 
   /** Tells whether several voters, and all members that the record requires, have answered. */
   boolean isUnanimous() {
-    List<Peer> voters = table.getRecord().listVoters();
-    return voters.size() > 1
-        && countVoters(voters).silent().isEmpty()
-        && countArchives(listArchiveMembers()).silent().isEmpty();
+    ViewRecord record = table.getRecord();
+    return record.listVoters().size() > 1
+        && Stream.concat(
+                record.views().stream().map(this::countVoters),
+                listArchiveViews().stream().map(this::countArchives))
+            .allMatch(it -> it.silent().isEmpty());
   }
 
   private Optional<String> findConflict() {
@@ -81,7 +91,7 @@ record RestartQuorum(
 
   private Optional<String> findMissingVoters() {
     for (DurableView view : table.getRecord().views()) {
-      Tally voters = countVoters(view.voters());
+      Tally voters = countVoters(view);
       if (voters.hasHostMargin()) {
         continue;
       }
@@ -100,7 +110,7 @@ record RestartQuorum(
 
   private Optional<String> findMissingArchives() {
     return listArchiveViews().stream()
-        .map(view -> countArchives(view.archiveMembers()))
+        .map(this::countArchives)
         .filter(archives -> !archives.hasArchiveMargin())
         .findFirst()
         .map(archives -> "too few archives have answered" + describeMissing(archives));
@@ -111,7 +121,7 @@ record RestartQuorum(
     if (!table.listMembers(hasAnswered.and(RestartStatus::isStalled)).isEmpty()) {
       return Optional.empty();
     }
-    Tally holders = countArchives(listHolders());
+    Tally holders = countHolders();
     PooledHistory history =
         table.findHistory().filter(it -> it.generation() == getGeneration()).orElse(null);
     if (history == null) {
@@ -143,25 +153,32 @@ record RestartQuorum(
     return table.getRecord().views().stream().filter(it -> it.generation() == generation).toList();
   }
 
-  private List<Peer> listArchiveMembers() {
-    return listArchiveViews().stream()
-        .flatMap(it -> it.archiveMembers().stream())
-        .distinct()
-        .toList();
+  /** Counts the current and the former archive members, and each data directory only once. */
+  private Tally countHolders() {
+    List<List<Peer>> memberSets = new ArrayList<>();
+    listArchiveViews().forEach(view -> memberSets.add(view.archiveMembers()));
+    table.getRecord().formerArchiveMembers().reversed().forEach(it -> memberSets.add(List.of(it)));
+    DirectoryMatching matching = new DirectoryMatching(table);
+    Map<Peer, StatusTable.Entry> matches = new HashMap<>();
+    memberSets.forEach(members -> matches.putAll(matching.matchMembers(members)));
+    Set<Peer> answering = new HashSet<>();
+    Set<String> silentAddresses = new HashSet<>();
+    List<Peer> holders = new ArrayList<>();
+    for (Peer member : memberSets.stream().flatMap(List::stream).toList()) {
+      StatusTable.Entry match = matches.get(member);
+      if (match == null ? silentAddresses.add(member.address()) : answering.add(match.member())) {
+        holders.add(member);
+      }
+    }
+    return countArchives(holders, matches);
   }
 
-  /** Returns the current and the former archive members, and each data directory only once. */
-  private List<Peer> listHolders() {
-    Set<String> addresses = new HashSet<>();
-    return Stream.concat(
-            listArchiveMembers().stream(),
-            table.getRecord().formerArchiveMembers().reversed().stream())
-        .filter(member -> addresses.add(member.address()))
-        .toList();
-  }
-
-  private Tally countVoters(List<Peer> voters) {
-    return Tally.countAnswers(voters, table, hasAnswered, it -> !isOutdated(it));
+  private Tally countVoters(DurableView view) {
+    return Tally.countAnswers(
+        view.voters(),
+        new DirectoryMatching(table).matchMembers(view.voters()),
+        hasAnswered,
+        it -> !isOutdated(it));
   }
 
   /** Exposes an old copy of a sole voter's directory, for which no margin exists. */
@@ -179,10 +196,15 @@ record RestartQuorum(
                     new ViewRecord.Version(view.generation(), view.minRevision()).isAfter(synced));
   }
 
-  private Tally countArchives(List<Peer> members) {
+  private Tally countArchives(DurableView view) {
+    List<Peer> members = view.archiveMembers();
+    return countArchives(members, new DirectoryMatching(table).matchMembers(members));
+  }
+
+  private Tally countArchives(List<Peer> members, Map<Peer, StatusTable.Entry> matches) {
     long generation = getGeneration();
     return Tally.countAnswers(
-        members, table, hasAnswered, it -> !it.inventory().hasLostEnd(generation));
+        members, matches, hasAnswered, it -> !it.inventory().hasLostEnd(generation));
   }
 
   private static String describeMissing(Tally tally) {

@@ -38,8 +38,8 @@ record RestartStatus(
     STALLED
   }
 
-  /** Identifies a view record. */
-  record Known(long groupId, ViewRecord.Version version) {}
+  /** Identifies a view record. See {@link MemberRecord#findOwner} for {@code owner}. */
+  record Known(long groupId, ViewRecord.Version version, Optional<Peer> owner) {}
 
   /** The part of the synced {@link MemberRecord} that others need. */
   record Recorded(List<Long> memberIds, MemberRecord.Ballot promise, ViewRecord.Version version) {}
@@ -54,6 +54,10 @@ record RestartStatus(
 
   List<Long> getMemberIds() {
     return recorded.map(Recorded::memberIds).orElse(List.of());
+  }
+
+  Optional<Peer> findOwner() {
+    return known.flatMap(Known::owner);
   }
 
   long getFencedGeneration() {

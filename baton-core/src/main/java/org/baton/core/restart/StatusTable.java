@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.restart.Inventory.Extent;
@@ -21,8 +20,13 @@ final class StatusTable {
   /** Above the interval at which a stalled member inquires. */
   private static final long EXPIRY_NANOS = TimingConfig.DEFAULT.getMaxEvictionSilenceNanos();
 
-  /** A status, and when it was heard. */
-  record Entry(Peer member, RestartStatus status, long heardNanos) {}
+  /** A status, and when its member was first and last heard. */
+  record Entry(Peer member, RestartStatus status, long firstHeardNanos, long heardNanos) {
+    /** Otherwise they may be successive processes on one data directory. */
+    boolean isConcurrentWith(Entry other) {
+      return heardNanos - other.firstHeardNanos > 0 && other.heardNanos - firstHeardNanos > 0;
+    }
+  }
 
   private final Map<String, Entry> entriesByAddress = new LinkedHashMap<>();
   private ViewRecord record;
@@ -46,7 +50,10 @@ final class StatusTable {
     if (status.known().filter(it -> it.groupId() != record.groupId()).isPresent()) {
       return false;
     }
-    entriesByAddress.put(member.address(), new Entry(member, status, nowNanos));
+    Entry last = entriesByAddress.get(member.address());
+    long firstHeardNanos =
+        last != null && last.member().equals(member) ? last.firstHeardNanos() : nowNanos;
+    entriesByAddress.put(member.address(), new Entry(member, status, firstHeardNanos, nowNanos));
     return true;
   }
 
@@ -72,11 +79,9 @@ final class StatusTable {
     return Optional.ofNullable(entriesByAddress.get(address)).map(Entry::member);
   }
 
-  /** Returns the identities that have used the directories which meet {@code condition}. */
-  Set<Long> collectIds(Predicate<RestartStatus> condition) {
-    return selectEntries(condition)
-        .flatMap(it -> it.status().getMemberIds().stream())
-        .collect(Collectors.toSet());
+  /** Returns the identities of each directory that meets {@code condition}. */
+  List<List<Long>> listDirectories(Predicate<RestartStatus> condition) {
+    return selectEntries(condition).map(it -> it.status().getMemberIds()).toList();
   }
 
   /** Returns the members that others expect to restart the group. */
@@ -103,7 +108,8 @@ final class StatusTable {
 
   /** Tells whether enough voters still run, so that they need no restart to recover. */
   boolean hasSurvivingMajority() {
-    return record.hasVoterMajorities(DurableView.collectIds(listMembers(RestartStatus::isStalled)));
+    return record.hasVoterMajorities(
+        listMembers(RestartStatus::isStalled).stream().map(it -> List.of(it.id())).toList());
   }
 
   /**

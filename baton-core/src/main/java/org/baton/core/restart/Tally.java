@@ -3,7 +3,7 @@ package org.baton.core.restart;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,36 +16,25 @@ import org.baton.api.Peer;
  * @param faulty their directories are empty, damaged, unwritable or older than the member
  */
 record Tally(List<Peer> intact, List<Peer> faulty, List<Peer> silent) {
-  /** A directory that lacks a member's id answers for it under the same configured name. */
+  /** {@code matches} is a result of {@link DirectoryMatching}. A match by name is faulty. */
   static Tally countAnswers(
       List<Peer> members,
-      StatusTable table,
+      Map<Peer, StatusTable.Entry> matches,
       Predicate<RestartStatus> hasAnswered,
       Predicate<RestartStatus> isIntact) {
-    Set<Long> answeredIds = table.collectIds(hasAnswered);
-    Set<Long> intactIds = table.collectIds(hasAnswered.and(isIntact));
-    List<Peer> answering = table.listMembers(hasAnswered);
     Tally tally = new Tally(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (Peer member : members) {
-      if (intactIds.contains(member.id())) {
-        tally.intact.add(member);
-      } else if (answeredIds.contains(member.id())
-          || answering.stream().anyMatch(it -> isSuccessor(it, member, members))) {
-        tally.faulty.add(member);
-      } else {
+      StatusTable.Entry match = matches.get(member);
+      if (match == null || !hasAnswered.test(match.status())) {
         tally.silent.add(member);
+      } else if (match.status().getMemberIds().contains(member.id())
+          && isIntact.test(match.status())) {
+        tally.intact.add(member);
+      } else {
+        tally.faulty.add(member);
       }
     }
     return tally;
-  }
-
-  /** The address tells apart those of {@code members} that share a name. */
-  static boolean isSuccessor(Peer candidate, Peer member, List<Peer> members) {
-    return candidate.name().equals(member.name())
-        && (candidate.address().equals(member.address())
-            || members.stream()
-                .filter(it -> it.name().equals(member.name()))
-                .allMatch(it -> it.address().equals(member.address())));
   }
 
   /** Tells whether every majority has an answering voter outside any one host. */

@@ -2,7 +2,9 @@ package org.baton.core.state;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.baton.api.Peer;
 
 /**
@@ -31,6 +33,27 @@ public record DurableView(
   /** Tells whether more than half of {@code members} are among {@code memberIds}. */
   public static boolean hasMajority(List<Peer> members, Set<Long> memberIds) {
     return 2 * members.stream().filter(it -> memberIds.contains(it.id())).count() > members.size();
+  }
+
+  /**
+   * Tells whether {@code directories} stand for more than half of {@code members}. A data directory
+   * is given by its identities, oldest first, and counts for one member at most.
+   */
+  public static boolean hasDirectoryMajority(List<Peer> members, List<List<Long>> directories) {
+    Set<Long> memberIds = collectIds(members);
+    return hasMajority(
+        members,
+        directories.stream()
+            .flatMap(directoryIds -> findNewestId(directoryIds, memberIds).stream())
+            .collect(Collectors.toSet()));
+  }
+
+  /**
+   * Returns the one of {@code memberIds} for which a data directory counts. Its older identities
+   * may have been copied from another directory.
+   */
+  public static Optional<Long> findNewestId(List<Long> directoryIds, Set<Long> memberIds) {
+    return directoryIds.reversed().stream().filter(memberIds::contains).findFirst();
   }
 
   /** Returns the ids of {@code voters}, with {@code promotedIds} and without {@code removedIds}. */

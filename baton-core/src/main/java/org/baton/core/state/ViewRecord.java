@@ -36,15 +36,22 @@ public record ViewRecord(
     }
   }
 
-  /** Tells whether {@code memberIds} include a majority of the voters of every view. */
-  public boolean hasVoterMajorities(Set<Long> memberIds) {
-    return views.stream().allMatch(view -> DurableView.hasMajority(view.voters(), memberIds));
+  /** Applies {@link DurableView#hasDirectoryMajority} to the voters of every view. */
+  public boolean hasVoterMajorities(List<List<Long>> directories) {
+    return views.stream()
+        .allMatch(view -> DurableView.hasDirectoryMajority(view.voters(), directories));
   }
 
   /** Tells whether {@code memberIds} include a majority of the archive members of every view. */
   public boolean hasArchiveMajorities(Set<Long> memberIds) {
     return views.stream()
         .allMatch(view -> DurableView.hasMajority(view.archiveMembers(), memberIds));
+  }
+
+  public boolean hasVoter(long memberId) {
+    return views.stream()
+        .flatMap(view -> view.voters().stream())
+        .anyMatch(it -> it.id() == memberId);
   }
 
   public List<Peer> listVoters() {

@@ -3,6 +3,7 @@ package org.baton.core.view;
 import static org.baton.core.state.DurableView.hasMajority;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -105,30 +106,38 @@ final class ArchivePolicy {
     return durability.established() && !hasMajority(durability.getArchiveMembers(), syncingIds);
   }
 
-  /** Returns the identities for which responsive members have synced {@code revision}. */
-  Set<Long> listIdentitiesAt(long revision, Membership membership) {
-    Set<Long> ids = new HashSet<>();
+  /**
+   * Returns the identities of each responsive member's data directory that has the current record.
+   */
+  List<List<Long>> listRecordedDirectories(Durability durability, Membership membership) {
+    List<List<Long>> directories = new ArrayList<>();
     for (Peer member : membership.listMembers()) {
       DiskStatus disk = findDiskStatus(member.id()).orElse(null);
-      if (disk != null && disk.recordedRevision() == revision) {
+      if (disk != null && disk.recordedRevision() == durability.getRevision()) {
+        List<Long> ids = new ArrayList<>(durability.established() ? List.of() : disk.formerIds());
         ids.add(member.id());
-        ids.addAll(disk.formerIds());
+        directories.add(ids);
       }
     }
-    return ids;
+    return directories;
   }
 
-  Set<Long> listFormerIdentities(List<Peer> members) {
-    Set<Long> ids = new HashSet<>();
-    members.forEach(
-        it -> findDiskStatus(it.id()).map(DiskStatus::formerIds).ifPresent(ids::addAll));
-    return ids;
+  /** Returns one list for each data directory. */
+  List<List<Long>> listFormerIdentities(List<Peer> members) {
+    return members.stream()
+        .flatMap(it -> findDiskStatus(it.id()).stream())
+        .map(DiskStatus::formerIds)
+        .toList();
   }
 
-  /** A learner may vote once its identity is on its disk. */
-  boolean isPromotable(long memberId) {
+  /**
+   * A learner may vote once its identity is on its disk. A restart counts that disk for one voter,
+   * so its former identities among {@code voterIds} must be gone first.
+   */
+  boolean isPromotable(long memberId, Set<Long> voterIds) {
     return findDiskStatus(memberId)
         .filter(disk -> disk.recordedRevision() > 0 && !disk.failed())
+        .filter(disk -> Collections.disjoint(voterIds, disk.formerIds()))
         .isPresent();
   }
 

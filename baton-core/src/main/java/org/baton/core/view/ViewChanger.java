@@ -69,7 +69,7 @@ final class ViewChanger {
         new Command.ChangeView(
             required.epoch(),
             canAdmit(durability, required.epoch()) ? required.admitted() : List.of(),
-            required.promoted().stream().filter(id -> policy.isPromotable(id)).toList(),
+            listPromotableIds(required, membership),
             required.removals());
     List<Long> nomineeIds = policy.selectNominees(change, durability, membership);
     if (!nomineeIds.equals(durability.nomineeIds())) {
@@ -106,6 +106,15 @@ final class ViewChanger {
     return change.isEmpty() ? Optional.empty() : Optional.of(change);
   }
 
+  /** A leaver counts as a voter, because its removal may have to wait. */
+  private List<Long> listPromotableIds(Command.ChangeView required, Membership membership) {
+    Set<Long> voterIds = collectIds(membership.voters());
+    required.removals().stream()
+        .filter(it -> !it.voluntary())
+        .forEach(it -> voterIds.remove(it.memberId()));
+    return required.promoted().stream().filter(id -> policy.isPromotable(id, voterIds)).toList();
+  }
+
   /**
    * A joiner must not record a generation that has no view on disk, or that a crash would revert.
    */
@@ -128,10 +137,10 @@ final class ViewChanger {
     if (durability.prepared() ? !change.removals().isEmpty() : !change.isEmpty()) {
       return Optional.of(change);
     }
-    Set<Long> formerIds = policy.listFormerIdentities(membership.voters());
+    List<List<Long>> formerIds = policy.listFormerIdentities(membership.voters());
     if (policy.canAdopt(nomineeIds, durability)
         && durability.getBaseViews().stream()
-            .allMatch(view -> DurableView.hasMajority(view.voters(), formerIds))) {
+            .allMatch(view -> DurableView.hasDirectoryMajority(view.voters(), formerIds))) {
       var noChange = new Command.ChangeView(change.epoch(), List.of(), List.of(), List.of());
       return planView(noChange, nomineeIds, durability, membership);
     }
@@ -177,7 +186,9 @@ final class ViewChanger {
             || DurableView.hasMajority(prepared.archiveMembers(), archives.listCaughtUpIds());
     long durableIndex = archives.getDurablePoint().position().lastIndex();
     return areArchivesReady
-            && durability.record().hasVoterMajorities(policy.listIdentitiesAt(revision, membership))
+            && durability
+                .record()
+                .hasVoterMajorities(policy.listRecordedDirectories(durability, membership))
         ? Optional.of(new Command.CommitView(revision, change, durableIndex))
         : Optional.empty();
   }

@@ -24,6 +24,24 @@ public final class DirectoryFaults {
     getFiles(member).restore(backup);
   }
 
+  /** Starts a member at a new address, with a copy of the directory of {@code original}. */
+  public SimulatedMember joinWithClone(SimulatedMember original) {
+    cluster.getFaults().count("cloned_directory", original);
+    cluster
+        .findDisk(cluster.getMembers().size())
+        .orElseThrow()
+        .replaceFiles(copyDirectory(original));
+    return cluster.getFaults().join();
+  }
+
+  /** Gives each directory of two stopped members the address and the name of the other. */
+  public void swapAddresses(SimulatedMember first, SimulatedMember second) {
+    cluster.getFaults().count("swapped_addresses", first + " and " + second);
+    SimulatedDisk firstFiles = copyDirectory(first);
+    getFiles(first).restore(copyDirectory(second));
+    getFiles(second).restore(firstFiles);
+  }
+
   public void emptyDirectory(SimulatedMember member) {
     cluster.getFaults().count("empty_directory", member);
     getFiles(member).restore(new SimulatedDisk());

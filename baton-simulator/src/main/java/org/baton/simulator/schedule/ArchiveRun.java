@@ -30,6 +30,7 @@ final class ArchiveRun {
   private final RunSettings settings;
   private final ClusterSettings.Archive archive;
   private final SeededRandom random;
+  private boolean hasSmallDisks;
 
   ArchiveRun(Cluster cluster, RunSettings settings) {
     this.cluster = cluster;
@@ -50,6 +51,8 @@ final class ArchiveRun {
     }
     if (random.nextBoolean(0.2)) {
       runForcedRestart();
+    } else if (isRedundant() && !hasSmallDisks && random.nextBoolean(0.3)) {
+      runIdentityFault();
     }
     if (random.nextBoolean(0.25)) {
       runTruncations();
@@ -91,6 +94,7 @@ final class ArchiveRun {
 
   /** Leaves each disk room for the jars, and for the snapshots and messages of one more archive. */
   private void shrinkDisks() {
+    hasSmallDisks = true;
     long usedBytes =
         cluster.getMembers().stream()
             .mapToLong(it -> cluster.getDirectories().getFiles(it).getUsedBytes())
@@ -112,11 +116,20 @@ final class ArchiveRun {
   }
 
   /** A sole archive has no copy, and only a run that protects its majority keeps two members. */
+  private boolean isRedundant() {
+    return archive.memberCount() != 1 && settings.protectsMajority();
+  }
+
+  private void runIdentityFault() {
+    cluster.runFor(REPAIR_TIME);
+    new IdentityFaults(cluster, settings.workload()).injectFault();
+    demandRecovery();
+  }
+
   private DiskSchedule createSchedule(Duration duration) {
-    boolean isRedundant = archive.memberCount() != 1 && settings.protectsMajority();
     return new DiskSchedule(
         new FaultPeriod(cluster, cluster.getWorld().getNanos() + duration.toNanos()),
-        isRedundant && random.nextBoolean(0.8));
+        isRedundant() && random.nextBoolean(0.8));
   }
 
   private void finishPeriod(Duration remainingTime) {

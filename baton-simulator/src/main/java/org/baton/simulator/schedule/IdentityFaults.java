@@ -1,0 +1,93 @@
+package org.baton.simulator.schedule;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.DirectoryFaults;
+import org.baton.simulator.cluster.FaultInjector;
+import org.baton.simulator.cluster.ProgressCheck;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.simulator.platform.SeededRandom;
+
+/**
+ * Lets a data directory pass for two members, and then starts too few directories for a restart.
+ */
+final class IdentityFaults {
+  /** Longer than a restart with its grace period. */
+  private static final Duration RESTART_TIME = Duration.ofSeconds(5);
+
+  private static final int MAX_CLONE_COUNT = 3;
+
+  private final Cluster cluster;
+  private final FaultInjector faults;
+  private final DirectoryFaults directories;
+  private final Workload.Settings workload;
+  private final SeededRandom random;
+
+  IdentityFaults(Cluster cluster, Workload.Settings workload) {
+    this.cluster = cluster;
+    this.faults = cluster.getFaults();
+    this.directories = cluster.getDirectories();
+    this.workload = workload;
+    this.random = cluster.getWorld().splitRandom();
+  }
+
+  /** Needs a healthy group, and may leave members stopped. */
+  void injectFault() {
+    List<SimulatedMember> members = cluster.listActive();
+    if (members.size() < 3) {
+      return;
+    }
+    if (random.nextBoolean(0.3)) {
+      restartClonesAlone(random.sample(members, Math.min(members.size() - 1, MAX_CLONE_COUNT)));
+    } else {
+      List<SimulatedMember> chosen = random.sample(members, 3);
+      restartWithOldCopy(chosen.get(0), chosen.get(1), chosen.get(2));
+    }
+  }
+
+  private void restartClonesAlone(List<SimulatedMember> originals) {
+    List<SimulatedMember> clones = originals.stream().map(directories::joinWithClone).toList();
+    new ProgressCheck(cluster).awaitConvergence();
+    runUnderLoad();
+    List<SimulatedMember> current =
+        clones.stream().map(it -> cluster.getMembers().get(it.getIndex())).toList();
+    losePower(current);
+    faults.partition(current, false, RESTART_TIME.multipliedBy(2));
+    current.forEach(faults::restart);
+    cluster.runFor(RESTART_TIME);
+    runUnderLoad();
+  }
+
+  /** Either the old copy is of the late directory, or the stale directory gets its address. */
+  private void restartWithOldCopy(
+      SimulatedMember restored, SimulatedMember stale, SimulatedMember late) {
+    boolean reusesAddress = random.nextBoolean(0.5);
+    SimulatedDisk backup = directories.copyDirectory(reusesAddress ? restored : late);
+    losePower(List.of(stale));
+    runUnderLoad();
+    losePower(cluster.listRunning());
+    directories.restoreDirectory(restored, backup);
+    if (reusesAddress) {
+      directories.swapAddresses(stale, late);
+    }
+    List<SimulatedMember> early = new ArrayList<>(cluster.getMembers());
+    early.remove((reusesAddress ? stale : late).getIndex());
+    early.stream().filter(it -> !it.isRunning()).forEach(faults::restart);
+    cluster.runFor(RESTART_TIME);
+  }
+
+  private void runUnderLoad() {
+    cluster.getWorkload().start(workload);
+    cluster.runFor(Duration.ofNanos(random.nextNanos(300, 2000)));
+    cluster.getWorkload().stop();
+  }
+
+  private void losePower(List<SimulatedMember> members) {
+    members.forEach(member -> faults.crash(member, true));
+    cluster.runFor(Duration.ofMillis(10));
+  }
+}
