@@ -114,7 +114,7 @@ final class Attachment {
   void submit(NodeRequest request) {
     Follower current = follower;
     if (delegation.isDelegate()) {
-      delegation.findNode().orElseThrow().submit(request);
+      delegation.findRunningNode().ifPresent(node -> node.submit(request));
     } else if (current != null) {
       current.submit(request);
     }
@@ -125,7 +125,7 @@ final class Attachment {
     delegation.endTermIfDeposed();
     Follower current = follower;
     if (delegation.isDelegate()) {
-      delegation.findNode().orElseThrow().onFrame(source, frame);
+      delegation.findRunningNode().ifPresent(node -> node.onFrame(source, frame));
     } else if (current != null) {
       links.redirectSender(source, frame, current);
     }

@@ -66,6 +66,11 @@ final class ChunkAllocator {
     }
   }
 
+  boolean hasUnreservedChunk(long publishedStart) {
+    scanChunks(publishedStart);
+    return allocateChunks(findFreeChunks(RESERVED_CHUNK_COUNT, 1), 1);
+  }
+
   /** Deallocates a few of the chunks that a backlog left. Returns true if more remain. */
   boolean deallocateIdleChunks(long publishedStart) {
     // The tag lies inside this writer's pin, so nobody claims the chunk during its deallocation.

@@ -76,6 +76,16 @@ public final class LogWriter extends LogView {
     return appendRecord(type, byteCount, body, false);
   }
 
+  /** Tells whether the last record lies in the reserved memory. */
+  public boolean isUsingReserve() {
+    return isSegmentReserved;
+  }
+
+  /** Tells whether a chunk beyond the reserved memory is available. Appends nothing. */
+  public boolean hasUnreservedSpace() {
+    return allocator.hasUnreservedChunk(getStart());
+  }
+
   /** Sets {@link NodeState#checkpoint} with the next commit. */
   public void setCheckpoint(long position) {
     nextCheckpoint = position;

@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockLog;
 import org.baton.core.block.BlockStoreModule;
@@ -27,9 +29,7 @@ public final class NodeLog implements BlockLog {
 
   private static final double DECAY_PER_BLOCK = 0.99;
 
-  /**
-   * The group has removed a member that was silent for this long, so the log need not wait for it.
-   */
+  /** How long the log is retained for a silent reader that is not one of the node's members. */
   private static final long MAX_READER_SILENCE_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
 
   private final NodeMemory memory;
@@ -41,6 +41,10 @@ public final class NodeLog implements BlockLog {
   private final SequencedMap<BlockId, Long> blockPositions = new LinkedHashMap<>();
 
   private final ArrayDeque<BlockId> unloggedBlocks = new ArrayDeque<>();
+
+  /** Until the group's state is known, every reader may be a member. */
+  private LongPredicate isMember = _ -> true;
+
   private long recoveryPosition = Long.MAX_VALUE;
   private boolean enabled;
   private boolean hasSpace = true;
@@ -80,6 +84,18 @@ public final class NodeLog implements BlockLog {
   /** Returns the lowest position to which a future record of the stream can refer. */
   public long getFloorPosition() {
     return blockPositions.isEmpty() ? writer.getEnd() : blockPositions.firstEntry().getValue();
+  }
+
+  /** Tells whether the memory is full, and cannot be reused until a silent member has read it. */
+  public boolean isBlockedBySilentMember() {
+    return writer.isUsingReserve()
+        && memory.listMembers().stream()
+            .anyMatch(
+                it ->
+                    it.isAlive()
+                        && isMember.test(it.getMemberId())
+                        && it.getSilenceNanos() > TimingConfig.DEFAULT.getGracePeriodNanos())
+        && !writer.hasUnreservedSpace();
   }
 
   /** Publishes the records of a turn. Returns false if another member has taken over. */
@@ -143,6 +159,10 @@ public final class NodeLog implements BlockLog {
     }
   }
 
+  void setMemberIds(List<Long> memberIds) {
+    isMember = Set.copyOf(memberIds)::contains;
+  }
+
   void wakeMembersAfterCommit(List<MemberSlot> members) {
     membersToWake = members;
   }
@@ -174,13 +194,18 @@ public final class NodeLog implements BlockLog {
     }
   }
 
-  /** Gives up the records that every reader has pinned for itself, and that no successor needs. */
+  /**
+   * Gives up the records that every reader has pinned for itself, and that no successor needs. A
+   * member keeps its records however long it is silent, because the majority may depend on it.
+   */
   void truncate() {
     long maxSilenceNanos =
         hasSpace ? MAX_READER_SILENCE_NANOS : TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
     long position = Math.min(getFloorPosition(), recoveryPosition);
     for (MemberSlot member : memory.listMembers()) {
-      if (member.getMemberId() == delegateId || member.getSilenceNanos() < maxSilenceNanos) {
+      if (member.getMemberId() == delegateId
+          || (isMember.test(member.getMemberId()) && member.isAlive())
+          || member.getSilenceNanos() < maxSilenceNanos) {
         position = Math.min(position, member.getAcknowledgedPosition());
       }
     }

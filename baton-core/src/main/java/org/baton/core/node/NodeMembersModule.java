@@ -99,6 +99,7 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
     Membership membership = start.state().membership();
     Node node = membership.findNode(nodeLog.getMemory().getNodeId()).orElseThrow();
     memberIds = node.listMemberIds();
+    nodeLog.setMemberIds(memberIds);
     Set<Long> followerIds = new HashSet<>(memberIds);
     followerIds.remove(getDelegateId());
     followers.keySet().retainAll(followerIds);
