@@ -44,8 +44,7 @@ final class DataDirectory {
   Inventory inspectFiles() throws IOException {
     List<Extent> extents = new ArrayList<>();
     for (Archive archive : catalog.listArchives()) {
-      // A process that crashed may have left entries that are readable, but not durable.
-      archive.syncLastSegment();
+
       extents.add(inspectArchive(archive));
     }
     return new Inventory(
@@ -186,7 +185,8 @@ final class DataDirectory {
         state.snapshot().isPresent(),
         state.start(),
         state.end(),
-        state.damage().isPresent());
+        state.damage().isPresent(),
+        state.syncedEnd());
   }
 
   private Archive getArchive(Extent extent) {

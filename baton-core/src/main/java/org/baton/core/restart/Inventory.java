@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.baton.core.archive.storage.ArchivePosition;
 
-/** What a data directory holds intact and durably. */
+/** What a data directory holds intact. */
 record Inventory(List<Extent> extents, List<String> jarHashes) {
   static final Inventory EMPTY = new Inventory(List.of(), List.of());
 
@@ -14,6 +14,7 @@ record Inventory(List<Extent> extents, List<String> jarHashes) {
    *
    * @param hasSnapshot there is a snapshot at {@code start}
    * @param damaged synced entries may be missing after {@code end}
+   * @param syncedEnd a power loss may erase the later entries, although they are readable
    */
   record Extent(
       String archiveName,
@@ -21,7 +22,8 @@ record Inventory(List<Extent> extents, List<String> jarHashes) {
       boolean hasSnapshot,
       ArchivePosition start,
       ArchivePosition end,
-      boolean damaged) {
+      boolean damaged,
+      ArchivePosition syncedEnd) {
     boolean continuesFrom(ArchivePosition position) {
       return !start.isAfter(position) && end.isAfter(position);
     }

@@ -19,12 +19,16 @@ record PooledHistory(long generation, ArchivePosition end, List<Source> sources)
     return sources.stream().flatMap(it -> it.inventory().listExtents(generation).stream());
   }
 
-  /** Ignores what precedes an archive of {@code local}, which was already durable elsewhere. */
+  /**
+   * Returns the alternatives for the next file that {@code local} needs to hold the end durably,
+   * which may be a copy of its own last entries. Ignores what precedes an archive of {@code local},
+   * which was already durable elsewhere.
+   */
   List<Offer> listTailOffers(Inventory local) {
     Optional<ArchivePosition> localEnd =
         local.listExtents(generation).stream()
             .filter(extent -> !extent.start().isAfter(end))
-            .map(Extent::end)
+            .map(Extent::syncedEnd)
             .max(Comparator.comparingLong(ArchivePosition::slotIndex));
     return listOffers(localEnd, local.jarHashes());
   }

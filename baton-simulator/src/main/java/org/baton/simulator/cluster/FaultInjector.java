@@ -315,6 +315,17 @@ public final class FaultInjector {
   }
 
   /** Leaves {@code freeBytes} on the member's disk. */
+  public void failSyncs(SimulatedMember member, Duration duration) {
+    SimulatedDisk files = cluster.getDirectories().getFiles(member);
+    applyToMember(
+        "failing_syncs",
+        Effect.DEGRADE,
+        member,
+        duration,
+        () -> files.setFailsSyncs(true),
+        () -> files.setFailsSyncs(false));
+  }
+
   public void fillDisk(SimulatedMember member, long freeBytes, Duration duration) {
     SimulatedDisk files = cluster.getDirectories().getFiles(member);
     long capacityBytes = files.getCapacityBytes();

@@ -11,6 +11,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,6 +34,7 @@ public final class SimulatedDisk implements Disk {
   private long operationCount;
   private long interruptedOperation = Long.MAX_VALUE;
   private Runnable interruptListener = () -> {};
+  private boolean failsSyncs;
   private int powerLossCount;
   private int openFileCount;
   private long writtenBytes;
@@ -42,6 +44,9 @@ public final class SimulatedDisk implements Disk {
     byte[] bytes = new byte[0];
     int size;
     int syncedSize;
+
+    /** The offsets that a failed sync has left readable, and that no later sync writes. */
+    final BitSet unwrittenOffsets = new BitSet();
   }
 
   public long getCapacityBytes() {
@@ -56,6 +61,11 @@ public final class SimulatedDisk implements Disk {
   /** Makes every change and sync fail after {@code count} more, until a power loss. */
   public void failAfter(long count) {
     remainingOperations = count;
+  }
+
+  /** Makes the syncs of files fail. As on Linux, their bytes stay readable until a power loss. */
+  public void setFailsSyncs(boolean value) {
+    failsSyncs = value;
   }
 
   /** Returns the number of changes and syncs so far. */
@@ -92,6 +102,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   private static void tearUnsyncedBytes(Content content, RandomGenerator random) {
+    content.unwrittenOffsets.stream().forEach(offset -> content.bytes[offset] = 0);
+    content.unwrittenOffsets.clear();
     if (random.nextBoolean()) {
       content.size = random.nextInt(content.syncedSize, content.size + 1);
     }
@@ -311,7 +323,12 @@ public final class SimulatedDisk implements Disk {
     public void sync() throws IOException {
       checkOpen();
       countOperation();
+      int firstDirtyOffset = content.syncedSize;
       content.syncedSize = content.size;
+      if (failsSyncs) {
+        content.unwrittenOffsets.set(firstDirtyOffset, content.size);
+        throw new IOException("Input/output error");
+      }
     }
 
     @Override

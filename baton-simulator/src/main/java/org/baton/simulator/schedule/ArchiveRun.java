@@ -57,6 +57,33 @@ final class ArchiveRun {
     if (random.nextBoolean(0.25)) {
       runTruncations();
     }
+    if (random.nextBoolean(0.25)) {
+      runFailedSyncs();
+    }
+  }
+
+  /** Restarts the processes after failed syncs, and then cuts the power during their restart. */
+  private void runFailedSyncs() {
+    Duration duration = Duration.ofNanos(random.nextNanos(300, 5000));
+    List<SimulatedMember> members = cluster.listRunning();
+    random
+        .sample(members, members.size() - random.choose(List.of(0, 0, 1)))
+        .forEach(it -> faults.failSyncs(it, duration));
+    cluster.getWorkload().start(settings.workload());
+    cluster.runFor(duration);
+    cluster.getWorkload().stop();
+    cluster.listRunning().forEach(it -> faults.crash(it, false));
+    cluster.runFor(Duration.ofNanos(random.nextNanos(10, 1000)));
+    List<SimulatedMember> successors =
+        List.copyOf(cluster.getMembers()).stream().map(faults::restart).toList();
+    // The new generation's snapshots would include the replayed messages.
+    successors.forEach(it -> faults.slowDisk(it, Duration.ofMillis(100), RESTART_TIMEOUT));
+    cluster.runUntil(
+        () -> successors.stream().anyMatch(it -> it.getApplication().getLastIndex() > 0),
+        RESTART_TIMEOUT);
+    cluster.runFor(Duration.ofNanos(random.nextNanos(1, 1000)));
+    cluster.listRunning().forEach(it -> faults.crash(it, true));
+    demandRecovery();
   }
 
   /** Truncates files of running archive members, each after the previous one's repair. */

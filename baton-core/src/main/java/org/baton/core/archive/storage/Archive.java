@@ -98,16 +98,6 @@ public final class Archive {
     return new ArchiveInspection(this).inspectFiles();
   }
 
-  /** Makes every readable entry durable. A writer syncs each segment before it starts the next. */
-  public void syncLastSegment() throws IOException {
-    List<ArchivePosition> segments = listSegments();
-    if (!segments.isEmpty()) {
-      try (Disk.File file = disk.openFile(getSegmentName(segments.getLast()))) {
-        file.sync();
-      }
-    }
-  }
-
   /** Returns the position before the oldest retained entry. */
   public ArchivePosition getStart() throws IOException {
     return requireSegments().getFirst();

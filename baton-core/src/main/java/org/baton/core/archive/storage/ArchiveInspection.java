@@ -15,6 +15,7 @@ final class ArchiveInspection {
   private final Archive archive;
   private final List<String> warnings = new ArrayList<>();
   private ArchivePosition end = ArchivePosition.ORIGIN;
+  private ArchivePosition syncedEnd = ArchivePosition.ORIGIN;
   private @Nullable String damage;
 
   ArchiveInspection(Archive archive) {
@@ -34,7 +35,12 @@ final class ArchiveInspection {
       damage = snapshotErrors;
     }
     return new ArchiveState(
-        snapshot, start.orElse(end), end, Optional.ofNullable(damage), List.copyOf(warnings));
+        snapshot,
+        start.orElse(end),
+        end,
+        Optional.ofNullable(damage),
+        List.copyOf(warnings),
+        syncedEnd);
   }
 
   private Optional<ArchivePosition> findIntactSnapshot(List<ArchivePosition> snapshots)
@@ -53,10 +59,9 @@ final class ArchiveInspection {
   /** A snapshot can be ahead of the synced entries, and is then the end. */
   private void verifyEntries(ArchivePosition start) throws ClosedChannelException {
     end = start;
+    syncedEnd = start;
     try (ArchiveReader reader = archive.readAfterSlot(start.slotIndex())) {
-      for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
-        end = entry.position();
-      }
+      readEntries(reader);
       if (reader.getTornBytes() > 0) {
         warnings.add(
             "archive %s ends with %d bytes of an incomplete write after %s, which are ignored"
@@ -64,6 +69,18 @@ final class ArchiveInspection {
       }
     } catch (IOException e) {
       damage = describeDamage(e);
+    }
+  }
+
+  private void readEntries(ArchiveReader reader) throws IOException {
+    try {
+      for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
+        end = entry.position();
+      }
+    } finally {
+      if (reader.getSyncedPosition().isAfter(syncedEnd)) {
+        syncedEnd = reader.getSyncedPosition();
+      }
     }
   }
 

@@ -25,6 +25,7 @@ public final class ArchiveReader implements Closeable {
 
   private RecordReader segment;
   private ArchivePosition position;
+  private ArchivePosition syncedPosition;
   private boolean segmentEnded;
   private boolean finished;
 
@@ -51,6 +52,7 @@ public final class ArchiveReader implements Closeable {
     this.archive = archive;
     this.isSkipped = isSkipped;
     position = segments.getFirst();
+    syncedPosition = position;
     laterSegments = segments.subList(1, segments.size());
     segment = archive.openSegment(position);
   }
@@ -73,6 +75,7 @@ public final class ArchiveReader implements Closeable {
           return entry;
         }
       } else if (next.position().equals(position)) {
+        syncedPosition = position;
         segmentEnded = next.kind() == RecordKind.END;
       } else {
         throw segment.createError("a marker for " + next.position() + " follows " + position);
@@ -105,6 +108,7 @@ public final class ArchiveReader implements Closeable {
       RecordReader next = openNextSegment();
       try (RecordReader _ = segment) {
         segment = next;
+        syncedPosition = position;
         laterSegments = laterSegments.subList(1, laterSegments.size());
         segmentEnded = false;
       }
@@ -138,6 +142,11 @@ public final class ArchiveReader implements Closeable {
   /** Returns the position after the last valid entry so far, skipped ones included. */
   public ArchivePosition getPosition() {
     return position;
+  }
+
+  /** Returns the last position so far that a marker or the start of a segment follows. */
+  ArchivePosition getSyncedPosition() {
+    return syncedPosition;
   }
 
   /** Call it after {@link #readNext} has returned an entry. */

@@ -124,7 +124,8 @@ public final class FileCopy {
     int version = data.readInt();
     try (RecordWriter writer =
         RecordWriter.create(archive.getDisk(), archive.getSegmentName(start), start, version)) {
-      for (ArchivePosition position = start; data.readBoolean(); ) {
+      ArchivePosition position = start;
+      while (data.readBoolean()) {
         ArchiveReader.Entry entry = readEntry(data, position, version);
         position = entry.position();
         ByteBuffer table =
@@ -134,6 +135,8 @@ public final class FileCopy {
         writer.appendRecord(RecordKind.DATA, position, table, entry.payload());
         writer.syncIfDue();
       }
+      // No reader sees the marker before the sync, because the file has no name until then.
+      writer.appendRecord(RecordKind.SYNCED, position);
       writer.publishAs(fileNames.apply(start));
     }
   }
