@@ -27,8 +27,6 @@ import org.baton.api.SwapRequest;
 import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.Role;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Opens copies of the data directories of release 0.1.0. The members get new addresses. */
+/** Opens copies of the data directories of earlier releases. The members get new addresses. */
 @Timeout(180)
 class ReleaseDataDirectoryTest {
   private static final String GROUP = "fixture";
@@ -48,9 +46,9 @@ class ReleaseDataDirectoryTest {
   private Path credentials;
   private Path fixture;
 
-  @BeforeEach
-  void issueCredentials() throws IOException {
-    credentials = copyFixture("credentials", directory);
+  private void copyGroup(String name) throws IOException {
+    fixture = copyFixture(name, directory);
+    credentials = copyFixture(Path.of(name).resolveSibling("credentials").toString(), directory);
     for (Role role : Role.values()) {
       CredentialGenerator.issue(credentials, role.toString(), role, GROUP, Duration.ofDays(365));
     }
@@ -64,16 +62,22 @@ class ReleaseDataDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "killed, a b c, 1, 138",
-    "active-jar, a b c, 1, 90",
-    "shut-down, a, 19, 36",
-    "shut-down, b, 19, 33",
-    "shut-down, c, 19, 27",
-    "pending-swap, a b c, 1, 33"
+    "0.1.0/killed, a b c, 1, 138",
+    "0.1.0/active-jar, a b c, 1, 90",
+    "0.1.0/shut-down, a, 19, 36",
+    "0.1.0/shut-down, b, 19, 33",
+    "0.1.0/shut-down, c, 19, 27",
+    "0.1.0/pending-swap, a b c, 1, 33",
+    "0.2.0/killed, a b c, 1, 129",
+    "0.2.0/active-jar, a b c, 1, 81",
+    "0.2.0/shut-down, a, 19, 36",
+    "0.2.0/shut-down, b, 19, 33",
+    "0.2.0/shut-down, c, 19, 27",
+    "0.2.0/pending-swap, a b c, 1, 33"
   })
   void archiveReadPrintsEveryMessage(String name, String members, int firstIndex, int lastIndex)
       throws IOException {
-    fixture = copyFixture(name, directory);
+    copyGroup(name);
     List<String> messages = selectMessages(readExpected("transcript.txt"));
 
     for (String member : members.split(" ", -1)) {
@@ -83,15 +87,19 @@ class ReleaseDataDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "killed,       a b c,     COMPLETED, sequencer{}",
-    "active-jar,   a b c,     COMPLETED, chain{chain_length=2}",
-    "shut-down,    a b c,     COMPLETED, sequencer{}",
-    "pending-swap, a b c d e, ABORTED,   sequencer{}"
+    "0.1.0/killed,       a b c,     COMPLETED, sequencer{}",
+    "0.1.0/active-jar,   a b c,     COMPLETED, chain{chain_length=2}",
+    "0.1.0/shut-down,    a b c,     COMPLETED, sequencer{}",
+    "0.1.0/pending-swap, a b c d e, ABORTED,   sequencer{}",
+    "0.2.0/killed,       a b c,     COMPLETED, sequencer{}",
+    "0.2.0/active-jar,   a b c,     COMPLETED, chain{chain_length=2}",
+    "0.2.0/shut-down,    a b c,     COMPLETED, sequencer{}",
+    "0.2.0/pending-swap, a b c d e, ABORTED,   sequencer{}"
   })
   void groupRestartsAndContinues(
       String name, String members, SwapRecord.State lastSwapState, String rollbackModule)
       throws IOException {
-    fixture = copyFixture(name, directory);
+    copyGroup(name);
     List<String> transcript = readExpected("transcript.txt");
     List<String> finishedSwaps =
         readExpected("history.txt").stream().filter(it -> !it.contains("PREPARING")).toList();
@@ -131,9 +139,10 @@ class ReleaseDataDirectoryTest {
   }
 
   /** No directory is complete, so whichever restarts the group copies files of the release. */
-  @Test
-  void groupRestartsFromTheFilesOfSeveralDirectories() throws IOException {
-    fixture = copyFixture("active-jar", directory);
+  @ParameterizedTest
+  @CsvSource({"0.1.0/active-jar", "0.2.0/active-jar"})
+  void groupRestartsFromTheFilesOfSeveralDirectories(String name) throws IOException {
+    copyGroup(name);
     deleteFiles("c", "*.segment");
     deleteFiles("b", "{*.snapshot,jar_*}");
     deleteFiles("a", "{*.snapshot,jar_*}");

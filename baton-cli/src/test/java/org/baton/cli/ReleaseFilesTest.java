@@ -11,17 +11,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Gives the commands the files of release 0.1.0 that are not in a data directory. */
+/** Gives the commands the files of earlier releases that are not in a data directory. */
 @Timeout(180)
 class ReleaseFilesTest {
   @TempDir Path directory;
 
   @Test
   void scenarioCheckReadsTheRunRecordAndTheHistories() throws IOException {
-    Path run = copyFixture("run", directory);
+    Path run = copyFixture("0.1.0/run", directory);
 
     CommandResult.execute(List.of("scenario", "check", run.toString())).assertExitCode(0);
 
@@ -39,16 +41,17 @@ class ReleaseFilesTest {
     }
   }
 
-  @Test
-  void moduleVerifyPassesTheSpi1Jar() throws IOException {
-    String jar = copyFixture("chain-order.jar", directory).toString();
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0/chain-order.jar", "0.2.0/arrival-order.jar"})
+  void moduleVerifyPassesTheJarOfEachSpi(String name) throws IOException {
+    String jar = copyFixture(name, directory).toString();
 
     CommandResult.execute(List.of("module", "verify", jar, "--seeds=2")).assertExitCode(0);
   }
 
   @Test
   void clusterDownStopsAProcessOfTheClusterRecord() throws IOException {
-    Path file = copyFixture("cluster.json", directory);
+    Path file = copyFixture("0.1.0/cluster.json", directory);
     JsonNode member = JsonMapper.shared().readTree(file).requiredAt("/members/1");
     String token = "-Dbaton.process.token=" + member.get("token").asString();
     Process process = new ProcessBuilder("sh", "-c", "read line", "sh", token, "member").start();

@@ -5,19 +5,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** The files that release 0.1.0 wrote. src/test/fixtures/README.md describes them. */
+/** The files that earlier releases wrote. src/test/fixtures/README.md describes them. */
 final class ReleaseFixtures {
-  private static final Path ROOT = Path.of("src/test/fixtures/0.1.0");
+  private static final Path ROOT = Path.of("src/test/fixtures");
 
   private ReleaseFixtures() {}
 
-  /** Copies the file or directory {@code name} into {@code directory}, and returns the copy. */
+  /**
+   * Copies the file or directory {@code name}, such as {@code 0.1.0/run}, into {@code directory},
+   * and returns the copy.
+   */
   static Path copyFixture(String name, Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(ROOT.resolve(name))) {
+    Path source = ROOT.resolve(name);
+    Path copy = directory.resolve(source.getFileName());
+    try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, directory.resolve(ROOT.relativize(path)));
+        Files.copy(path, copy.resolve(source.relativize(path)));
       }
     }
-    return directory.resolve(name);
+    return copy;
   }
 }
