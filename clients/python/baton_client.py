@@ -24,6 +24,7 @@ _U64 = struct.Struct(">Q")
 _CHUNK_BYTES = 256 << 10
 # A message takes this many bytes of the member's send buffer, beside its payload.
 _SEND_OVERHEAD_BYTES = 4
+_MAX_UNANSWERED_REQUESTS = 1024
 
 
 class _FrameType(IntEnum):
@@ -50,7 +51,7 @@ class _FrameType(IntEnum):
 
 
 class BatonError(Exception):
-    """The connection has ended. `code` is the daemon's error code, or DISCONNECTED."""
+    """The connection has ended. `code` is the daemon's error code, DISCONNECTED or INTERRUPTED."""
 
     def __init__(self, code: str, detail: str) -> None:
         super().__init__(f"{code}: {detail}")
@@ -171,31 +172,71 @@ def _encode_string(text: str) -> bytes:
 
 
 class _Connection:
-    """Frames on a buffered socket."""
+    """Frames on a buffered socket.
+
+    A signal handler can raise an exception, such as KeyboardInterrupt, between any two statements.
+    The state is consistent during each wait, so the next call resumes there. Every change of the
+    state lies between begin_update and end_update, where an exception ends the connection.
+    """
 
     def __init__(self, connected_socket: socket.socket) -> None:
         self._socket = connected_socket
         self._poller = select.poll()
         self._poller.register(connected_socket, select.POLLIN)
+        self._output_poller = select.poll()
+        self._output_poller.register(connected_socket, select.POLLOUT)
         self._input = b""
         self._offset = 0
         self._output = bytearray()
+        self.is_updating = False
 
-    def write_frame(self, frame_type: _FrameType, body: bytes, *, flush: bool = True) -> None:
+    def begin_update(self) -> None:
+        if self.is_updating:
+            self.abort()
+            raise BatonError("INTERRUPTED", "an exception interrupted an earlier call halfway")
+        self.is_updating = True
+
+    def end_update(self) -> None:
+        self.is_updating = False
+
+    def abort(self) -> None:
+        """End the connection, and make every later call raise INTERRUPTED."""
+        self.is_updating = True
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+
+    def queue_frame(self, frame_type: _FrameType, body: bytes) -> None:
         self._output += _HEADER.pack(len(body), frame_type) + body
-        if flush or len(self._output) >= _CHUNK_BYTES:
-            self.flush()
+
+    def write_frame(self, frame_type: _FrameType, body: bytes) -> None:
+        self.queue_frame(frame_type, body)
+        self.flush()
+
+    def is_output_full(self) -> bool:
+        return len(self._output) >= _CHUNK_BYTES
 
     def flush(self) -> None:
-        output, self._output = self._output, bytearray()
-        # The frames that remain to be read say why the daemon has closed the connection.
-        with suppress(ConnectionError):
-            self._socket.sendall(output)
+        while self._output:
+            self.begin_update()
+            try:
+                del self._output[: self._socket.send(self._output, socket.MSG_DONTWAIT)]
+            except BlockingIOError:
+                pass
+            except ConnectionError:
+                # The frames that remain to be read say why the daemon has closed the connection.
+                self._output.clear()
+            self.end_update()
+            if self._output:
+                self._output_poller.poll()
 
     def read_frame(self, timeout: float | None) -> tuple[int, bytes] | None:
-        """Return the type and the body, or None after `timeout` seconds."""
+        """Return the type and the body, or None after `timeout` seconds.
+
+        The caller applies a frame, and then calls end_update.
+        """
         deadline = None
         while True:
+            self.begin_update()
             body_offset = self._offset + _HEADER.size
             if body_offset <= len(self._input):
                 body_bytes, frame_type = _HEADER.unpack_from(self._input, self._offset)
@@ -203,22 +244,26 @@ class _Connection:
                 if end_offset <= len(self._input):
                     self._offset = end_offset
                     return frame_type, self._input[body_offset:end_offset]
-            if self._output:
-                self.flush()
+            self.end_update()
+            self.flush()
+            timeout_millis = None
             if timeout is not None:
                 deadline = deadline or time.monotonic() + timeout
-                if not self._poller.poll(max(0, deadline - time.monotonic()) * 1000):
-                    return None
+                timeout_millis = max(0, deadline - time.monotonic()) * 1000
+            if not self._poller.poll(timeout_millis):
+                return None
             self._fill_input()
 
     def _fill_input(self) -> None:
         received = b""
+        self.begin_update()
         with suppress(ConnectionError):
             received = self._socket.recv(_CHUNK_BYTES)
-        if not received:
-            raise BatonError("DISCONNECTED", "the daemon has closed the connection")
         self._input = self._input[self._offset :] + received
         self._offset = 0
+        self.end_update()
+        if not received:
+            raise BatonError("DISCONNECTED", "the daemon has closed the connection")
 
 
 class Member:
@@ -231,6 +276,7 @@ class Member:
     def __init__(self, path: str | os.PathLike[str], group: str, *, has_state: bool = True) -> None:
         self._socket = socket.socket(socket.AF_UNIX)
         try:
+            self._socket.settimeout(None)  # Overrides socket.setdefaulttimeout.
             self._socket.connect(os.fspath(path))
             self._connection = _Connection(self._socket)
             welcome = self._exchange_hello(group, has_state)
@@ -241,7 +287,10 @@ class Member:
         self.has_joined = False
         self._free_bytes = welcome.read_u32()
         self._accepted_sequence = 0
+        self._last_sequence = 0
         self._pending_sizes: deque[int] = deque()
+        self._unanswered_count = 0
+        self._deferred_requests: deque[tuple[_FrameType, bytes]] = deque()
         self._restore_chunks: list[bytes] = []
 
     def __enter__(self) -> Self:
@@ -261,12 +310,19 @@ class Member:
         """Return the next event, or None after `timeout` seconds without a frame."""
         while frame := self._connection.read_frame(timeout):
             frame_type, body = frame
+            event: Event | None = None
             if frame_type == _FrameType.MESSAGE:
                 index, sender_id, sequence = _MESSAGE_FIELDS.unpack_from(body)
-                return Message(index, sender_id, sequence, body[_MESSAGE_FIELDS.size :])
-            if frame_type != _FrameType.RESTORE_CHUNK:
-                return self._decode_event(frame_type, _FieldReader(body))
-            self._restore_chunks.append(body)
+                event = Message(index, sender_id, sequence, body[_MESSAGE_FIELDS.size :])
+            elif frame_type == _FrameType.RESTORE_CHUNK:
+                self._restore_chunks.append(body)
+            else:
+                event = self._decode_event(frame_type, _FieldReader(body))
+            if event is not None:
+                # CPython runs no signal handler between an assignment and a return.
+                self._connection.is_updating = False
+                return event
+            self._connection.end_update()
         return None
 
     def has_capacity(self, payload_bytes: int) -> bool:
@@ -277,16 +333,22 @@ class Member:
         """Multicast `payload`. Its result is a later Accepted or Refused event.
 
         Without `flush`, the message may stay buffered until the next request that flushes, or
-        until receive_event has consumed its input.
+        until receive_event has consumed its input. If the call is interrupted, get_pending_ids
+        tells whether the message was queued. It is then sent, and must not be repeated.
         """
         if len(payload) > MAX_MESSAGE_BYTES:
             raise ValueError(f"payload has {len(payload)} bytes; the limit is {MAX_MESSAGE_BYTES}")
         size = len(payload) + _SEND_OVERHEAD_BYTES
-        sequence = self._accepted_sequence + len(self._pending_sizes) + 1
-        body = _U64.pack(sequence) + payload
+        content = b"" + payload  # Raises a TypeError before the update.
+        self._connection.begin_update()
+        sequence = self._last_sequence + 1
+        self._last_sequence = sequence
         self._pending_sizes.append(size)
         self._free_bytes -= size
-        self._connection.write_frame(_FrameType.SEND, body, flush=flush)
+        self._connection.queue_frame(_FrameType.SEND, _U64.pack(sequence) + content)
+        self._connection.end_update()
+        if flush or self._connection.is_output_full():
+            self._connection.flush()
         return MessageId(self.peer.id, sequence)
 
     def get_pending_ids(self) -> list[MessageId]:
@@ -295,19 +357,27 @@ class Member:
 
     def request_resolution(self, message_id: MessageId) -> None:
         """Request a Resolved event for an unknown send of an earlier connection."""
-        self._connection.write_frame(_FrameType.RESOLVE, struct.pack(">QQ", *message_id))
+        self._send_request(_FrameType.RESOLVE, struct.pack(">QQ", *message_id))
 
     def request_status(self) -> None:
         """Request a Status event."""
-        self._connection.write_frame(_FrameType.GET_STATUS, b"")
+        self._send_request(_FrameType.GET_STATUS, b"")
 
     def send_snapshot(self, request_id: int, snapshot: bytes) -> None:
-        """Answer a SnapshotRequest with the captured state."""
+        """Answer a SnapshotRequest with the captured state.
+
+        An exception ends the connection, because a second call would repeat chunks.
+        """
         prefix = _U64.pack(request_id)
-        for offset in range(0, len(snapshot), _CHUNK_BYTES):
-            chunk = snapshot[offset : offset + _CHUNK_BYTES]
-            self._connection.write_frame(_FrameType.SNAPSHOT_CHUNK, prefix + chunk)
-        self._connection.write_frame(_FrameType.SNAPSHOT_END, prefix)
+        content = memoryview(snapshot)  # Raises a TypeError before any chunk is queued.
+        try:
+            for offset in range(0, len(content), _CHUNK_BYTES):
+                chunk = content[offset : offset + _CHUNK_BYTES]
+                self._connection.write_frame(_FrameType.SNAPSHOT_CHUNK, prefix + chunk)
+            self._connection.write_frame(_FrameType.SNAPSHOT_END, prefix)
+        except BaseException:
+            self._connection.abort()
+            raise
 
     def fail_snapshot(self, request_id: int, detail: str) -> None:
         """Answer a SnapshotRequest with an error. The group asks another member."""
@@ -332,12 +402,29 @@ class Member:
         self._connection.write_frame(_FrameType.HELLO, hello)
         frame = self._connection.read_frame(None)
         assert frame is not None
+        self._connection.end_update()
         frame_type, body = frame
         if frame_type != _FrameType.WELCOME:
             raise _decode_error(frame_type, _FieldReader(body))
         return _FieldReader(body)
 
+    def _send_request(self, frame_type: _FrameType, body: bytes) -> None:
+        self._connection.begin_update()
+        self._deferred_requests.append((frame_type, body))
+        self._queue_next_request()
+        self._connection.end_update()
+        self._connection.flush()
+
+    def _queue_next_request(self) -> None:
+        """The daemon ends a connection that has too many unanswered requests."""
+        if self._deferred_requests and self._unanswered_count < _MAX_UNANSWERED_REQUESTS:
+            self._unanswered_count += 1
+            self._connection.queue_frame(*self._deferred_requests.popleft())
+
     def _decode_event(self, frame_type: int, fields: _FieldReader) -> Event:
+        if frame_type in (_FrameType.RESOLVED, _FrameType.STATUS):
+            self._unanswered_count -= 1
+            self._queue_next_request()
         match frame_type:
             case _FrameType.ACCEPTED:
                 return self._accept_sends(fields.read_u64())
@@ -362,11 +449,11 @@ class Member:
                 return Restart(fields.read_u64(), fields.read_u64(), fields.read_bool())
             case _FrameType.TERMINATED:
                 return Terminated(fields.read_string(), fields.read_string())
+        self._connection.end_update()
         raise _decode_error(frame_type, fields)
 
     def _get_pending_sequences(self) -> range:
-        first_sequence = self._accepted_sequence + 1
-        return range(first_sequence, first_sequence + len(self._pending_sizes))
+        return range(self._accepted_sequence + 1, self._last_sequence + 1)
 
     def _accept_sends(self, last_sequence: int) -> Accepted:
         for _ in range(self._accepted_sequence, last_sequence):
@@ -378,6 +465,7 @@ class Member:
         sequences = range(first_sequence, self._get_pending_sequences().stop)
         for _ in sequences:
             self._free_bytes += self._pending_sizes.pop()
+        self._last_sequence = first_sequence - 1
         return Refused(sequences, reason)
 
 

@@ -1,0 +1,166 @@
+"""Tests the client against a scripted daemon, which can block it at an exact byte."""
+
+import itertools
+import linecache
+import signal
+import socket
+import struct
+import sys
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import baton_client as baton
+from baton_client import _FrameType as FrameType
+
+
+def encode_frame(frame_type, body):
+    return struct.pack(">IB", len(body), frame_type) + body
+
+
+def read_frames(connection):
+    """Return the complete frames up to the end of the stream."""
+    stream = bytearray()
+    with suppress(ConnectionError, BlockingIOError):
+        while received := connection.recv(1 << 20):
+            stream += received
+    frames = []
+    while len(stream) >= 5 and len(stream) >= 5 + (length := int.from_bytes(stream[:4])):
+        frames.append((stream[4], bytes(stream[5 : 5 + length])))
+        del stream[: 5 + length]
+    return frames
+
+
+def interrupt_at_line(line_count, action):
+    """Raise KeyboardInterrupt at a line of the client. Return False if `action` ended before."""
+    counter = itertools.count()
+
+    def trace(frame, event, _):
+        if frame.f_code.co_filename != baton.__file__:
+            return None
+        # CPython runs no signal handler before a statement that only returns a variable.
+        source = linecache.getline(baton.__file__, frame.f_lineno).strip()
+        if event == "line" and source != "return event" and next(counter) == line_count:
+            raise KeyboardInterrupt
+        return trace
+
+    sys.settrace(trace)
+    try:
+        action()
+        return False
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.settrace(None)
+
+
+class InterruptTest(unittest.TestCase):
+    def setUp(self):
+        self.path = Path(self.enterContext(tempfile.TemporaryDirectory()), "member.sock")
+        self.executor = self.enterContext(ThreadPoolExecutor())
+        self.listener = self.enterContext(socket.socket(socket.AF_UNIX))
+        self.listener.bind(str(self.path))
+        self.listener.listen()
+
+    def connect_member(self):
+        def accept_client():
+            connection, _ = self.listener.accept()
+            connection.recv(1024)
+            welcome = struct.pack(">QIIII", 7, 0, 0, 0, 32 << 20)
+            connection.sendall(encode_frame(FrameType.WELCOME, welcome))
+            return connection
+
+        accepted = self.executor.submit(accept_client)
+        member = self.enterContext(baton.Member(self.path, "orders"))
+        daemon = self.enterContext(accepted.result())
+        daemon.settimeout(60)
+        return member, daemon
+
+    def assert_interrupted_while_blocked(self, action):
+        def raise_if_blocked(_, frame):
+            # A blocked call is at the same instruction at two signals in a row.
+            positions.append((frame.f_code, frame.f_lasti))
+            if positions[-1] == positions[-2]:
+                signal.setitimer(signal.ITIMER_REAL, 0)
+                raise KeyboardInterrupt
+
+        positions = [None]
+        previous_handler = signal.signal(signal.SIGALRM, raise_if_blocked)
+        self.addCleanup(signal.signal, signal.SIGALRM, previous_handler)
+        signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+        self.assertRaises(KeyboardInterrupt, action)
+
+    def test_blocked_send_resumes_its_frame(self):
+        member, daemon = self.connect_member()
+        payload = bytes(baton.MAX_MESSAGE_BYTES)
+        self.assert_interrupted_while_blocked(lambda: member.send_message(payload))
+
+        frames = self.executor.submit(read_frames, daemon)
+        member.send_message(b"cancel all")
+        member.leave_group()
+
+        expected = [(1).to_bytes(8) + payload, (2).to_bytes(8) + b"cancel all"]
+        self.assertTrue([body for _, body in frames.result()] == expected)
+        self.assertEqual(member.get_pending_ids(), [(7, 1), (7, 2)])
+
+    def test_interrupted_snapshot_is_never_completed(self):
+        member, daemon = self.connect_member()
+        self.assert_interrupted_while_blocked(lambda: member.send_snapshot(1, bytes(8 << 20)))
+
+        frames = self.executor.submit(read_frames, daemon)
+        with self.assertRaisesRegex(baton.BatonError, "INTERRUPTED"):
+            member.send_snapshot(1, bytes(8 << 20))
+
+        self.assertNotIn(FrameType.SNAPSHOT_END, [frame_type for frame_type, _ in frames.result()])
+
+    def test_interrupt_at_any_line_of_a_send_leaves_a_valid_stream(self):
+        for line_count in itertools.count():
+            member, daemon = self.connect_member()
+            if not interrupt_at_line(line_count, lambda: member.send_message(b"a")):
+                break
+            with suppress(baton.BatonError):
+                member.send_message(b"b")
+                member.leave_group()
+
+            sends = [(int.from_bytes(body[:8]), body[8:]) for _, body in read_frames(daemon)]
+            self.assertIn(sends, [[], [(1, b"a")], [(1, b"b")], [(1, b"a"), (2, b"b")]])
+            self.assertGreaterEqual(len(member.get_pending_ids()), len(sends))
+        self.assertGreater(line_count, 5)
+
+    def test_interrupt_at_any_line_of_a_receive_skips_no_message(self):
+        for line_count in itertools.count():
+            member, daemon = self.connect_member()
+            for index in (1, 2):
+                daemon.sendall(encode_frame(FrameType.MESSAGE, struct.pack(">QQQ", index, 7, 1)))
+            if not interrupt_at_line(line_count, member.receive_event):
+                break
+            with suppress(baton.BatonError):
+                self.assertEqual(member.receive_event(0), baton.Message(1, 7, 1, b""))
+        self.assertGreater(line_count, 5)
+
+    def test_default_timeout_does_not_apply(self):
+        self.addCleanup(socket.setdefaulttimeout, None)
+        socket.setdefaulttimeout(0.2)
+        member, daemon = self.connect_member()
+
+        send = self.executor.submit(member.send_message, bytes(baton.MAX_MESSAGE_BYTES))
+
+        self.assertRaises(TimeoutError, send.exception, 1)
+        daemon.close()
+        self.assertEqual(send.result(), (7, 1))
+
+    def test_at_most_1024_requests_are_unanswered(self):
+        member, daemon = self.connect_member()
+        daemon.setblocking(False)
+        for sequence in range(2000):
+            member.request_resolution(baton.MessageId(5, sequence))
+            self.assertEqual(len(read_frames(daemon)), 1 if sequence < 1024 else 0)
+
+        for sequence in range(2000 - 1024):
+            daemon.sendall(encode_frame(FrameType.RESOLVED, struct.pack(">QQI", 5, sequence, 0)))
+            self.assertEqual(member.receive_event(), baton.Resolved((5, sequence), ""))
+            self.assertIsNone(member.receive_event(0))
+            expected = (FrameType.RESOLVE, struct.pack(">QQ", 5, 1024 + sequence))
+            self.assertEqual(read_frames(daemon), [expected])
