@@ -30,6 +30,7 @@ public final class Checker {
     new SendCheck(timeline, findings).run();
     RealTimeCheck.checkOrder(timeline, findings.apply(Invariant.REAL_TIME_ORDER));
     ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
+    LeaveCheck.checkLeavers(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     new SwapCheck(timeline, findings.apply(Invariant.SWAP_ATOMICITY)).run();
     new MajorityCheck(timeline, findings.apply(Invariant.MAJORITY_REQUIRED)).run();
     new RestartCheck(timeline, finalViews, findings).run();

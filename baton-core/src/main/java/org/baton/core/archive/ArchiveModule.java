@@ -12,11 +12,13 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.core.transfer.JarLibrary;
 import org.baton.core.transfer.SnapshotPort;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** Brings this member's disk in line with the replicated {@link Durability}. */
@@ -28,6 +30,8 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final Archiver archiver;
   private final SnapshotScheduler snapshots;
   private final SyncReporter reporter;
+  private final Timer leaveTimer;
+  private @Nullable Termination pendingLeave;
   private @Nullable DurabilityGate gate;
   private @Nullable Roster roster;
   private boolean isArchiving;
@@ -57,6 +61,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             snapshots,
             reporter,
             this::reconcileArchiver);
+    this.leaveTimer = new Timer(context, this::terminateIfSynced);
     context.subscribe(OwnNode.SERVICE, this);
   }
 
@@ -130,12 +135,35 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   }
 
   @Override
-  public void onRemoved(GroupState finalState) {
-    isArchiving = false;
-    archiver.closeSession();
-    if (durability != null && durability.established()) {
-      // If one member remains, only this record can show that its directory is an old copy.
-      records.recordView(finalState.durability().orElseThrow().record());
+  public void onRemoved(LogEntry finalEntry) {
+    if (durability == null || !durability.established()) {
+      isArchiving = false;
+      archiver.closeSession();
+      return;
+    }
+    // If one member remains, only this directory can show that the other one has lost its end.
+    records.recordView(finalEntry.state().durability().orElseThrow().record());
+    onExecuted(finalEntry, Map.of());
+    reconcileArchiver();
+  }
+
+  @Override
+  public void onLeft(Termination termination) {
+    pendingLeave = termination;
+    terminateIfSynced();
+  }
+
+  private void terminateIfSynced() {
+    reconcileArchiver();
+    boolean isRecording = !records.hasFailed() && !records.getSynced().equals(records.getLatest());
+    boolean isAppending =
+        isArchiving
+            && !archiver.hasFailed()
+            && node.getExecutedPosition().isAfter(reporter.getPosition());
+    if (isRecording || isAppending) {
+      leaveTimer.schedule(TimingConfig.DEFAULT.getBatchDelayNanos());
+    } else {
+      terminator.accept(requireNonNull(pendingLeave));
     }
   }
 

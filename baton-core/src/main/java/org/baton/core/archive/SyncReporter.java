@@ -49,6 +49,11 @@ final class SyncReporter {
     }
   }
 
+  /** Returns the position of the last report. */
+  ArchivePosition getPosition() {
+    return lastReport == null ? ArchivePosition.ORIGIN : lastReport.position();
+  }
+
   /** Makes the next report count as a change. */
   void invalidate() {
     lastReport = null;

@@ -295,7 +295,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
     GroupState state = transition.state();
     Membership membership = state.membership();
     boolean endsEpoch = membership.epoch() != before.state().getEpoch();
-    if (!endsEpoch && !membership.roles().equals(before.state().membership().roles())) {
+    // A new view brings its own report of the roles.
+    if (!changesView(before.state(), state)
+        && !membership.roles().equals(before.state().membership().roles())) {
       LOG.debug("{}: slot {} assigns {}", self, slot.index(), membership.roles());
       applicationEvents.add(new SlotEvent.RolesEvent(membership.roles()));
     }
@@ -321,10 +323,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     membership.nodes().stream()
         .filter(Node::voting)
         .forEach(node -> positions.put(node.id(), lanePositions.getOrDefault(node.id(), 0L)));
-    boolean viewChanged =
-        before.state().isProvisional()
-            ? !state.isProvisional()
-            : !membership.voters().equals(before.state().membership().voters());
+    boolean viewChanged = changesView(before.state(), state);
     boolean dropsOwnRuns = members.listMemberIds().stream().anyMatch(filter::hasUnresolvedRuns);
     enterEpoch(
         new EpochStart(
@@ -340,6 +339,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (dropsOwnRuns) {
       events.onRunsDropped();
     }
+  }
+
+  private static boolean changesView(GroupState before, GroupState after) {
+    return before.isProvisional()
+        ? !after.isProvisional()
+        : !after.membership().voters().equals(before.membership().voters());
   }
 
   private void enterEpoch(EpochStart start) {

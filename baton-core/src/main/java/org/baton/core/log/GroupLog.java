@@ -2,6 +2,7 @@ package org.baton.core.log;
 
 import java.util.List;
 import java.util.Optional;
+import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
@@ -21,6 +22,9 @@ public interface GroupLog {
 
   /** Forgets the slots before {@code slotIndex}, which every member has executed. */
   void discardBefore(long slotIndex);
+
+  /** Asks {@code source} for the slots and blocks that this node lacks. */
+  void catchUpFrom(Peer source);
 
   /** Sends a command to the proposer, once. */
   void submit(Command command);

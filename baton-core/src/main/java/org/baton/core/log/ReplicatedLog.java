@@ -176,6 +176,15 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     getReplica().getLog().discardBefore(Math.min(slotIndex, getReplica().getExecutedIndex()));
   }
 
+  @Override
+  public void catchUpFrom(Peer source) {
+    repair.catchUpFrom(source);
+    SlotLog log = getReplica().getLog();
+    for (long index = log.getHeldIndex() + 1; index <= log.getLastIndex(); index++) {
+      lanes.demand(getCut(index), source.id());
+    }
+  }
+
   /** The command stays in this member's pool too, in case this member becomes the proposer. */
   @Override
   public void submit(Command command) {

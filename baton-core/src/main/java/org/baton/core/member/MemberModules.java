@@ -25,6 +25,7 @@ import org.baton.core.stack.ModuleBindings;
 import org.baton.core.system.LocalMember;
 import org.baton.core.transfer.JarLibrary;
 import org.baton.core.transfer.StateTransfer;
+import org.baton.core.view.RemovalModule;
 
 /** The stack of the member side, which every member has. */
 record MemberModules(
@@ -37,6 +38,7 @@ record MemberModules(
     ArchiveModule archive,
     Optional<HistoryModule> history,
     RestartModule restart,
+    RemovalModule removal,
     DiagnosticsModule diagnostics) {
 
   static MemberModules install(
@@ -111,6 +113,10 @@ record MemberModules(
                   context, local, protocolExecutor, startup, joinClient, archive);
             });
     Delegation delegation = node.getDelegation();
+    RemovalModule removal =
+        stack.install(
+            FixedModule.REMOVAL,
+            context -> new RemovalModule(context, local, delegation::isDelegate));
     DiagnosticsModule diagnostics =
         stack.install(
             FixedModule.DIAGNOSTICS,
@@ -131,6 +137,7 @@ record MemberModules(
         archive,
         history,
         restart,
+        removal,
         diagnostics);
   }
 

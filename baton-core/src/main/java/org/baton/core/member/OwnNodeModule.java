@@ -34,7 +34,8 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
               notification.accept(events);
               services.runPending();
             },
-            lifecycle::depart);
+            lifecycle::depart,
+            termination -> lifecycle.executeOnProtocolThread(() -> events.onLeft(termination)));
     this.delegation = new Delegation(local, consumer, port, services.getGuard());
     this.attachment =
         new Attachment(local, consumer, delegation, port, lifecycle, events::onChoiceChanged);

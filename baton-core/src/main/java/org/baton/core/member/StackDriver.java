@@ -86,7 +86,11 @@ final class StackDriver implements Network.Receiver {
   void requestLeave() {
     sendQueue.close();
     deliveryQueue.getBacklog().stopDropping();
-    lifecycle.executeOnProtocolThread(() -> leaveRequested = true);
+    lifecycle.executeOnProtocolThread(
+        () -> {
+          leaveRequested = true;
+          modules.stateTransfer().markLeaving();
+        });
   }
 
   Optional<String> requestEviction(Removal removal) {
@@ -182,7 +186,8 @@ final class StackDriver implements Network.Receiver {
             modules.preparer().hasLoadedModules(),
             leaving,
             modules.archive().getDiskStatus(),
-            modules.preparer().getPreparation());
+            modules.preparer().getPreparation(),
+            modules.removal().getSettledEpoch());
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());

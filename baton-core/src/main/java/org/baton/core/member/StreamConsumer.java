@@ -36,6 +36,7 @@ final class StreamConsumer {
   private final DurableOutput output;
   private final Consumer<Consumer<OwnNode.Events>> notifier;
   private final Consumer<Termination> terminator;
+  private final Consumer<Termination> leaveHandler;
   private volatile @Nullable DurabilityGate gate;
   private @Nullable GroupState state;
   private @Nullable Roster roster;
@@ -51,12 +52,17 @@ final class StreamConsumer {
   private boolean hasMajority;
   private boolean isArchiving;
 
-  /** {@code notifier} runs notifications to completion, on the protocol thread. */
+  /**
+   * {@code notifier} runs notifications to completion, on the protocol thread. {@code leaveHandler}
+   * replaces {@code terminator} for {@link OwnNode.Events#onLeft}.
+   */
   StreamConsumer(
       LocalMember local,
       DurableOutput output,
       Consumer<Consumer<OwnNode.Events>> notifier,
-      Consumer<Termination> terminator) {
+      Consumer<Termination> terminator,
+      Consumer<Termination> leaveHandler) {
+    this.leaveHandler = leaveHandler;
     this.self = local.self();
     this.clock = local.platform()::nanoTime;
     this.output = output;
@@ -187,7 +193,7 @@ final class StreamConsumer {
     if (change != null && !change.state().membership().contains(self)) {
       departure = change.state().membership().findDeparture(self.id()).orElseThrow();
       isArchiving = false;
-      notifier.accept(events -> events.onRemoved(entry.state()));
+      notifier.accept(events -> events.onRemoved(entry));
     } else if (change != null || isArchiving || executed.slot().archivesState()) {
       Map<Long, Long> senderSequences = change == null ? Map.of() : applyChange(change);
       notifier.accept(events -> events.onExecuted(entry, senderSequences));
@@ -245,7 +251,25 @@ final class StreamConsumer {
   private void depart(boolean voluntary, String reason) {
     // The protocol thread may terminate the member before the node thread ends this batch.
     output.flushSlots();
-    terminator.accept(
-        new Termination(voluntary ? Termination.Cause.LEFT : Termination.Cause.EVICTED, reason));
+    if (!voluntary) {
+      terminator.accept(new Termination(Termination.Cause.EVICTED, reason));
+    } else if (lacksSlotsOfOwnViews()) {
+      String detail =
+          "it left, but lost contact with the group before it had received the messages after index "
+              + getGate().getPosition().lastIndex();
+      terminator.accept(new Termination(Termination.Cause.EVICTED, detail));
+    } else {
+      (departure == null ? terminator : leaveHandler)
+          .accept(new Termination(Termination.Cause.LEFT, reason));
+    }
+  }
+
+  /** A learner is in no view, and no slot removes the only voter. */
+  private boolean lacksSlotsOfOwnViews() {
+    List<Peer> voters = requireNonNull(state).membership().voters();
+    return voters.contains(self)
+        && (departure == null
+            ? voters.size() > 1
+            : executedPosition.isAfter(getGate().getPosition()));
   }
 }

@@ -28,11 +28,20 @@ public record MemberReport(
     boolean isWaitingForCredit,
     boolean restored,
     Details details) {
-  /** The part that changes rarely. The node is told of each change at once. */
+  /**
+   * The part that changes rarely. The node is told of each change at once.
+   *
+   * @param settledEpoch on the leader's delegate, its epoch once the nodes that left before it have
+   *     terminated or fallen silent; otherwise 0
+   */
   public record Details(
-      boolean modulesLoaded, boolean leaving, DiskStatus disk, Optional<SwapPreparation> swap) {
+      boolean modulesLoaded,
+      boolean leaving,
+      DiskStatus disk,
+      Optional<SwapPreparation> swap,
+      long settledEpoch) {
     public static final Details INITIAL =
-        new Details(false, false, DiskStatus.UNUSED, Optional.empty());
+        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0);
   }
 
   public boolean hasDroppedSlots() {

@@ -1,7 +1,9 @@
 package org.baton.core.node;
 
+import org.baton.api.Peer;
 import org.baton.core.state.Command;
 import org.baton.core.state.Joiner;
+import org.baton.core.view.RemovalNotice;
 
 /** A message from a member to its node. It may be lost, so its sender repeats it. */
 public sealed interface NodeRequest {
@@ -16,4 +18,7 @@ public sealed interface NodeRequest {
 
   /** The member's {@link MemberReport.Details} have changed. */
   record ReportChanged() implements NodeRequest {}
+
+  /** The member has received {@code notice} from a member of {@code sourceNode}. */
+  record ApplyRemoval(Peer sourceNode, RemovalNotice notice) implements NodeRequest {}
 }

@@ -1,6 +1,7 @@
 package org.baton.core.node;
 
 import java.util.Map;
+import org.baton.api.Termination;
 import org.baton.core.archive.DurabilityGate;
 import org.baton.core.archive.LogEntry;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -65,6 +66,9 @@ public interface OwnNode {
     default void onDurable(boolean hasSnapshotTurn) {}
 
     /** Replaces all other notifications for the slot that removes this member. */
-    default void onRemoved(GroupState finalState) {}
+    default void onRemoved(LogEntry finalEntry) {}
+
+    /** This member's voluntary removal is durable. It terminates once its disk has that too. */
+    default void onLeft(Termination termination) {}
   }
 }

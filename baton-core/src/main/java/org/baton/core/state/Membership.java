@@ -84,6 +84,14 @@ public record Membership(
     return equals(other) || (epoch == other.epoch && getNodeRoles().equals(other.getNodeRoles()));
   }
 
+  /** Returns the removals of those of {@code memberIds} whose departures are retained. */
+  public List<Removal> listRemovals(List<Long> memberIds) {
+    return memberIds.stream()
+        .flatMap(memberId -> findDeparture(memberId).stream())
+        .map(it -> new Removal(it.member().id(), it.voluntary(), it.reason()))
+        .toList();
+  }
+
   public Optional<Departure> findDeparture(long memberId) {
     return departures.stream().filter(departure -> departure.member().id() == memberId).findAny();
   }

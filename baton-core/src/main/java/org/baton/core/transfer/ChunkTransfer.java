@@ -50,6 +50,11 @@ final class ChunkTransfer {
       return false;
     }
 
+    /** Tells whether receivers should count this source as absent, and not as refusing. */
+    default boolean isLeaving() {
+      return false;
+    }
+
     /** The content is complete, or has failed. Either ends its download. */
     void onSettled(Content content);
   }
@@ -58,7 +63,7 @@ final class ChunkTransfer {
 
   record Request(long downloadId, ContentKey key, List<Integer> chunkIndices) implements Control {}
 
-  record Unavailable(long downloadId, String reason) implements Control {}
+  record Unavailable(long downloadId, String reason, boolean isLeaving) implements Control {}
 
   record Preparing(long downloadId) implements Control {}
 
@@ -172,7 +177,10 @@ final class ChunkTransfer {
       case Unavailable unavailable -> {
         Download download = findDownload(source, unavailable.downloadId());
         if (download != null) {
-          failDownload(download, Download.Failure.REFUSED, unavailable.reason());
+          failDownload(
+              download,
+              unavailable.isLeaving() ? Download.Failure.UNREACHABLE : Download.Failure.REFUSED,
+              unavailable.reason());
         }
       }
     }
@@ -186,7 +194,9 @@ final class ChunkTransfer {
     Content content = owner.findContent(receiver, request.key());
     if (content == null) {
       control.send(
-          receiver, new Unavailable(request.downloadId(), "it does not offer the content"));
+          receiver,
+          new Unavailable(
+              request.downloadId(), "it does not offer the content", owner.isLeaving()));
       return;
     }
     if (owner.isPreparing(content)) {
@@ -203,7 +213,8 @@ final class ChunkTransfer {
   private boolean tryAnswer(Content content, WaitingRequest request) {
     String failure = content.getFailure();
     if (failure != null) {
-      control.send(request.receiver(), new Unavailable(request.downloadId(), failure));
+      control.send(
+          request.receiver(), new Unavailable(request.downloadId(), failure, owner.isLeaving()));
       return true;
     }
     if (content.isStored(request.chunkIndex())) {

@@ -60,6 +60,7 @@ public final class StateTransfer implements ProtocolModule {
   private long entrySlot = -1;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
   private int refusalCount;
+  private boolean isLeaving;
 
   /** {@code failMember} terminates the member with a reason. */
   public StateTransfer(
@@ -82,6 +83,13 @@ public final class StateTransfer implements ProtocolModule {
   /** Deletes all snapshots. Called when the member terminates. */
   public void close() {
     transfer.close();
+  }
+
+  /**
+   * From now on, joiners do not count this donor's failures, because its application may be gone.
+   */
+  public void markLeaving() {
+    isLeaving = true;
   }
 
   private void startAttempt() {
@@ -154,6 +162,11 @@ public final class StateTransfer implements ProtocolModule {
     @Override
     public boolean isPreparing(Content content) {
       return donor.isPreparing(content);
+    }
+
+    @Override
+    public boolean isLeaving() {
+      return isLeaving;
     }
 
     @Override

@@ -2,17 +2,20 @@ package org.baton.core.view;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
+import org.baton.core.archive.DiskStatus;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
 import org.baton.core.liveness.PeerLiveness;
+import org.baton.core.log.GroupLog;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.node.NodeStream;
 import org.baton.core.node.StreamRecord;
+import org.baton.core.state.Durability;
+import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
@@ -29,13 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends this node's part in the group, and tells removed nodes when to end theirs. The new voters
- * may need a removed node's log, so it stays until one of them sends it a {@link RemovalNotice}.
+ * may need a removed node's log, so it stays until one of them sends it a {@link RemovalNotice}. A
+ * node with a leaving voter also stays until it has executed its removal.
  */
 final class Departures implements Group.Events {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
-
-  /** The receiver is no longer in the group, and the group no longer needs it. */
-  record RemovalNotice(List<Removal> removals, Archives.DurablePoint durablePoint) {}
 
   private final Archives archives;
   private final PeerLiveness liveness;
@@ -44,9 +45,13 @@ final class Departures implements Group.Events {
   private final Randomness randomness;
   private final Channel<RemovalNotice> channel;
   private final Timer searchTimer;
+  private final Timer closeTimer;
+  private final GroupLog log;
 
-  /** The latest nodes that were removed, oldest first. They may still wait for their notices. */
-  private final Deque<Node> removedNodes = new ArrayDeque<>();
+  private @Nullable RemovalNotice pendingNotice;
+
+  /** The revision of the view record, or 0 without an established archive. */
+  private long recordRevision;
 
   private @Nullable Membership membership;
   private long durableEpoch;
@@ -60,11 +65,9 @@ final class Departures implements Group.Events {
     this.stream = context.require(NodeStream.SERVICE);
     this.randomness = context.require(Randomness.SERVICE);
     this.channel =
-        new Channel<>(
-            context,
-            ChannelIds.REMOVAL_NOTICES,
-            RemovalNotice.class,
-            (_, notice) -> onNotice(notice));
+        new Channel<>(context, ChannelIds.REMOVAL_NOTICES, RemovalNotice.class, this::onNotice);
+    this.log = context.require(GroupLog.SERVICE);
+    this.closeTimer = new Timer(context, () -> applyNotice(requireNonNull(pendingNotice)));
     this.searchTimer = new Timer(context, this::probeRandomNode);
     context.subscribe(Group.SERVICE, this);
     context.subscribe(PeerLiveness.SERVICE, this::onProbe);
@@ -74,16 +77,17 @@ final class Departures implements Group.Events {
 
   @Override
   public void onState(GroupState state, Roster roster) {
-    if (membership != null && membership.epoch() != state.getEpoch()) {
-      membership.nodes().stream()
-          .filter(node -> roster.getRank(node.id()) < 0)
-          .forEach(removedNodes::add);
-      while (removedNodes.size() > state.membership().departures().size()) {
-        removedNodes.remove();
-      }
-    }
     membership = state.membership();
+    recordRevision =
+        state.durability().filter(Durability::established).map(Durability::getRevision).orElse(0L);
     searchTimer.scheduleIfIdle(TIMING.getGracePeriodNanos());
+  }
+
+  @Override
+  public void onExecuted(ExecutedSlot slot) {
+    if (pendingNotice != null) {
+      closeTimer.schedule(TIMING.removalDeadlineNanos());
+    }
   }
 
   @Override
@@ -91,11 +95,27 @@ final class Departures implements Group.Events {
     isRemoved = true;
     membership = finalState.membership();
     liveness.setSubjects(membership.getNodeRoles().coordinators());
-
-    closeIfOrphaned();
+    if (pendingNotice != null) {
+      closeTimer.schedule(0);
+    } else {
+      closeIfOrphaned();
+    }
   }
 
-  /** The only voter has no successor. It leaves once the view that left it alone is durable. */
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** On the leader, tells whether a node that has left may still need the log. */
+  boolean hasLeavingNodes() {
+    return ownMembers.getDelegateReport().details().settledEpoch()
+        < requireNonNull(membership).epoch();
+  }
+
+  /**
+   * The only voter has no successor. It leaves once the view that left it alone is durable and
+   * recorded, and the earlier leavers no longer need it.
+   */
   void closeIfLastVoterLeaves() {
     if (membership == null
         || membership.voters().size() > 1
@@ -103,16 +123,17 @@ final class Departures implements Group.Events {
       return;
     }
     long voterId = membership.voters().getFirst().id();
-    if (!isClosed && ownMembers.listMemberIds().contains(voterId) && isLeaving(voterId)) {
-      // Afterwards, nobody could tell the nodes that left before.
-      for (Node node : removedNodes) {
-        List<Removal> removals = listRemovals(node.listMemberIds());
-        if (removals.stream().anyMatch(Removal::voluntary)) {
-          sendNotice(node.toPeer(), removals);
-        }
-      }
+    if (ownMembers.listMemberIds().contains(voterId)
+        && isLeaving(voterId)
+        && !hasLeavingNodes()
+        && !isRecording(voterId)) {
       closeWithoutVoters();
     }
+  }
+
+  private boolean isRecording(long memberId) {
+    DiskStatus disk = ownMembers.findReport(memberId).orElseThrow().details().disk();
+    return disk.recordedRevision() < recordRevision && !disk.failed();
   }
 
   private void onEpochDurable(long epoch) {
@@ -126,19 +147,35 @@ final class Departures implements Group.Events {
         && epoch < membership.epoch()
         && durableEpoch == membership.epoch()
         && membership.findNode(source.id()).isEmpty()) {
-      sendNotice(source, listRemovals(memberIds));
+      channel.send(
+          source,
+          new RemovalNotice(membership.listRemovals(memberIds), archives.getDurablePoint()));
     }
   }
 
-  private void sendNotice(Peer node, List<Removal> removals) {
-    channel.send(node, new RemovalNotice(removals, archives.getDurablePoint()));
+  /**
+   * A leaver pulls its missing slots from {@code sourceNode}, for as long as that makes progress.
+   */
+  void onNotice(Peer sourceNode, RemovalNotice notice) {
+    if (membership == null) {
+      return;
+    }
+    Set<Long> voterIds = DurableView.collectIds(membership.voters());
+    if (isRemoved
+        || notice.removals().stream()
+            .noneMatch(it -> it.voluntary() && voterIds.contains(it.memberId()))) {
+      applyNotice(notice);
+      return;
+    }
+    pendingNotice = notice;
+    archives.learnDurablePoint(notice.durablePoint());
+    log.catchUpFrom(sourceNode);
+    closeTimer.scheduleIfIdle(TIMING.removalDeadlineNanos());
   }
 
-  private void onNotice(RemovalNotice notice) {
-    if (membership != null) {
-      archives.learnDurablePoint(notice.durablePoint());
-      closeNode(notice.removals(), "it is not in the view");
-    }
+  private void applyNotice(RemovalNotice notice) {
+    archives.learnDurablePoint(notice.durablePoint());
+    closeNode(notice.removals(), "it is not in the view");
   }
 
   /** The group may have moved on without this node and its coordinators. Any node can say so. */
@@ -177,15 +214,11 @@ final class Departures implements Group.Events {
       isClosed = true;
       stream.publish(
           new StreamRecord.Closed(
-              isRemoved ? listRemovals(ownMembers.listMemberIds()) : removals, defaultReason));
+              isRemoved
+                  ? requireNonNull(membership).listRemovals(ownMembers.listMemberIds())
+                  : removals,
+              defaultReason));
     }
-  }
-
-  private List<Removal> listRemovals(List<Long> memberIds) {
-    return memberIds.stream()
-        .flatMap(memberId -> requireNonNull(membership).findDeparture(memberId).stream())
-        .map(it -> new Removal(it.member().id(), it.voluntary(), it.reason()))
-        .toList();
   }
 
   private boolean isLeaving(long memberId) {

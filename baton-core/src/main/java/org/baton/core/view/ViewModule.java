@@ -79,10 +79,16 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       joiners.add(joiner);
     } else if (request instanceof NodeRequest.ReportChanged) {
       departures.closeIfLastVoterLeaves();
+    } else if (request instanceof NodeRequest.ApplyRemoval removal) {
+      departures.onNotice(removal.sourceNode(), removal.notice());
     }
   }
 
   private void submitCommands(GroupState state, Roster roster) {
+    departures.closeIfLastVoterLeaves();
+    if (departures.isClosed()) {
+      return;
+    }
     long periodIndex = clock.getNanos() / liveness.getTiming().getHeartbeatIntervalNanos();
     if (periodIndex > checkpointPeriodIndex) {
       checkpointPeriodIndex = periodIndex;
@@ -97,6 +103,19 @@ public final class ViewModule implements ProtocolModule, Group.Events {
             .mapToLong(node -> statuses.findLastStatus(node).map(Status::executedSlot).orElse(0L))
             .min()
             .orElseThrow();
-    log.submit(new Command.Checkpoint(stableSlot, !liveness.listSilentNodes().isEmpty()));
+    log.submit(
+        new Command.Checkpoint(
+            retainsLogForLeavers(roster) ? 0 : stableSlot, !liveness.listSilentNodes().isEmpty()));
+  }
+
+  /**
+   * A leaver may hold as much as a lagging member: three quarters of the lowest retention limit.
+   */
+  private boolean retainsLogForLeavers(Roster roster) {
+    long retainedBytes =
+        statuses.findLastStatus(roster.getSelf()).map(Status::retainedBytes).orElse(0L);
+    return departures.hasLeavingNodes()
+        && statuses.getFreshStatuses().values().stream()
+            .allMatch(status -> retainedBytes < status.retentionBytes() / 4 * 3);
   }
 }

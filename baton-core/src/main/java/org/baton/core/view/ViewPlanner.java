@@ -5,9 +5,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.admission.PendingJoiners;
+import org.baton.core.archive.Archives;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.health.Statuses;
@@ -31,6 +34,7 @@ final class ViewPlanner {
   private final PeerLiveness liveness;
   private final Statuses statuses;
   private final Flow flow;
+  private final Archives archives;
   private final NodeMembers ownMembers;
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
@@ -51,6 +55,7 @@ final class ViewPlanner {
     this.statuses = context.require(Statuses.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
+    this.archives = context.require(Archives.SERVICE);
     this.joiners = joiners;
     this.operatorEviction = operatorEviction;
     this.evictionPolicy = new EvictionPolicy(context);
@@ -122,15 +127,22 @@ final class ViewPlanner {
     return removals;
   }
 
-  /** The voters that stay must keep a responsive majority. The leader's delegate leaves last. */
+  /**
+   * The voters that stay must keep a responsive majority. If all leave, the last one has a complete
+   * archive, because a leaver's application may be unable to take a snapshot. If possible, it is
+   * the leader's delegate.
+   */
   private void addLeavers(Membership membership, Map<Long, Removal> removals) {
     long delegateId = ownMembers.getDelegateId();
+    Set<Long> syncedIds = archives.listMemberIds(ArchiveMember.State.SYNCED::equals);
     List<Long> leaverIds =
         membership.voters().stream()
             .map(Peer::id)
             .filter(
                 id -> statuses.findFreshReport(id).filter(ObservedMember::isLeaving).isPresent())
-            .sorted(Comparator.comparing(id -> id == delegateId))
+            .sorted(
+                Comparator.<Long, Boolean>comparing(syncedIds::contains)
+                    .thenComparing(id -> id == delegateId))
             .toList();
     for (long leaverId : leaverIds) {
       List<Long> removedIds = new ArrayList<>(removals.keySet());

@@ -37,7 +37,8 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
             new LocalMember(SELF, CONFIG, false, createClockStub(), new Counters()),
             new DurableOutput(() -> 0, sends, queue, new StatusPublisher()),
             _ -> {},
-            cause -> queue.finish(cause, () -> {}, () -> finalSlots.add(queue.getConsumedSlot())));
+            cause -> queue.finish(cause, () -> {}, () -> finalSlots.add(queue.getConsumedSlot())),
+            _ -> {});
     consumer.setNodeId(SELF.id());
 
     consumer.accept(new StreamRecord.Entered(EpochStart.found(SELF, CONFIG.modules())), 0);

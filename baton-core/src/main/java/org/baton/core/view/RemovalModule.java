@@ -1,0 +1,208 @@
+package org.baton.core.view;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.baton.api.Peer;
+import org.baton.core.admission.SeedAddresses;
+import org.baton.core.archive.Archives;
+import org.baton.core.archive.LogEntry;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.delivery.EpochStart;
+import org.baton.core.node.MemberReport;
+import org.baton.core.node.NodeRequest;
+import org.baton.core.node.OwnNode;
+import org.baton.core.state.Durability;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Node;
+import org.baton.core.state.Removal;
+import org.baton.core.system.ChannelIds;
+import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Channel;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
+import org.baton.spi.service.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects removed nodes with the group. It is on the member side, so it survives takeovers, and
+ * reaches whichever member listens at an address.
+ *
+ * <p>The leader's delegate polls each node that has left until it has terminated, because the group
+ * retains its last slots for that long. A delegate without a majority asks the addresses that it
+ * knows whether its node was removed.
+ */
+public final class RemovalModule implements ProtocolModule, OwnNode.Events {
+  private static final TimingConfig TIMING = TimingConfig.DEFAULT;
+  private static final int ADDRESSES_PER_SEARCH = 4;
+
+  sealed interface RemovalMessage {
+    /** Asks for a {@link Query}. */
+    record Poll() implements RemovalMessage {}
+
+    /** {@code groupId} and {@code generation} are 0 in a memory-only group. */
+    record Query(long groupId, long generation, long epoch, long nodeId, List<Long> memberIds)
+        implements RemovalMessage {}
+
+    record Answer(Peer sourceNode, RemovalNotice notice) implements RemovalMessage {}
+  }
+
+  private final Peer self;
+  private final OwnNode node;
+  private final BooleanSupplier isDelegate;
+  private final Clock clock;
+  private final SeedAddresses seeds;
+  private final Channel<RemovalMessage> channel;
+  private final Timer pollTimer;
+  private final Timer searchTimer;
+  private final LeavingNodes leavingNodes = new LeavingNodes();
+  private final Deque<String> unaskedAddresses = new ArrayDeque<>();
+  private @Nullable GroupState state;
+  private long epochBoundarySlot;
+  private boolean isInLeadingNode;
+  private boolean isRemoved;
+
+  public RemovalModule(ModuleContext context, LocalMember local, BooleanSupplier isDelegate) {
+    this.self = local.self();
+    this.node = context.require(OwnNode.SERVICE);
+    this.isDelegate = isDelegate;
+    this.clock = context.require(Clock.SERVICE);
+    this.seeds = new SeedAddresses(local);
+    this.channel =
+        new Channel<>(context, ChannelIds.REMOVAL_QUERIES, RemovalMessage.class, this::onMessage);
+    this.pollTimer = new Timer(context, this::pollLeavingNodes);
+    this.searchTimer = new Timer(context, this::searchGroup);
+    context.subscribe(OwnNode.SERVICE, this);
+    context.subscribe(Transport.SERVICE, leavingNodes::recordTermination);
+  }
+
+  /** See {@link MemberReport.Details#settledEpoch}. */
+  public long getSettledEpoch() {
+    return isLeadingDelegate() && leavingNodes.isEmpty() ? requireNonNull(state).getEpoch() : 0;
+  }
+
+  @Override
+  public void onEpoch(EpochStart start) {
+    epochBoundarySlot = start.slotIndex();
+    if (state != null) {
+      leavingNodes.addRemovedNodes(
+          state.membership(), start.state().membership(), clock.getNanos());
+      schedulePoll(TIMING.getTickIntervalNanos());
+    }
+    searchTimer.scheduleIfIdle(TIMING.toleratedPauseNanos());
+  }
+
+  @Override
+  public void onState(GroupState newState, Roster roster) {
+    state = newState;
+    isInLeadingNode = getOwnNode(newState).contains(newState.membership().roles().leader().id());
+  }
+
+  @Override
+  public void onRemoved(LogEntry finalEntry) {
+    isRemoved = true;
+  }
+
+  private boolean isLeadingDelegate() {
+    return isInLeadingNode && isDelegate.getAsBoolean();
+  }
+
+  private void schedulePoll(long delayNanos) {
+    if (!leavingNodes.isEmpty()) {
+      pollTimer.scheduleIfIdle(delayNanos);
+    }
+  }
+
+  private void pollLeavingNodes() {
+    leavingNodes.removeSilentNodes(clock.getNanos());
+    if (isLeadingDelegate()) {
+      channel.send(leavingNodes.listContacts(), new RemovalMessage.Poll());
+    }
+    schedulePoll(TIMING.getHeartbeatIntervalNanos());
+  }
+
+  private void searchGroup() {
+    searchTimer.schedule(TIMING.toleratedPauseNanos());
+    if (node.hasMajority() || !isDelegate.getAsBoolean()) {
+      return;
+    }
+    GroupState current = requireNonNull(state);
+    if (unaskedAddresses.isEmpty()) {
+      unaskedAddresses.addAll(listKnownAddresses(current));
+    }
+    for (int count = 0; count < ADDRESSES_PER_SEARCH && !unaskedAddresses.isEmpty(); count++) {
+      channel.send(
+          SeedAddresses.createDestination(unaskedAddresses.remove()), createQuery(current));
+    }
+  }
+
+  /** Shuffles them, because the members of one unreachable host have adjacent ranks. */
+  private List<String> listKnownAddresses(GroupState current) {
+    seeds.resolveAll();
+    Set<String> addresses = new LinkedHashSet<>(seeds.listAddresses());
+    current.membership().listMembers().forEach(member -> addresses.add(member.address()));
+    addresses.remove(self.address());
+    List<String> shuffled = new ArrayList<>(addresses);
+    Collections.shuffle(shuffled, new SplittableRandom(self.id()));
+    return shuffled;
+  }
+
+  private void onMessage(Peer source, RemovalMessage message) {
+    GroupState current = state;
+    if (current == null) {
+      return;
+    }
+    switch (message) {
+      case RemovalMessage.Poll _ -> channel.send(source, createQuery(current));
+      case RemovalMessage.Query query -> answerQuery(source, query, current);
+      case RemovalMessage.Answer answer ->
+          node.submit(new NodeRequest.ApplyRemoval(answer.sourceNode(), answer.notice()));
+    }
+  }
+
+  private void answerQuery(Peer source, RemovalMessage.Query query, GroupState current) {
+    leavingNodes.recordAnswer(query.nodeId(), clock.getNanos());
+    RemovalMessage.Query own = createQuery(current);
+    List<Removal> removals = current.membership().listRemovals(query.memberIds());
+    ArchivePosition durablePosition = node.getDurabilityGate().getPosition();
+    // Only a departure shows that a member is of the same memory-only group.
+    boolean isSameGroup =
+        own.groupId() == 0 ? !removals.isEmpty() : query.groupId() == own.groupId();
+    if (!isRemoved
+        && isSameGroup
+        && query.generation() == own.generation()
+        && query.epoch() < own.epoch()
+        && durablePosition.slotIndex() > epochBoundarySlot
+        && current.membership().findNode(query.nodeId()).isEmpty()) {
+      var notice =
+          new RemovalNotice(removals, new Archives.DurablePoint(own.generation(), durablePosition));
+      channel.send(source, new RemovalMessage.Answer(getOwnNode(current).toPeer(), notice));
+    }
+  }
+
+  private RemovalMessage.Query createQuery(GroupState current) {
+    Node ownNode = getOwnNode(current);
+    return new RemovalMessage.Query(
+        current.durability().map(it -> it.record().groupId()).orElse(0L),
+        current.durability().map(Durability::getGeneration).orElse(0L),
+        current.getEpoch(),
+        ownNode.id(),
+        ownNode.listMemberIds());
+  }
+
+  private Node getOwnNode(GroupState current) {
+    return current.membership().findNodeOf(self.id()).orElseThrow();
+  }
+}

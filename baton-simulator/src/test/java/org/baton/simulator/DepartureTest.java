@@ -1,0 +1,237 @@
+package org.baton.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.FOREVER;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.api.Termination;
+import org.baton.core.archive.MemberRecord;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.platform.SeededRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How a member ends once it has left, or has been evicted. */
+final class DepartureTest {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void leaverThatMissesItsRemovalReceivesItsLastMessages(boolean hasArchive, boolean allLeave) {
+    assertNoViolations(
+        1,
+        createSettings(5, hasArchive),
+        cluster -> {
+          SimulatedMember leaver = leaveWithoutInboundFrames(cluster, Duration.ofMillis(900));
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, leaver), TIMEOUT);
+          long removalIndex = leader.getApplication().getView().index();
+          assertThat(leaver.getApplication().getLastIndex()).isLessThan(removalIndex);
+          if (allLeave) {
+            cluster.listActive().forEach(cluster.getFaults()::leave);
+            assertAllLeave(cluster);
+          }
+
+          assertThat(awaitTermination(cluster, leaver).cause()).isEqualTo(Termination.Cause.LEFT);
+          assertThat(leaver.getApplication().getLastIndex()).isEqualTo(removalIndex);
+        });
+  }
+
+  @Test
+  void leaverThatCannotReceiveItsLastMessagesIsToldSo() {
+    assertNoViolations(
+        1,
+        ClusterSettings.of(5),
+        cluster -> {
+          SimulatedMember leaver = leaveWithoutInboundFrames(cluster, Duration.ofSeconds(4));
+          Termination termination = awaitTermination(cluster, leaver);
+
+          assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED);
+          assertThat(termination.detail())
+              .endsWith("after index " + leaver.getApplication().getLastIndex());
+        });
+  }
+
+  @Test
+  void leaverRecordsItsRemovalBeforeItTerminates() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember leaver = cluster.listActive().getLast();
+          cluster.getFaults().slowDisk(leaver, Duration.ofMillis(400), FOREVER);
+          cluster.getFaults().leave(leaver);
+          awaitTermination(cluster, leaver);
+
+          MemberRecord record =
+              assertDoesNotThrow(() -> MemberRecord.read(cluster.getDirectories().getFiles(leaver)))
+                  .orElseThrow();
+          assertThat(record.view().listVoters()).doesNotContain(leaver.getSelf());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastMemberLeavesDuringItsTakeover(boolean hasArchive) {
+    for (int seed = 1; seed <= 10; seed++) {
+      assertNoViolations(
+          seed,
+          createSettings(2, hasArchive).withHostCount(1),
+          cluster -> {
+            SimulatedMember delegate = cluster.listDelegates().getFirst();
+            cluster.getWorkload().stop();
+            cluster.getFaults().leave(delegate);
+            while (delegate.isRunning()) {
+              cluster.runEvents(1, TIMEOUT);
+            }
+            cluster.listActive().forEach(cluster.getFaults()::leave);
+            assertAllLeave(cluster);
+          });
+    }
+  }
+
+  /** A socket client that has asked to leave takes no snapshot. */
+  @Test
+  void allMembersLeaveWithoutAnotherSnapshot() {
+    for (int seed = 1; seed <= 30; seed++) {
+      assertNoViolations(
+          seed,
+          createSettings(5 + seed % 3, true).withHostCount(1 + seed % 5),
+          cluster -> {
+            for (SimulatedMember member : cluster.listActive().subList(0, 3)) {
+              replaceMember(cluster, member);
+            }
+            SeededRandom random = cluster.getWorld().splitRandom();
+            for (SimulatedMember member : cluster.listActive()) {
+              cluster.schedule(
+                  random.nextNanos(0.01, 100),
+                  () -> {
+                    cluster.getFaults().failSnapshots(member, FOREVER);
+                    cluster.getFaults().leave(member);
+                  });
+            }
+            assertAllLeave(cluster);
+          });
+    }
+  }
+
+  @Test
+  void joinerDoesNotFailBecauseItsDonorsAreLeaving() {
+    assertNoViolations(
+        1,
+        ClusterSettings.of(5),
+        cluster -> {
+          leaveWithoutInboundFrames(cluster, Duration.ofSeconds(2));
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          cluster.getFaults().failSnapshots(leader, FOREVER);
+          cluster.listActive().forEach(cluster.getFaults()::leave);
+          cluster.runFor(Duration.ofMillis(200));
+          SimulatedMember joiner = cluster.getFaults().joinThrough(List.of(leader));
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(cluster.sumCounter("snapshot_donors_replaced")).isGreaterThan(8);
+          assertThat(joiner.isRunning()).isTrue();
+          cluster.getFaults().leave(joiner);
+          assertAllLeave(cluster);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evictedMemberIsToldByTheSuccessorsOfItsView(boolean hasArchive) {
+    assertNoViolations(
+        1,
+        createSettings(4, hasArchive),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember evicted = members.getLast();
+          Scripts.disableRetransmission(cluster);
+          cluster.getFaults().partition(List.of(evicted), false, FOREVER);
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, evicted), TIMEOUT);
+          members.subList(0, 3).forEach(member -> replaceMember(cluster, member));
+          cluster.getFaults().liftAll();
+
+          assertThat(awaitTermination(cluster, evicted).cause())
+              .isEqualTo(Termination.Cause.EVICTED);
+        });
+  }
+
+  @Test
+  void leaveOfACoordinatingLearnerIsReportedAsARoleChange() {
+    assertNoViolations(
+        1,
+        createSettings(2, true).withHostCount(3),
+        cluster -> {
+          SimulatedMember observer = cluster.listActive().getFirst();
+          SimulatedMember learner = cluster.getFaults().join();
+          cluster.getFaults().fillDisk(learner, 0, FOREVER);
+          for (int count = 0; count < 3; count++) {
+            awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+          }
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(observer.getApplication().getCoordinators()).contains(learner.getSelf());
+          cluster.getFaults().leave(learner);
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(observer.getApplication().getCoordinators())
+              .doesNotContain(learner.getSelf())
+              .isEqualTo(observer.getStatus().roles().coordinators());
+        });
+  }
+
+  private static ClusterSettings createSettings(int memberCount, boolean hasArchive) {
+    return hasArchive
+        ? RestartScripts.createSettings(memberCount)
+        : ClusterSettings.of(memberCount);
+  }
+
+  private static void assertNoViolations(
+      long seed, ClusterSettings settings, Consumer<Cluster> script) {
+    Outcome outcome =
+        new Simulation(
+                seed, settings, Boolean.getBoolean("baton.trace") ? System.out::println : null)
+            .run(Scripts.addLoad(script));
+    assertThat(outcome.violations()).as("violations with seed %d", seed).isEmpty();
+  }
+
+  private static SimulatedMember leaveWithoutInboundFrames(Cluster cluster, Duration duration) {
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofSeconds(1));
+    SimulatedMember leaver = Scripts.listOrdinary(cluster).getLast();
+    Scripts.disableRetransmission(cluster);
+    cluster.getFaults().partition(List.of(leaver), true, duration);
+    Scripts.getLeader(cluster).send(new byte[16]);
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.getFaults().leave(leaver);
+    return leaver;
+  }
+
+  private static void replaceMember(Cluster cluster, SimulatedMember member) {
+    cluster.getFaults().leave(member);
+    awaitTermination(cluster, member);
+    awaitCondition(cluster, cluster.getFaults().restart(member)::isActive, TIMEOUT);
+  }
+
+  private static void assertAllLeave(Cluster cluster) {
+    for (SimulatedMember member : List.copyOf(cluster.getIncarnations())) {
+      assertThat(awaitTermination(cluster, member))
+          .as("%s in %s", member, cluster.getSettings())
+          .isEqualTo(new Termination(Termination.Cause.LEFT, "it left"));
+    }
+  }
+
+  private static Termination awaitTermination(Cluster cluster, SimulatedMember member) {
+    awaitCondition(cluster, () -> !member.isRunning(), Duration.ofSeconds(10));
+    return requireNonNull(member.getApplication().getTermination());
+  }
+}
