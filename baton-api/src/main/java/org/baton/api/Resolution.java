@@ -6,7 +6,10 @@ public enum Resolution {
   DELIVERED,
   /** No member has delivered the message, and none will. */
   NEVER_DELIVERED,
-  /** The sender is still in the view, or its last messages are not durable yet. Query again. */
+  /**
+   * The sender is still in the view, its last messages are not durable yet, or this member's state
+   * may be old. Query again.
+   */
   PENDING,
   /** The sender is not among the departures that the group retains. */
   SENDER_UNKNOWN

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
@@ -54,7 +55,32 @@ final class SwapCheck {
           .forEach(e -> requestCounts.merge(e.swapId(), 1, Integer::sum));
     }
     timeline.getMembers().forEach(this::checkResults);
+    checkListedOutcomes();
     checkBoundModules();
+  }
+
+  /** An outcome in a member's status is final, so a surviving group must have reported it. */
+  private void checkListedOutcomes() {
+    if (timeline.getSurvivors().isEmpty()) {
+      return;
+    }
+    Set<SwapRecord> reported =
+        timeline.getMembers().stream()
+            .flatMap(member -> member.getHistory().getEvents(SwapReported.class).stream())
+            .map(SwapReported::swap)
+            .collect(Collectors.toSet());
+    for (Incarnation member : timeline.getMembers()) {
+      boolean mayBeLost =
+          timeline.getGenerations().findNextForcedGeneration(member.getGeneration())
+              < Long.MAX_VALUE;
+      for (var listed : member.getHistory().getEvents(HistoryEvent.SwapListed.class)) {
+        findings.addChecked(1);
+        if (!mayBeLost && !reported.contains(listed.swap())) {
+          findings.addViolation(
+              "the status of", member, "listed", listed.swap(), "which no member received");
+        }
+      }
+    }
   }
 
   static boolean installsModules(SwapRecord swap) {

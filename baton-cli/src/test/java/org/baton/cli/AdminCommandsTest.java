@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.io.PipedWriter;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -48,6 +49,15 @@ class AdminCommandsTest extends AdminTestBase {
         .containsExactly("VALIDATED", "COMPLETED", "COMPLETED");
     assertThat(history.findValuesAsString("requester"))
         .containsExactly("operator", "operator", "release");
+  }
+
+  @Test
+  void reportsFailIfTheirOutputIsLost() {
+    for (String command : List.of("status", "history", "stack")) {
+      // Every write to an unconnected pipe fails.
+      assertThat(runWithOutput(new PipedWriter(), command).assertExitCode(2).errors())
+          .contains("cannot write to standard output");
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package org.baton.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,10 +54,14 @@ abstract class AdminTestBase {
 
   /** Runs a command with the address of the first member only. */
   CommandResult run(String... arguments) {
+    return runWithOutput(new StringWriter(), arguments);
+  }
+
+  CommandResult runWithOutput(Writer output, String... arguments) {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.add("--address=" + members.getFirst().getSelf().address());
     command.addAll(List.of("--group=" + GROUP, "--credentials=" + credentials));
-    return CommandResult.execute(command);
+    return CommandResult.execute(command, output);
   }
 
   static CommandResult runCredentials(String... arguments) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -11,7 +12,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** The result of running the baton command in this JVM. */
 record CommandResult(int exitCode, String output, String errors) {
   static CommandResult execute(List<String> arguments) {
-    var output = new StringWriter();
+    return execute(arguments, new StringWriter());
+  }
+
+  static CommandResult execute(List<String> arguments, Writer output) {
     var errors = new StringWriter();
     int exitCode =
         BatonCommand.createCommandLine()

@@ -146,6 +146,7 @@ class TerminationTest extends GroupTestBase {
     assertThat(rejoined.getSelf()).isNotEqualTo(member.getSelf());
     assertThat(rejoined.resolve(accepted.id())).isEqualTo(Resolution.DELIVERED);
     assertThat(rejoined.resolve(pendingId)).isEqualTo(Resolution.NEVER_DELIVERED);
+    waitUntil(() -> rejoined.resolve(new MessageId(42, 1)) != Resolution.PENDING);
     assertThat(rejoined.resolve(new MessageId(42, 1))).isEqualTo(Resolution.SENDER_UNKNOWN);
     assertSameDeliveries(List.of(others.getFirst(), successor), 1);
   }

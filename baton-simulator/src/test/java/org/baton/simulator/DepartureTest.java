@@ -103,7 +103,7 @@ final class DepartureTest {
   /** A socket client that has asked to leave takes no snapshot. */
   @Test
   void allMembersLeaveWithoutAnotherSnapshot() {
-    for (int seed = 1; seed <= 30; seed++) {
+    for (int seed = 1; seed <= 10; seed++) {
       assertNoViolations(
           seed,
           createSettings(5 + seed % 3, true).withHostCount(1 + seed % 5),

@@ -10,6 +10,8 @@ import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +24,7 @@ import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
 
 /** No member gives a final answer that a crash can still change. */
@@ -92,6 +95,77 @@ final class FinalAnswerTest {
 
           assertThat(admitJoiner(cluster).getStatus().archive().durableIndex())
               .isLessThanOrEqualTo(member.getStatus().archive().durableIndex());
+        });
+  }
+
+  @Test
+  void senderIsUnknownOnlyToAMemberWithCurrentState() {
+    Scripts.assertPasses(
+        5,
+        cluster -> {
+          SimulatedMember isolated = Scripts.listOrdinary(cluster).getLast();
+          cluster.getFaults().partition(List.of(isolated), false, FOREVER);
+          SimulatedMember sender = cluster.getFaults().join();
+          awaitCondition(cluster, sender::isActive, TIMEOUT);
+          var sentId = new MessageId(sender.getSelf().id(), sender.send(new byte[16]));
+          var foreignId = new MessageId(42, 1);
+          for (int count = 0; count < 50; count++) {
+            assertThat(isolated.resolve(sentId)).isEqualTo(Resolution.PENDING);
+            sender.resolve(foreignId);
+            cluster.runFor(Duration.ofMillis(10));
+          }
+
+          assertThat(sender.resolve(foreignId)).isEqualTo(Resolution.SENDER_UNKNOWN);
+        });
+  }
+
+  /** The view record lists only 256 departures. The archive has the others. */
+  @Test
+  void restartKeepsMoreDeparturesThanTheViewRecord() {
+    runScript(
+        3,
+        cluster -> {
+          cluster.getWorkload().stop();
+          SimulatedMember sender = cluster.getFaults().join();
+          awaitCondition(cluster, sender::isActive, TIMEOUT);
+          var id = new MessageId(sender.getSelf().id(), sender.send(new byte[16]));
+          cluster.runFor(Duration.ofSeconds(1));
+          for (int count = 0; count < 270; count++) {
+            SimulatedMember crashed = cluster.getMembers().getLast();
+            cluster.getFaults().crash(crashed, false);
+            cluster.runFor(Duration.ofMillis(1));
+            SimulatedMember successor = cluster.getFaults().restart(crashed);
+            awaitCondition(cluster, () -> successor.getStatus().hasMajority(), TIMEOUT);
+          }
+          cluster.runFor(Duration.ofSeconds(4));
+          restartAll(cluster);
+
+          SimulatedMember member = cluster.listActive().getFirst();
+          assertThat(member.getStatus().departures()).hasSizeGreaterThan(257);
+          assertThat(member.resolve(id)).isEqualTo(Resolution.DELIVERED);
+        });
+  }
+
+  @Test
+  void statusIsAsRecentAsTheRunningCallback() {
+    runScript(
+        RestartScripts.createSettings(4).withHostCount(2),
+        cluster -> {
+          List<Long> lags = new ArrayList<>();
+          cluster.getWorkload().start(Workload.Settings.steady(1000));
+          for (SimulatedMember member : cluster.listActive()) {
+            member
+                .getApplication()
+                .setMessageObserver(
+                    message ->
+                        lags.add(message.index() - member.getStatus().archive().durableIndex()));
+          }
+          for (SimulatedMember leaver : cluster.listActive().subList(0, 3)) {
+            cluster.getFaults().leave(leaver);
+            awaitCondition(cluster, () -> !leaver.isRunning(), TIMEOUT);
+          }
+
+          assertThat(Collections.max(lags)).isZero();
         });
   }
 

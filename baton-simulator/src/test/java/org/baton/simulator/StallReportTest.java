@@ -2,12 +2,15 @@ package org.baton.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.baton.core.diagnostics.Stall;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +58,47 @@ class StallReportTest {
           cluster.listActive().forEach(it -> network.setBulkDelay(it.getIndex(), 0));
           cluster.runFor(Duration.ofSeconds(5));
           assertThat(listStallCauses(cluster)).isEmpty();
+        });
+  }
+
+  @Test
+  void joinerReportsTheStallThatKeepsItOutOfTheView() {
+    RestartScripts.runScript(
+        3,
+        cluster -> {
+          cluster
+              .listActive()
+              .forEach(it -> cluster.getFaults().hangDisk(it, RestartScripts.FOREVER));
+          cluster.runFor(Duration.ofSeconds(6));
+          SimulatedMember joiner = cluster.getFaults().join();
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(cluster.await(joiner.collectDiagnostics()).stall())
+              .map(Stall::cause)
+              .contains(Stall.Cause.DURABILITY);
+        });
+  }
+
+  @Test
+  void restartWithoutAFirstViewIsAStall() {
+    RestartScripts.runScript(
+        3,
+        cluster -> {
+          RestartScripts.losePower(cluster, cluster.listRunning());
+          List<SimulatedMember> members =
+              RestartScripts.restart(cluster, List.copyOf(cluster.getMembers()));
+          Predicate<SimulatedMember> isAdmitted = it -> it.getStatus().hasMajority();
+          awaitCondition(
+              cluster, () -> members.stream().anyMatch(isAdmitted), RestartScripts.TIMEOUT);
+          SimulatedMember founder = members.stream().filter(isAdmitted).findFirst().orElseThrow();
+          cluster.getFaults().blockConsumer(founder, Duration.ofSeconds(2));
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(cluster.await(founder.collectDiagnostics()).stall())
+              .map(Stall::formatDescription)
+              .get()
+              .asString()
+              .contains("restart");
         });
   }
 

@@ -26,6 +26,7 @@ import org.baton.checker.history.HistoryEvent.RolesChanged;
 import org.baton.checker.history.HistoryEvent.SequenceSkipped;
 import org.baton.checker.history.HistoryEvent.SnapshotTaken;
 import org.baton.checker.history.HistoryEvent.Started;
+import org.baton.checker.history.HistoryEvent.SwapListed;
 import org.baton.checker.history.HistoryEvent.SwapReported;
 import org.baton.checker.history.HistoryEvent.SwapRequested;
 import org.baton.checker.history.HistoryEvent.SwapReturned;
@@ -80,6 +81,7 @@ final class EventCodec {
                   .putLong(e.generation())
                   .putLong(e.recoveredIndex())
                   .putLong(e.forced() ? 1 : 0);
+          case SwapListed e -> out.putLong(17).putSwap(e.swap());
         };
     return complete.bytes.toByteArray();
   }
@@ -109,6 +111,7 @@ final class EventCodec {
       case 16 ->
           new Restarted(
               time, in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0);
+      case 17 -> new SwapListed(time, readSwap(in));
       default -> throw new IllegalArgumentException("unknown history event type " + code);
     };
   }

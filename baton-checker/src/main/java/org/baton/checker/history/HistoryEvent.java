@@ -60,6 +60,9 @@ public sealed interface HistoryEvent {
   /** The future of a swap request completed. */
   record SwapReturned(long timeNanos, SwapRecord swap) implements HistoryEvent {}
 
+  /** The member's status listed the outcome {@code swap}. */
+  record SwapListed(long timeNanos, SwapRecord swap) implements HistoryEvent {}
+
   record Resolved(long timeNanos, MessageId id, Resolution resolution) implements HistoryEvent {}
 
   record LeaveRequested(long timeNanos) implements HistoryEvent {}

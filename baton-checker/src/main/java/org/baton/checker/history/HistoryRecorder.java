@@ -122,6 +122,11 @@ public final class HistoryRecorder {
             });
   }
 
+  /** Records that {@link Member#getStatus} has listed {@code outcome}. */
+  public void recordListedSwap(SwapRecord outcome) {
+    recordEvent(new HistoryEvent.SwapListed(clock.getAsLong(), outcome));
+  }
+
   /** Calls {@link Member#resolve}. */
   public Resolution resolve(MessageId id) {
     Resolution resolution = getMember().resolve(id);

@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +17,8 @@ import picocli.CommandLine.Spec;
  * The output of a command, as text or JSON. Text is escaped, because members and jars supply it.
  */
 final class Console {
+  static final String OUTPUT_FAILURE = "cannot write to standard output";
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
@@ -31,6 +34,18 @@ final class Console {
       lines.forEach(line -> output.println(PlainText.escape(line)));
     }
     output.flush();
+  }
+
+  /**
+   * Prints the result of a command that has no other effect.
+   *
+   * @throws IOException if output was lost
+   */
+  void printReport(Object result, List<String> lines) throws IOException {
+    printResult(result, lines);
+    if (hasOutputFailed()) {
+      throw new IOException(OUTPUT_FAILURE);
+    }
   }
 
   /** Tells whether output was lost, for example to a closed pipe or a full disk. */

@@ -34,7 +34,7 @@ final class ForceRestartCommand extends AdminCommand {
   private @Nullable Long confirmedIndex;
 
   @Override
-  int run(AdminClient client, MemberReport report) {
+  int run(AdminClient client, MemberReport report) throws IOException {
     if (report.status().hasMajority()) {
       return reportFailure("the group is running: " + report.member() + " has a majority");
     }
@@ -67,13 +67,13 @@ final class ForceRestartCommand extends AdminCommand {
     }
   }
 
-  private void printReport(PendingRestart pending) {
+  private void printReport(PendingRestart pending) throws IOException {
     List<String> lines = new ArrayList<>(Console.formatTable(describePendingRestart(pending)));
     lines.add("");
     lines.add(describeLoss(pending.longestIndex(), pending.missingArchives()));
     lines.add("The missing members must be gone for good, or the group can split in two.");
     lines.add("Nothing has changed. To restart, add --accept-loss-after " + pending.longestIndex());
-    console.printResult(pending, lines);
+    console.printReport(pending, lines);
   }
 
   static List<List<?>> describePendingRestart(PendingRestart pending) {

@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.SwapRecord;
@@ -20,7 +21,7 @@ import picocli.CommandLine.ExitCode;
     })
 public final class HistoryCommand extends AdminCommand {
   @Override
-  int run(AdminClient client, MemberReport report) {
+  int run(AdminClient client, MemberReport report) throws IOException {
     if (report.status().hasMajority() && report.status().modules().isEmpty()) {
       console.printError(
           report.member() + " does not know the durable history yet; retry, or ask another member");
@@ -39,7 +40,7 @@ public final class HistoryCommand extends AdminCommand {
               Console.formatList(swap.modules()),
               swap.reason()));
     }
-    console.printResult(swaps, swaps.isEmpty() ? List.of("no swaps") : Console.formatTable(rows));
+    console.printReport(swaps, swaps.isEmpty() ? List.of("no swaps") : Console.formatTable(rows));
     return checkMajority(report, "its history may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }
 }

@@ -20,7 +20,7 @@ record MessageLine(long index, Peer sender, long sequence, byte[] payload) {
     var line = new MessageLine(message.index(), message.sender(), message.sequence(), payload);
     console.printResult(line, List.of(line.toString()));
     if (console.hasOutputFailed()) {
-      throw new CancellationException("cannot write to standard output");
+      throw new CancellationException(Console.OUTPUT_FAILURE);
     }
   }
 

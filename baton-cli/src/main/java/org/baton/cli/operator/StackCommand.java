@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.core.stack.ModuleBindings;
@@ -20,7 +21,7 @@ import picocli.CommandLine.ExitCode;
     })
 public final class StackCommand extends AdminCommand {
   @Override
-  int run(AdminClient client, MemberReport report) {
+  int run(AdminClient client, MemberReport report) throws IOException {
     List<ModuleBindings> modules = report.diagnostics().modules();
     List<List<?>> rows = new ArrayList<>();
     rows.add(List.of("ID", "MODULE", "STATE", "PROVIDES", "REQUIRES"));
@@ -33,7 +34,7 @@ public final class StackCommand extends AdminCommand {
               Console.formatList(module.providedServices()),
               Console.formatList(module.requiredServices())));
     }
-    console.printResult(modules, Console.formatTable(rows));
+    console.printReport(modules, Console.formatTable(rows));
     return checkMajority(report, "its modules may be out of date") ? ExitCode.OK : EXIT_FAILED;
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -42,12 +43,12 @@ public final class StatusCommand extends AdminCommand {
   private boolean showsAllRows;
 
   @Override
-  int run(AdminClient client, MemberReport report) {
+  int run(AdminClient client, MemberReport report) throws IOException {
     List<String> lines = new ArrayList<>(formatSummary(report));
     lines.addAll(ArchiveTable.formatTable(report.status().archive()));
     lines.addAll(
         new StatusTables(showsAllRows ? Integer.MAX_VALUE : MAX_ROW_COUNT).formatTables(report));
-    console.printResult(report, lines);
+    console.printReport(report, lines);
     Optional.ofNullable(report.status().counters().get(TcpNetwork.CERTIFICATE_EXPIRY_GAUGE))
         .ifPresent(seconds -> CertificateExpiry.warnIfDue(console, Instant.ofEpochSecond(seconds)));
     if (!checkMajority(report, "its status may be out of date")) {
@@ -74,7 +75,7 @@ public final class StatusCommand extends AdminCommand {
     rows.add(List.of("majority", status.hasMajority() ? "yes" : "no"));
     rows.addAll(describeHealth(diagnostics));
     rows.add(List.of("ordered index", status.orderedIndex()));
-    rows.addAll(describeArchive(status.archive()));
+    rows.addAll(describeArchive(status));
     for (ModuleSpec module : status.modules()) {
       rows.add(List.of(Console.formatEnum(module.kind()), module));
     }
@@ -84,9 +85,18 @@ public final class StatusCommand extends AdminCommand {
     return Console.formatTable(rows);
   }
 
-  private static List<List<?>> describeArchive(ArchiveStatus archive) {
+  private static List<List<?>> describeArchive(MemberStatus status) {
+    ArchiveStatus archive = status.archive();
     if (archive.pendingRestart().isPresent()) {
       return ForceRestartCommand.describePendingRestart(archive.pendingRestart().get());
+    }
+    if (archive.generation() > 0 && status.view().id() == 0) {
+      String origin =
+          archive.restart().map(ForceRestartCommand::describeRestart).orElse("founding");
+      return List.of(
+          List.of(
+              "generation",
+              "%d (the %s waits for its first view)".formatted(archive.generation(), origin)));
     }
     if (archive.members().isEmpty()) {
       return List.of(List.of("archive", archive.generation() == 0 ? "unknown" : "memory only"));

@@ -11,10 +11,17 @@ public final class AcceptanceMonitor {
   private long acceptedSequence;
   private long sendsWaitSinceNanos;
   private boolean hasPendingSends;
+  private boolean isAdmitted;
 
   public AcceptanceMonitor(LongSupplier clock) {
     this.clock = clock;
     messageNanos = clock.getAsLong();
+  }
+
+  /** From now on, this member waits for slots. */
+  public synchronized void recordAdmission() {
+    isAdmitted = true;
+    slotNanos = clock.getAsLong();
   }
 
   /** {@code slot} is ordered and durable. */
@@ -51,8 +58,12 @@ public final class AcceptanceMonitor {
   public synchronized long getStallNanos(long maxSendWaitNanos) {
     long nowNanos = clock.getAsLong();
     long waitNanos = Math.max(maxSendWaitNanos, getSendWaitNanos());
-    return deliveredSlot == 0
-        ? 0
-        : Math.max(nowNanos - slotNanos, Math.min(nowNanos - messageNanos, waitNanos));
+    if (!isAdmitted) {
+      return 0;
+    }
+    // A joiner knows of a stall that precedes its start only from the other members' waits.
+    long messageWaitNanos =
+        deliveredSlot == 0 ? waitNanos : Math.min(nowNanos - messageNanos, waitNanos);
+    return Math.max(nowNanos - slotNanos, messageWaitNanos);
   }
 }

@@ -210,6 +210,12 @@ public final class DeliveryModule implements ProtocolModule, Group {
             eventsAfter,
             archivesState);
     stream.publish(new StreamRecord.Executed(executed, describeChange(before, state)));
+    for (Command command : slot.commands()) {
+      if (command instanceof Command.Barrier barrier
+          && members.listMemberIds().contains(barrier.memberId())) {
+        stream.publish(new StreamRecord.BarrierExecuted(barrier));
+      }
+    }
     if (finalState != null) {
       events.onRemoved(finalState, executed);
     } else {

@@ -3,11 +3,14 @@ package org.baton.core.diagnostics;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -47,6 +50,8 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   /** A member has activated {@code swap} once it has executed {@code slotIndex}. */
   private record Activation(Swap swap, long slotIndex, long nanos) {}
 
+  private record ExecutedOutcome(SwapRecord swap, long slotIndex) {}
+
   private final Clock clock;
   private final Supplier<List<ModuleBindings>> describeModules;
   private final AcceptanceMonitor acceptanceMonitor;
@@ -57,7 +62,8 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
   private @Nullable View unannouncedView;
-  private @Nullable SwapRecord swapCompletedInSlot;
+  private final Deque<ExecutedOutcome> undurableOutcomes = new ArrayDeque<>();
+  private OptionalLong provisionalSinceNanos = OptionalLong.empty();
   private Optional<Activation> lastActivation = Optional.empty();
 
   public DiagnosticsModule(
@@ -94,6 +100,10 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     if (deployment != null) {
       recordSwaps(deployment, state.deployment());
     }
+    provisionalSinceNanos =
+        state.isProvisional()
+            ? OptionalLong.of(provisionalSinceNanos.orElse(clock.getNanos()))
+            : OptionalLong.empty();
     roster = newRoster;
     deployment = state.deployment();
     queries.setCoordinators(newRoster.getCoordinators());
@@ -106,12 +116,22 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
       eventLog.recordView(unannouncedView);
       unannouncedView = null;
     }
-    if (swapCompletedInSlot != null) {
-      Swap swap =
-          new Swap(swapCompletedInSlot.id(), swapCompletedInSlot.modules(), SwapPhase.ACTIVATION);
-      lastActivation = Optional.of(new Activation(swap, slot.getSlotIndex(), clock.getNanos()));
-      swapCompletedInSlot = null;
+  }
+
+  /** Reports the swap outcomes that have become durable, and tells whether there were any. */
+  public boolean reportDurableOutcomes() {
+    int previousCount = undurableOutcomes.size();
+    while (!undurableOutcomes.isEmpty()
+        && undurableOutcomes.element().slotIndex()
+            <= node.getDurabilityGate().getPosition().slotIndex()) {
+      ExecutedOutcome outcome = undurableOutcomes.remove();
+      eventLog.recordSwap(outcome.swap());
+      if (outcome.swap().state() == SwapRecord.State.COMPLETED) {
+        Swap swap = new Swap(outcome.swap().id(), outcome.swap().modules(), SwapPhase.ACTIVATION);
+        lastActivation = Optional.of(new Activation(swap, outcome.slotIndex(), clock.getNanos()));
+      }
     }
+    return undurableOutcomes.size() < previousCount;
   }
 
   /** New and changed records are at the end of the history, which is usually unchanged. */
@@ -124,9 +144,12 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     }
     for (SwapHistory.Entry entry : history.subList(knownCount, history.size())) {
       SwapRecord swap = entry.swap();
-      eventLog.recordSwap(swap);
       lastActivation = Optional.empty();
-      swapCompletedInSlot = swap.state() == SwapRecord.State.COMPLETED ? swap : null;
+      if (swap.state() == SwapRecord.State.PREPARING) {
+        eventLog.recordSwap(swap);
+      } else {
+        undurableOutcomes.add(new ExecutedOutcome(swap, node.getExecutedPosition().slotIndex()));
+      }
     }
     if (getTrialId(after) > getTrialId(before)) {
       eventLog.recordTrial(after.pendingSwap().orElseThrow());
@@ -179,6 +202,10 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   }
 
   private Optional<Stall> findStall(long maxSendWaitNanos) {
+    if (provisionalSinceNanos.isPresent()) {
+      long waitNanos = clock.getNanos() - provisionalSinceNanos.getAsLong();
+      return Optional.of(new Stall(Stall.Cause.FIRST_VIEW, NANOSECONDS.toMillis(waitNanos)));
+    }
     long durationMillis = NANOSECONDS.toMillis(acceptanceMonitor.getStallNanos(maxSendWaitNanos));
     if (durationMillis < Stall.MIN_DURATION_MILLIS) {
       return Optional.empty();

@@ -8,7 +8,9 @@ public record Stall(Cause cause, long durationMillis) {
   public enum Cause {
     ORDER,
     DURABILITY,
-    THROTTLING
+    THROTTLING,
+    /** The generation has no view yet. This counts at once, because every send is refused. */
+    FIRST_VIEW
   }
 
   /** Returns a sentence that names no member or address. */
@@ -20,6 +22,8 @@ public record Stall(Cause cause, long durationMillis) {
           case ORDER -> "messages are not being ordered";
           case DURABILITY -> "too few archive members sync";
           case THROTTLING -> "senders are throttled";
+          case FIRST_VIEW ->
+              "its restart or founding waits for the members and snapshots of the first view";
         };
   }
 }

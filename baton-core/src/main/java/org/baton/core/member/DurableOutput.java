@@ -71,6 +71,10 @@ final class DurableOutput implements DurabilityGate.Output {
     status.setMajority(hasMajority);
   }
 
+  void recordBarrier(long sequence) {
+    status.getResolver().recordBarrier(sequence);
+  }
+
   void setArchiveMembers(List<ArchiveMember> members) {
     status.setArchiveMembers(members);
   }

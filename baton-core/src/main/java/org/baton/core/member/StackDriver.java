@@ -12,6 +12,7 @@ import org.baton.core.node.MemberReport;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.NodeStack;
 import org.baton.core.platform.Network;
+import org.baton.core.state.Command;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.TransportModule;
@@ -212,18 +213,25 @@ final class StackDriver implements Network.Receiver {
   /** The status goes first, so that it is never older than a callback or a result. */
   private void publishResults() {
     long nowNanos = local.platform().nanoTime();
-    if (status.isStale(nowNanos) || lifecycle.getTermination() != null) {
+    boolean hasNewOutcomes = modules.diagnostics().reportDurableOutcomes();
+    if (hasNewOutcomes || status.isStale(nowNanos) || lifecycle.getTermination() != null) {
       status.publishStatus(
           consumer.getExecutedPosition().lastIndex(),
           modules.restart().getStatus(),
           collectCounters(),
           nowNanos);
+      status.getResolver().findPendingBarrier().ifPresent(this::submitBarrier);
     }
     consumer.endBatch();
 
     if (modules.archive().areModulesDurable()) {
       modules.preparer().drainFinishedSwaps(swapRequests::finish);
     }
+  }
+
+  private void submitBarrier(long sequence) {
+    var request = new NodeRequest.Submit(new Command.Barrier(local.self().id(), sequence));
+    lifecycle.executeOnProtocolThread(() -> modules.node().submit(request));
   }
 
   private Map<String, Long> collectCounters() {

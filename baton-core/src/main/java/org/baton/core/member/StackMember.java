@@ -166,7 +166,7 @@ public final class StackMember implements ManagedMember {
   @Override
   public Resolution resolve(MessageId id) {
     boolean accepted = id.senderId() == self.id() && id.sequence() <= getAcceptedSequence();
-    return accepted ? Resolution.DELIVERED : driver.getStatusPublisher().resolve(id);
+    return accepted ? Resolution.DELIVERED : driver.getStatusPublisher().getResolver().resolve(id);
   }
 
   @Override

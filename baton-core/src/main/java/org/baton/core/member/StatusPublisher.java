@@ -3,15 +3,9 @@ package org.baton.core.member;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.baton.api.ArchiveMember;
 import org.baton.api.ArchiveStatus;
-import org.baton.api.Departure;
-import org.baton.api.Member;
 import org.baton.api.MemberStatus;
-import org.baton.api.MessageId;
-import org.baton.api.Peer;
-import org.baton.api.Resolution;
 import org.baton.api.Roles;
 import org.baton.api.View;
 import org.baton.core.archive.LogEntry;
@@ -43,6 +37,7 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
           Map.of());
 
   private final FinalState finalState = new FinalState();
+  private final SendResolver resolver = new SendResolver();
   private volatile MemberStatus status = INITIAL_STATUS;
 
   private volatile long orderedIndex;
@@ -63,6 +58,7 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   public void onState(GroupState newState, Roster roster) {
     state = newState;
     finalState.setExecutedState(newState);
+    resolver.setExecutedMembership(newState.membership());
     stale = true;
   }
 
@@ -85,6 +81,7 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
 
   void setFinalState(GroupState durableState) {
     finalState.setDurableState(durableState);
+    resolver.setFinalMembership(durableState.membership());
   }
 
   boolean isStale(long nowNanos) {
@@ -143,22 +140,7 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
         areStatesCurrent ? states : published.memberStates());
   }
 
-  /** See {@link Member#resolve}. Thread-safe. */
-  Resolution resolve(MessageId id) {
-    MemberStatus published = status;
-    for (Departure departure : finalState.getDepartures()) {
-      if (departure.member().id() == id.senderId()) {
-        return id.sequence() <= departure.lastSequence()
-            ? Resolution.DELIVERED
-            : Resolution.NEVER_DELIVERED;
-      }
-    }
-    Stream<Peer> known =
-        Stream.concat(
-            published.view().members().stream(),
-            published.departures().stream().map(Departure::member));
-    return published.view().id() == 0 || known.anyMatch(member -> member.id() == id.senderId())
-        ? Resolution.PENDING
-        : Resolution.SENDER_UNKNOWN;
+  SendResolver getResolver() {
+    return resolver;
   }
 }

@@ -91,6 +91,11 @@ final class StreamConsumer {
         output.setArchiveMembers(latest.archiveMembers());
       }
       case StreamRecord.Closed closed -> onClosed(closed);
+      case StreamRecord.BarrierExecuted(var barrier) -> {
+        if (barrier.memberId() == self.id() && departure == null) {
+          output.recordBarrier(barrier.sequence());
+        }
+      }
     }
   }
 
@@ -170,6 +175,7 @@ final class StreamConsumer {
     majorityDeadlineNanos = slotNanos + INITIAL_LEASE_NANOS;
     hasMajority = true;
     output.setMajority(true);
+    output.getAcceptanceMonitor().recordAdmission();
     applyChange(new StreamRecord.NextEpoch(start));
   }
 

@@ -55,6 +55,9 @@ public sealed interface StreamRecord {
    */
   record Closed(List<Removal> removals, String reason) implements Notice {}
 
+  /** The preceding slot contains {@code barrier}. */
+  record BarrierExecuted(Command.Barrier barrier) implements Notice {}
+
   /** The effect of a slot's commands. */
   sealed interface StateChange {
     GroupState state();

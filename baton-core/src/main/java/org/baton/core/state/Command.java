@@ -198,4 +198,10 @@ public sealed interface Command {
 
   /** A member has taken over its node. This only informs applications and later joiners. */
   record RecordDelegate(long nodeId, long term, long memberId) implements Command {}
+
+  /**
+   * Changes nothing. A member that executes its own barrier has executed every slot that was
+   * decided before it chose {@code sequence}.
+   */
+  record Barrier(long memberId, long sequence) implements Command {}
 }

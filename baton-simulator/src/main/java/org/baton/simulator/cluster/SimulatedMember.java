@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -49,6 +50,8 @@ public final class SimulatedMember {
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
   private @Nullable MemberStatus statusAtCrash;
   private Set<Long> recordedVoterIdsAtCrash = Set.of();
+  private final Set<MessageId> resolvedIds = new HashSet<>();
+  private List<SwapRecord> listedSwaps = List.of();
   private long sentSequence;
   private boolean leaving;
 
@@ -164,11 +167,33 @@ public final class SimulatedMember {
 
   /** Queries the first and last of the messages whose result {@code earlier} never learned. */
   void resolveUnknownSends(SimulatedMember earlier) {
-    long acceptedSequence = earlier.readHistory().getSends().getAcceptedSequence();
-    if (acceptedSequence < earlier.sentSequence) {
-      for (long sequence : new long[] {acceptedSequence + 1, earlier.sentSequence}) {
-        resolve(new MessageId(earlier.getSelf().id(), sequence));
+    earlier.listUnknownSends().forEach(this::resolve);
+  }
+
+  /** Returns the first and the last message without a result. */
+  List<MessageId> listUnknownSends() {
+    long acceptedSequence = readHistory().getSends().getAcceptedSequence();
+    return acceptedSequence < sentSequence
+        ? List.of(
+            new MessageId(getSelf().id(), acceptedSequence + 1),
+            new MessageId(getSelf().id(), sentSequence))
+        : List.of();
+  }
+
+  /** Records the first final resolution of each of {@code ids}, and the new swap outcomes. */
+  void recordFinalAnswers(List<MessageId> ids) {
+    for (MessageId id : ids) {
+      if (!resolvedIds.contains(id) && member.resolve(id) != Resolution.PENDING) {
+        resolvedIds.add(id);
+        resolve(id);
       }
+    }
+    List<SwapRecord> swaps = getStatus().swaps();
+    if (!swaps.equals(listedSwaps)) {
+      swaps.stream()
+          .filter(swap -> swap.state() != SwapRecord.State.PREPARING && !listedSwaps.contains(swap))
+          .forEach(recorder::recordListedSwap);
+      listedSwaps = swaps;
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.api.Member;
 import org.baton.api.PendingRestart;
+import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.FaultInjector;
@@ -41,7 +42,7 @@ final class ArchiveRun {
   }
 
   /** {@code otherFaults} starts the load, and runs the swaps and the faults that need no disk. */
-  void run(Runnable otherFaults) {
+  void run(Runnable otherFaults, AnswerPoller poller) {
     // Disk faults last longer than the others, because one restart can take seconds.
     cluster.schedule(0, createSchedule(settings.duration().multipliedBy(3))::start);
     otherFaults.run();
@@ -50,6 +51,8 @@ final class ArchiveRun {
       runSecondPeriod();
     }
     if (random.nextBoolean(0.2)) {
+      // The history of a member without a snapshot does not show whether its generation is forced.
+      poller.stop();
       runForcedRestart();
     } else if (isRedundant() && !hasSmallDisks && random.nextBoolean(0.3)) {
       runIdentityFault();

@@ -7,6 +7,7 @@ import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.PersistentFaultCheck;
@@ -37,12 +38,14 @@ public final class RandomRun {
     return new Simulation(seed, settings.cluster(), traceOutput)
         .run(
             cluster -> {
+              AnswerPoller poller = new AnswerPoller(cluster);
+              poller.start();
               Runnable schedule =
                   () -> runSchedule(cluster, settings, new SwapSchedule(cluster, settings));
               if (settings.profile() == Profile.MILD) {
                 schedule.run();
               } else if (settings.cluster().archive().isPresent()) {
-                new ArchiveRun(cluster, settings).run(schedule);
+                new ArchiveRun(cluster, settings).run(schedule, poller);
               } else {
                 schedule.run();
                 PersistentFaultCheck.demandProgress(cluster);

@@ -80,6 +80,7 @@ enum PlantedBug {
       "view : durability.getPreparedView().map(List::of).orElse(durability.getBaseViews())"),
   RESTART_MARGIN_WITHOUT_STALE_DIRECTORY(
       "restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
+  PROVISIONAL_STATE_IS_FINAL("archive/DurabilityGate", "!state.isProvisional()", "true"),
   REPLAY_BEFORE_COPY("restart/Candidacy", "copier.copyTail(offered.history())", "true");
 
   private final String className;
@@ -95,6 +96,7 @@ enum PlantedBug {
   Search getSearch() {
     return switch (this) {
       case DELIVERY_BEFORE_DURABILITY, MINORITY_OF_ARCHIVES_SUFFICES -> Search.ARCHIVE_SEEDS;
+      case PROVISIONAL_STATE_IS_FINAL -> Search.FOUR_ARCHIVE_SEEDS;
       case SUCCESSOR_FORGETS_PROMISE -> Search.TAKEOVER_AFTER_PROMISE;
       case COMMIT_IGNORES_TERM -> Search.TAKEOVER_AT_EACH_STEP;
       case SEND_BEFORE_COMMIT,

@@ -18,6 +18,7 @@ enum Search {
   LEADER_CHURN_SEEDS,
   HARSH_SEEDS,
   ARCHIVE_SEEDS,
+  FOUR_ARCHIVE_SEEDS,
   TAKEOVER_SEEDS,
   TAKEOVER_ARCHIVE_SEEDS,
   TAKEOVER_IN_TRIAL,
@@ -36,6 +37,7 @@ enum Search {
       case LEADER_CHURN_SEEDS -> runProfile(seed, settings, Profile.LEADER_CHURN);
       case HARSH_SEEDS -> runProfile(seed, settings, Profile.HARSH);
       case ARCHIVE_SEEDS -> runProfile(seed, settings.withArchive(seed), Profile.HARSH);
+      case FOUR_ARCHIVE_SEEDS -> runWithFourArchives(seed);
       case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
       case TAKEOVER_ARCHIVE_SEEDS ->
           runProfile(seed, drawSharedNodes(seed).withArchive(seed), Profile.HARSH);
@@ -48,6 +50,14 @@ enum Search {
       case POWER_LOSS_IN_ARCHIVE_CHANGE ->
           runScript(seed, PowerLossScripts::losePowerInArchiveChange);
     };
+  }
+
+  /** A restart needs all of up to three archives, so only a fourth can miss one. */
+  private static List<Violation> runWithFourArchives(long seed) {
+    RunSettings settings = RunSettings.draw(seed, 4).withMembersPerHost(1).withArchive(seed);
+    return settings.cluster().archive().orElseThrow().memberCount() >= 4
+        ? runProfile(seed, settings, Profile.HARSH)
+        : List.of();
   }
 
   /** Three nodes of two members. */
@@ -78,7 +88,12 @@ enum Search {
 
   int getMaxSeed() {
     return switch (this) {
-      case LEADER_CHURN_SEEDS, HARSH_SEEDS, ARCHIVE_SEEDS, TAKEOVER_SEEDS, TAKEOVER_ARCHIVE_SEEDS ->
+      case LEADER_CHURN_SEEDS,
+          HARSH_SEEDS,
+          ARCHIVE_SEEDS,
+          TAKEOVER_SEEDS,
+          FOUR_ARCHIVE_SEEDS,
+          TAKEOVER_ARCHIVE_SEEDS ->
           2000;
       case TAKEOVER_AT_EACH_STEP -> 200;
       case TAKEOVER_IN_TRIAL,

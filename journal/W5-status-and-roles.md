@@ -1,0 +1,9 @@
+# The status and `onRoles` were wrong around joins and leaves
+
+**Found by** model-run tests of the operator's tools, of the promises and of the API.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A joiner showed the durable index 1,045, and a restart recovered 1,041 | Its gate starts at the executed position of its admission | The durable index is that of the last slot that the gate has released, and 0 before | `FinalAnswerTest.joinerReportsNoDurableIndexThatTheDisksLack` |
+| In `onMessage`, the durable index was below the message's | The live index was skipped while two lists of archive members differed | It no longer depends on them | `FinalAnswerTest.statusIsAsRecentAsTheRunningCallback` |
+| `onRoles` kept naming a coordinator that had left | A slot that ends an epoch left the roles to the next view, but a learner's removal makes no view | The slot reports them unless the view changes | `DepartureTest.leaveOfACoordinatingLearnerIsReportedAsARoleChange` |

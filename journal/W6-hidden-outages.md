@@ -1,0 +1,13 @@
+# Monitoring hid outages
+
+**Found by** model-run tests of the restart and of the operator's tools.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `status` exited with 0 and said "memory only" while a restart waited for its first view | A provisional generation has a majority, releases its slots, and has no archive members | It is a stall with its own cause, from its start. `status` names the restart | `StallReportTest.restartWithoutAFirstViewIsAStall` |
+| One joiner cleared `BatonGroupStalled` | A member measured no stall before its first durable slot, which is what the stall withholds | It measures from its admission, and takes the other members' waits in full | `StallReportTest.joinerReportsTheStallThatKeepsItOutOfTheView` |
+| `status` and `history` exited with 0 when their output was lost | `PrintWriter` swallows errors | Commands that only report exit with 2 | `AdminCommandsTest.reportsFailIfTheirOutputIsLost` |
+
+Measuring from the admission alone would clear the alert for 5 s at each join, and restart its 15 s.
+
+`swap`, `send` and `evict` keep the exit code of their outcome when their output is lost. A failure there would make a script repeat the operation.
