@@ -351,10 +351,11 @@ inline prepareView() {
   od;
   isEnabled = true;
 #ifndef BUG_PREPARE_BEFORE_SNAPSHOTS
+  holders = FAULTY;
   for (i : 0 .. DISK_COUNT - 1) {
-    isEnabled = isEnabled &&
-      (isEstablished(_pid) || !contains(members & ~FAULTY, i) || disks[i].archives[_pid] != 0)
+    holders = holders | (disks[i].archives[_pid] != 0) << i
   }
+  isEnabled = isEstablished(_pid) || isMajority(holders, members);
 #endif
   if
   :: isEnabled ->

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param sharedMemoryDirectory where members of one host share blocks; empty if this one does not
  * @param batchInterval the least time between two slots that this member proposes, or two of its
  *     sends
+ * @param learnedSeeds those of {@code seeds} that {@link #createRejoinConfig} has added. No restart
+ *     waits for them, because they may have left for good
  */
 public record MemberConfig(
     String group,
@@ -53,7 +55,8 @@ public record MemberConfig(
     Duration historyAge,
     Compression compression,
     Optional<Path> sharedMemoryDirectory,
-    Duration batchInterval) {
+    Duration batchInterval,
+    List<String> learnedSeeds) {
   /** One archive member per host, but at least 3 and at most 7. */
   public static final int AUTOMATIC_ARCHIVE_MEMBERS = 0;
 
@@ -64,6 +67,7 @@ public record MemberConfig(
 
   public MemberConfig {
     seeds = List.copyOf(seeds);
+    learnedSeeds = List.copyOf(learnedSeeds);
     modules = List.copyOf(modules);
     require(!group.isBlank(), "group is blank");
     require(!name.isBlank(), "name is blank");
@@ -128,7 +132,10 @@ public record MemberConfig(
         historyAge,
         compression,
         sharedMemoryDirectory,
-        batchInterval);
+        batchInterval,
+        nextSeeds.stream()
+            .filter(seed -> !seeds.contains(seed) || learnedSeeds.contains(seed))
+            .toList());
   }
 
   private static void requireAddress(String setting, String address) {
@@ -332,7 +339,8 @@ public record MemberConfig(
           historyAge,
           compression,
           sharedMemoryDirectory,
-          batchInterval);
+          batchInterval,
+          List.of());
     }
   }
 }

@@ -56,6 +56,7 @@ final class DirectMemoryLimit {
         config.historyAge(),
         config.compression(),
         config.sharedMemoryDirectory(),
-        config.batchInterval());
+        config.batchInterval(),
+        config.learnedSeeds());
   }
 }

@@ -70,7 +70,7 @@ public final class JoinClient {
     this.channel = channel;
     this.retryTimer = new Timer(context, this::retry);
     this.terminator = terminator;
-    this.seeds = new SeedAddresses(local);
+    this.seeds = new SeedAddresses(local, local.config().seeds());
     this.acceptor = new FoundingAcceptor(local, clock, channel, this::failJoin);
   }
 

@@ -17,11 +17,10 @@ public final class SeedAddresses {
   private final Map<String, List<String>> resolvedAddresses = new HashMap<>();
   private final Set<String> pendingLookups = new HashSet<>();
 
-  public SeedAddresses(LocalMember local) {
+  public SeedAddresses(LocalMember local, List<String> seeds) {
     this.network = local.platform().getNetwork();
     this.ownAddress = local.self().address();
-    this.seeds =
-        local.config().seeds().stream().distinct().filter(it -> !it.equals(ownAddress)).toList();
+    this.seeds = seeds.stream().distinct().filter(it -> !it.equals(ownAddress)).toList();
   }
 
   /** Returns the destination that stands for whichever member listens at {@code address}. */

@@ -111,7 +111,7 @@ final class Archiver {
       return;
     }
     if (!durability.established() && session.hasFirstSnapshotFailed()) {
-      // The first view waits for every nominee's snapshot, so this nominee must be replaced.
+      // The first view waits for most nominees' snapshots, so this nominee should be replaced.
       failureEndNanos = clock.getNanos() + RETRY_DELAY_NANOS;
     }
     if (isGenerationRecorded && synced.slotIndex() >= highestReportedSlot) {

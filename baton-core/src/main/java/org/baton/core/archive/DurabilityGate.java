@@ -37,6 +37,7 @@ public final class DurabilityGate {
   private volatile ArchivePosition position;
   private volatile long lastStateSlot;
   private GroupState state;
+  private WithheldSwaps withheldSwaps;
   private ArchivePosition archivedPosition;
 
   /** {@code start} is this member's first epoch. */
@@ -45,6 +46,7 @@ public final class DurabilityGate {
     this.output = output;
     this.position = new ArchivePosition(start.slotIndex(), start.orderedIndex());
     this.state = start.state();
+    this.withheldSwaps = WithheldSwaps.of(start);
     this.archivedPosition = position;
   }
 
@@ -64,6 +66,7 @@ public final class DurabilityGate {
       // after the one that establishes the generation.
       boolean isGenerationFinal = !state.isProvisional();
       position = entry.getPosition();
+      withheldSwaps = withheldSwaps.applySlot(entry.slot().getEventsBefore(), state, entry.state());
       state = entry.state();
       if (entry.slot().isArchived()) {
         archivedPosition = position;
@@ -127,6 +130,6 @@ public final class DurabilityGate {
         sequences.replace(run.sender().id(), run.getFirstSequence() - 1);
       }
     }
-    return new SnapshotHeader(state, sequences);
+    return new SnapshotHeader(state, sequences, withheldSwaps);
   }
 }

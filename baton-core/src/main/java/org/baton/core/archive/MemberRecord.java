@@ -98,6 +98,13 @@ public record MemberRecord(
         .max(Comparator.comparingInt(member -> memberIds.indexOf(member.id())));
   }
 
+  /**
+   * Empty for a record without identities, whose {@code hasState} no other member has confirmed.
+   */
+  public Optional<Boolean> findHasState() {
+    return memberIds.isEmpty() ? Optional.empty() : Optional.of(hasState);
+  }
+
   MemberRecord dropIdsUpTo(long memberId) {
     List<Long> laterIds = memberIds.subList(memberIds.indexOf(memberId) + 1, memberIds.size());
     return new MemberRecord(group, hasState, List.copyOf(laterIds), promise, view, forcedRestart);

@@ -14,7 +14,8 @@ import org.baton.spi.codec.Codec;
  *
  * @param senderSequences the last message of each voter, by member id
  */
-public record SnapshotHeader(GroupState state, Map<Long, Long> senderSequences) {
+public record SnapshotHeader(
+    GroupState state, Map<Long, Long> senderSequences, WithheldSwaps withheldSwaps) {
   private static final Codec<SnapshotHeader> CODEC = Codec.of(SnapshotHeader.class);
 
   /** Precedes the length. Format 2 starts with the length, which is never negative. */

@@ -60,7 +60,7 @@ final class V2Migration {
 
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {
     V2.SnapshotHeader old = Codec.ofFixedLayout(V2.SnapshotHeader.class).decode(bytes);
-    return new SnapshotHeader(toGroupState(old.state()), old.senderSequences());
+    return new SnapshotHeader(toGroupState(old.state()), old.senderSequences(), WithheldSwaps.NONE);
   }
 
   static ArchivedSlot decodeSlot(ByteBuffer payload) {

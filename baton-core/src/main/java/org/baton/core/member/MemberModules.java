@@ -110,7 +110,7 @@ record MemberModules(
                       terminator,
                       library);
               return new RestartModule(
-                  context, local, protocolExecutor, startup, joinClient, archive);
+                  context, local, protocolExecutor, startup, joinClient, archive, stateTransfer);
             });
     Delegation delegation = node.getDelegation();
     RemovalModule removal =

@@ -2,6 +2,7 @@ package org.baton.core.restart;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Artifact;
 import org.baton.api.Departure;
@@ -19,6 +22,7 @@ import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.core.archive.ArchivedSlot;
 import org.baton.core.archive.SnapshotHeader;
+import org.baton.core.archive.WithheldSwaps;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
@@ -45,6 +49,8 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   private final List<String> jarHashes;
   private final Map<Long, Long> senderSequences = new HashMap<>();
   private final List<Artifact> jars = new ArrayList<>();
+  private final AtomicLong stepCount = new AtomicLong();
+  private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
   private List<SwapRecord> abortedSwaps = List.of();
   private @Nullable GroupState lastState;
 
@@ -73,6 +79,11 @@ final class ArchiveReplay implements RecoveryPort.Replay {
     return position.lastIndex();
   }
 
+  /** Returns a count that grows while the application consumes the replay. Thread-safe. */
+  long getStepCount() {
+    return stepCount.get();
+  }
+
   List<Artifact> getJars() {
     return jars;
   }
@@ -92,8 +103,10 @@ final class ArchiveReplay implements RecoveryPort.Replay {
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);
+    List<SwapRecord> swaps =
+        Stream.concat(withheldSwaps.events().stream(), abortedSwaps.stream()).toList();
     return EpochStart.startGeneration(
-        first, Optional.of(new EpochStart.RestartNotice(restart, abortedSwaps)));
+        first, Optional.of(new EpochStart.RestartNotice(restart, swaps)));
   }
 
   private void restoreSnapshot(Inventory.Extent extent, Application application)
@@ -101,19 +114,30 @@ final class ArchiveReplay implements RecoveryPort.Replay {
     try (InputStream input = directory.openSnapshot(extent)) {
       SnapshotHeader header = SnapshotHeader.readFrom(input);
       lastState = header.state();
+      withheldSwaps = header.withheldSwaps();
       senderSequences.putAll(header.senderSequences());
-      application.restore(extent.start().lastIndex(), input);
+      application.restore(extent.start().lastIndex(), new ProgressInputStream(input));
+      finishCallbacks();
     }
   }
 
   private void replaySlot(ArchivedSlot slot, long previousIndex, Application application) {
     slot.replayTo(application, previousIndex);
+    finishCallbacks();
     for (DeliveredRun run : slot.runs()) {
       long firstSequence = run.block().getFirstSequence(run.runIndex());
       senderSequences.put(
           run.sender().id(), firstSequence + run.block().getMessageCount(run.runIndex()) - 1);
     }
-    lastState = slot.state().orElse(lastState);
+    GroupState before = requireNonNull(lastState);
+    lastState = slot.state().orElse(before);
+    withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, lastState);
+  }
+
+  /** An interrupt status that a callback has left set would close the next file channel. */
+  private void finishCallbacks() {
+    var _ = Thread.interrupted();
+    stepCount.incrementAndGet();
   }
 
   private void abortPendingSwap(long lastIndex) {
@@ -154,5 +178,23 @@ final class ArchiveReplay implements RecoveryPort.Replay {
           new Departure(voter, false, reason, senderSequences.getOrDefault(voter.id(), 0L)));
     }
     return departures;
+  }
+
+  private final class ProgressInputStream extends FilterInputStream {
+    ProgressInputStream(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read() throws IOException {
+      stepCount.incrementAndGet();
+      return super.read();
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      stepCount.incrementAndGet();
+      return super.read(bytes, offset, length);
+    }
   }
 }

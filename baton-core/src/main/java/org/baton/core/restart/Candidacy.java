@@ -130,7 +130,12 @@ final class Candidacy {
     if (!records.canAccept(record)) {
       return;
     }
-    List<Long> assignedIds = offered.assignedIds().getOrDefault(self.id(), List.of());
+    List<Long> assignedIds =
+        new ArrayList<>(offered.assignedIds().getOrDefault(self.id(), List.of()));
+    if (proposal != null) {
+      // If the replay fails, this lets the next attempt prefer another directory.
+      assignedIds.add(self.id());
+    }
     List<Long> ownIds = new ArrayList<>(assignedIds);
     records.getLatest().map(MemberRecord::memberIds).ifPresent(ownIds::addAll);
     if (!offered.hasArchiveMember(ownIds) || copier.copyTail(offered.history())) {

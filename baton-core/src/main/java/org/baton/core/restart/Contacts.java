@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
@@ -21,6 +22,7 @@ final class Contacts {
 
   private final Peer self;
   private final SeedAddresses seeds;
+  private final List<String> learnedAddresses;
 
   /** The advertised address of the member that has answered at each address of a seed. */
   private final Map<String, String> seedMembers = new HashMap<>();
@@ -29,7 +31,11 @@ final class Contacts {
 
   Contacts(LocalMember local) {
     this.self = local.self();
-    this.seeds = new SeedAddresses(local);
+    this.learnedAddresses = local.config().learnedSeeds();
+    this.seeds =
+        new SeedAddresses(
+            local,
+            local.config().seeds().stream().filter(it -> !learnedAddresses.contains(it)).toList());
   }
 
   /** Returns the addresses to ask in this round. */
@@ -37,6 +43,7 @@ final class Contacts {
     startRound();
     ViewRecord record = table.getRecord();
     Set<String> known = new LinkedHashSet<>(listSilentAddresses(table));
+    known.addAll(learnedAddresses);
     Stream.of(record.listVoters(), record.formerArchiveMembers(), table.listMembers(_ -> true))
         .flatMap(List::stream)
         .forEach(member -> known.add(member.address()));
@@ -54,9 +61,17 @@ final class Contacts {
   }
 
   /** Returns the addresses that a member without a record reports to in this round. */
-  List<String> selectSeeds() {
+  List<String> selectSeeds(Optional<Peer> candidate) {
     startRound();
-    return roundCount % ROUNDS_PER_LOOKUP == 0 ? seeds.listAddresses() : List.of();
+    return roundCount % ROUNDS_PER_LOOKUP == 0
+        ? Stream.of(
+                seeds.listAddresses(),
+                learnedAddresses,
+                candidate.map(Peer::address).stream().toList())
+            .flatMap(List::stream)
+            .distinct()
+            .toList()
+        : List.of();
   }
 
   private void startRound() {

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -35,20 +36,46 @@ final class DataDirectory {
 
   private final Disk disk;
   private final ArchiveCatalog catalog;
+  private boolean readFailed;
 
   DataDirectory(Disk disk) {
     this.disk = disk;
     this.catalog = new ArchiveCatalog(disk);
   }
 
-  Inventory inspectFiles() throws IOException {
+  /** Omits the files that cannot be read. See {@link #hasReadFailed}. */
+  Inventory inspectFiles() throws AccessDeniedException {
+    List<Archive> archives = new ArrayList<>();
     List<Extent> extents = new ArrayList<>();
-    for (Archive archive : catalog.listArchives()) {
-
-      extents.add(inspectArchive(archive));
+    List<String> jarHashes = new ArrayList<>();
+    tryRead(() -> archives.addAll(catalog.listArchives()));
+    tryRead(() -> jarHashes.addAll(catalog.listJarHashes()));
+    for (Archive archive : archives) {
+      tryRead(() -> extents.add(inspectArchive(archive)));
     }
-    return new Inventory(
-        extents, catalog.listJarHashes().stream().filter(this::verifyJar).toList());
+    return new Inventory(extents, jarHashes.stream().filter(this::verifyJar).toList());
+  }
+
+  /** Treats an I/O error as damage, because a failing disk must still answer for its member. */
+  void tryRead(Read read) throws AccessDeniedException {
+    try {
+      read.run();
+    } catch (IOException e) {
+      recordReadFailure(e);
+    }
+  }
+
+  /** Throws {@code cause} if it is a missing permission, which is a mistake in the setup. */
+  void recordReadFailure(IOException cause) throws AccessDeniedException {
+    if (cause instanceof AccessDeniedException denied) {
+      throw denied;
+    }
+    LOG.error("data directory {} counts as damaged: {}", disk, cause.toString());
+    readFailed = true;
+  }
+
+  boolean hasReadFailed() {
+    return readFailed;
   }
 
   private boolean verifyJar(String hash) {
@@ -72,6 +99,14 @@ final class DataDirectory {
   GroupState readState(Extent extent) throws IOException {
     try (InputStream input = openSnapshot(extent)) {
       return SnapshotHeader.readFrom(input).state();
+    }
+  }
+
+  /** A group without state writes nothing after the header. */
+  boolean hasApplicationBytes(Extent extent) throws IOException {
+    try (InputStream input = openSnapshot(extent)) {
+      var _ = SnapshotHeader.readFrom(input);
+      return input.read() >= 0;
     }
   }
 

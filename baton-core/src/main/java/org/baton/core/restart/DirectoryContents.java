@@ -10,6 +10,7 @@ import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.spi.codec.MalformedMessageException;
 import org.slf4j.Logger;
 
 /**
@@ -17,23 +18,26 @@ import org.slf4j.Logger;
  *
  * @param used a member of some group has used the directory, even if nothing in it is intact
  * @param unusedForcedRestart see {@link ForcedProgress#UNUSED}
+ * @param readFailed see {@link RestartStatus#readFailed}
  */
 record DirectoryContents(
     boolean used,
     Optional<MemberRecord> record,
     Inventory inventory,
-    Optional<MemberRecord.ForcedRestart> unusedForcedRestart) {
+    Optional<MemberRecord.ForcedRestart> unusedForcedRestart,
+    boolean readFailed) {
   private static final Logger LOG = PlainTextLogger.getLogger(DirectoryContents.class);
 
-  private DirectoryContents(Optional<MemberRecord> record, Inventory inventory) {
-    this(true, record, inventory, Optional.empty());
+  private DirectoryContents(
+      DataDirectory directory, Optional<MemberRecord> record, Inventory inventory) {
+    this(true, record, inventory, Optional.empty(), directory.hasReadFailed());
   }
 
   /** Verifies the files, and blocks. The message of an exception tells an operator what to do. */
   static DirectoryContents read(Disk disk, LocalMember local) throws IOException {
-    // A process that crashed may have left a record that is visible, but not durable.
-    disk.syncDirectory();
     DataDirectory directory = new DataDirectory(disk);
+    // A process that crashed may have left a record that is visible, but not durable.
+    directory.tryRead(disk::syncDirectory);
     Inventory inventory = directory.inspectFiles();
     Optional<MemberRecord> record;
     try {
@@ -44,19 +48,26 @@ record DirectoryContents(
       }
       LOG.warn("data directory {}: {}", disk, e.getMessage());
       return recoverRecord(directory, inventory, local);
+    } catch (IOException e) {
+      if (e.getCause() instanceof MalformedMessageException) {
+        throw e;
+      }
+      directory.recordReadFailure(e);
+      return recoverRecord(directory, inventory, local);
     }
     if (record.isPresent()) {
       checkGroup(record.get(), local);
       return revertIfInterrupted(directory, inventory, record.get());
     }
-    if (directory.hasHistory()
+    if (directory.hasReadFailed()
+        || directory.hasHistory()
         || inventory.extents().stream().anyMatch(it -> it.damaged() || it.end().lastIndex() > 0)) {
       LOG.warn("data directory {}: the view record is missing", disk);
       return recoverRecord(directory, inventory, local);
     }
     // An interrupted founding leaves an archive that belongs to no group.
     directory.deleteArchives(inventory.extents());
-    return new DirectoryContents(false, Optional.empty(), Inventory.EMPTY, Optional.empty());
+    return new DirectoryContents(false, Optional.empty(), Inventory.EMPTY, Optional.empty(), false);
   }
 
   private static void checkGroup(MemberRecord record, LocalMember local) throws IOException {
@@ -76,10 +87,14 @@ record DirectoryContents(
     Optional<Extent> snapshot =
         inventory.extents().reversed().stream().filter(Extent::hasSnapshot).findFirst();
     if (snapshot.isEmpty()) {
-      return new DirectoryContents(Optional.empty(), inventory);
+      return new DirectoryContents(directory, Optional.empty(), inventory);
+    }
+    if (!local.hasState() && directory.hasApplicationBytes(snapshot.get())) {
+      throw new IOException(LocalMember.describeStateMismatch(true));
     }
     ViewRecord view = directory.readState(snapshot.get()).durability().orElseThrow().record();
-    return new DirectoryContents(Optional.of(MemberRecord.create(local, view)), inventory);
+    return new DirectoryContents(
+        directory, Optional.of(MemberRecord.create(local, view)), inventory);
   }
 
   /** See {@link MemberRecord.ForcedRestart}. A crash in this method changes no later result. */
@@ -87,7 +102,13 @@ record DirectoryContents(
       DataDirectory directory, Inventory inventory, MemberRecord record) throws IOException {
     MemberRecord.ForcedRestart forced = record.forcedRestart().orElse(null);
     if (forced == null) {
-      return new DirectoryContents(Optional.of(record), inventory);
+      return new DirectoryContents(directory, Optional.of(record), inventory);
+    }
+    if (directory.hasReadFailed()) {
+      throw new IOException(
+          "an I/O error hides whether its forced restart as generation "
+              + forced.generation()
+              + " took effect");
     }
     ForcedProgress progress = ForcedProgress.read(forced, directory, inventory);
     if (progress != ForcedProgress.INTERRUPTED) {
@@ -95,7 +116,8 @@ record DirectoryContents(
           true,
           Optional.of(record),
           inventory,
-          Optional.of(forced).filter(_ -> progress == ForcedProgress.UNUSED));
+          Optional.of(forced).filter(_ -> progress == ForcedProgress.UNUSED),
+          false);
     }
     LOG.warn(
         "the forced restart as generation {} was interrupted, and is reverted",
@@ -104,6 +126,8 @@ record DirectoryContents(
     List<Extent> remaining =
         inventory.extents().stream().filter(it -> it.generation() != forced.generation()).toList();
     return new DirectoryContents(
-        Optional.of(record.revertForcedRestart()), new Inventory(remaining, inventory.jarHashes()));
+        directory,
+        Optional.of(record.revertForcedRestart()),
+        new Inventory(remaining, inventory.jarHashes()));
   }
 }

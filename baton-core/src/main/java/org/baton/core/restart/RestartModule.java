@@ -27,6 +27,7 @@ import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
+import org.baton.core.transfer.StateTransfer;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -49,15 +50,19 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private static final long ROUND_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
   private static final long ENTERED_ROUND_NANOS = SECONDS.toNanos(1);
   private static final int ROUNDS_PER_WARNING = 100;
+  private static final int ROUNDS_PER_READ_ATTEMPT = 300;
 
   private record ForceRequest(
       long reportedIndex, Runnable onFounding, Consumer<String> onRefused) {}
+
+  private record Founding(ArchiveReplay replay, FounderWatchdog watchdog) {}
 
   private final Peer self;
   private final Startup startup;
   private final JoinClient joinClient;
   private final OwnNode node;
   private final ArchiveModule archive;
+  private final StateTransfer stateTransfer;
   private final RecordKeeper records;
   private final Clock clock;
   private final Channel<RestartMessage> channel;
@@ -68,9 +73,11 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private @Nullable StatusTable statuses;
   private @Nullable Durability durability;
   private @Nullable ForceRequest forceRequest;
+  private @Nullable Founding founding;
   private Optional<Peer> candidate = Optional.empty();
   private Optional<MemberRecord.ForcedRestart> unusedForcedRestart = Optional.empty();
   private boolean participating;
+  private boolean readFailed;
   private boolean replaying;
   private boolean entered;
   private int roundCount;
@@ -81,12 +88,14 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       Startup startup,
       JoinClient joinClient,
-      ArchiveModule archive) {
+      ArchiveModule archive,
+      StateTransfer stateTransfer) {
     this.self = local.self();
     this.startup = startup;
     this.joinClient = joinClient;
     this.node = context.require(OwnNode.SERVICE);
     this.archive = archive;
+    this.stateTransfer = stateTransfer;
     this.records = archive.getRecords();
     this.clock = context.require(Clock.SERVICE);
     this.channel =
@@ -104,6 +113,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         founder,
         found -> {
           participating = true;
+          readFailed = found.readFailed();
           unusedForcedRestart = found.unusedForcedRestart();
           copier.setInventory(found.inventory());
           found.record().ifPresent(records::adopt);
@@ -191,7 +201,10 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
             .map(
                 it ->
                     new RestartStatus.Known(
-                        it.view().groupId(), it.view().version(), it.findOwner())),
+                        it.view().groupId(),
+                        it.view().version(),
+                        it.findOwner(),
+                        it.findHasState())),
         records
             .getSynced()
             .filter(_ -> !records.hasFailed())
@@ -199,9 +212,10 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
                 it ->
                     new RestartStatus.Recorded(it.memberIds(), it.promise(), it.view().version())),
         entered ? Inventory.EMPTY : copier.getInventory(),
-        copier.hasFailed(),
+        copier.hasFailed() || startup.isReplayAbandoned(),
         entered ? Optional.empty() : candidate,
-        candidacy.getUnmetRequirement());
+        candidacy.getUnmetRequirement(),
+        readFailed);
   }
 
   private RestartQuorum createQuorum(StatusTable table) {
@@ -233,11 +247,15 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     Peer active = table.findActive().orElse(null);
     if (active != null) {
       withdraw(active + " is in a running group");
-      joinClient.applyTo(active);
+      if (!startup.isReplayAbandoned()) {
+        joinClient.applyTo(active);
+      }
     } else if (forceRequest != null && table.getLastIndex() < forceRequest.reportedIndex()) {
       withdraw("the archive with index " + forceRequest.reportedIndex() + " no longer answers");
-    } else if (isCandidate) {
-      candidacy.advance(createQuorum(table), clock.getNanos()).ifPresent(this::startGeneration);
+    } else if (isCandidate && !startup.isReplayAbandoned()) {
+      candidacy
+          .advance(createQuorum(table), clock.getNanos())
+          .ifPresent(decision -> startGeneration(decision, table));
     } else {
       withdraw(
           candidate
@@ -252,12 +270,23 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
           "{} waits to restart the group: {}",
           self,
           createQuorum(table).summarize().unmetRequirement());
+      if (readFailed
+          && forceRequest == null
+          && roundCount >= ROUNDS_PER_READ_ATTEMPT
+          && createQuorum(table).findUnmetRequirement().isPresent()) {
+        startup.terminateToRejoin("the restart may need the files that it could not read");
+      }
     }
     inquire(table, isCandidate);
   }
 
-  private void startGeneration(Candidacy.Decision decision) {
+  private void startGeneration(Candidacy.Decision decision, StatusTable table) {
     replaying = true;
+    if (!decision.restart().forced() && table.selectCandidates().count() > 1) {
+      long attemptCount =
+          decision.restart().generation() - table.findArchiveGeneration().orElse(0L);
+      founding = new Founding(decision.replay(), new FounderWatchdog(attemptCount - 1));
+    }
     if (forceRequest != null) {
       forceRequest.onFounding().run();
       forceRequest = null;
@@ -310,6 +339,25 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
               + " needs a data directory that has lost its view record");
     } else {
       inquire(table, replaying);
+      if (founding != null) {
+        resignIfStalled(founding);
+      }
+    }
+  }
+
+  /** A hung application never rejoins, so a founder that has entered nothing keeps answering. */
+  private void resignIfStalled(Founding own) {
+    OptionalLong progress =
+        entered
+            ? stateTransfer.getFirstDonationProgress()
+            : OptionalLong.of(own.replay().getStepCount());
+    String reason = own.watchdog().findStall(progress, clock.getNanos()).orElse(null);
+    if (reason != null && entered) {
+      startup.terminateToRejoin(reason);
+    } else if (reason != null) {
+      LOG.error("{}: {}", self, reason);
+      startup.abandonReplay(reason);
+      replaying = false;
     }
   }
 
@@ -355,7 +403,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private void reportToSeeds() {
     if (!entered) {
       channel.send(
-          contacts.selectSeeds().stream().map(SeedAddresses::createDestination).toList(),
+          contacts.selectSeeds(candidate).stream().map(SeedAddresses::createDestination).toList(),
           new RestartMessage.Inquiry(
               createStatus(), Optional.empty(), Optional.empty(), Optional.empty()));
     }
@@ -396,6 +444,12 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     if ((table != null && !addStatus(table, source, inquiry.status())) || highest == null) {
       return;
     }
+    if (table == null) {
+      if (!suitsGroup(inquiry.status())) {
+        return;
+      }
+      candidate = inquiry.status().candidate().or(() -> candidate);
+    }
     if (getPhase() == Phase.WAITING) {
       startup.awaitGroup(OptionalLong.empty());
       inquiry.ballot().ifPresent(records::promise);
@@ -406,7 +460,26 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   private boolean addStatus(StatusTable table, Peer source, RestartStatus status) {
-    return table.addStatus(source, status, clock.getNanos()) && !yieldsTo(source, status);
+    return table.addStatus(source, status, clock.getNanos())
+        && suitsGroup(status)
+        && !yieldsTo(source, status);
+  }
+
+  /**
+   * A directory that has lost its record must not store the {@code hasState} of a wrong
+   * application.
+   */
+  private boolean suitsGroup(RestartStatus other) {
+    if (getPhase() == Phase.WAITING
+        && records.getLatest().flatMap(MemberRecord::findHasState).isEmpty()) {
+      participating =
+          other
+              .known()
+              .flatMap(RestartStatus.Known::hasState)
+              .map(startup::verifyHasState)
+              .orElse(true);
+    }
+    return participating;
   }
 
   private void withdraw(String reason) {

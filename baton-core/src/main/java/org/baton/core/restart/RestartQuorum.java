@@ -204,7 +204,10 @@ record RestartQuorum(
   private Tally countArchives(List<Peer> members, Map<Peer, StatusTable.Entry> matches) {
     long generation = getGeneration();
     return Tally.countAnswers(
-        members, matches, hasAnswered, it -> !it.inventory().hasLostEnd(generation));
+        members,
+        matches,
+        hasAnswered,
+        it -> !it.readFailed() && !it.inventory().hasLostEnd(generation));
   }
 
   private static String describeMissing(Tally tally) {

@@ -12,7 +12,8 @@ import org.baton.core.state.ViewRecord;
  * @param known the view record that it has on disk
  * @param recorded empty if its directory has no record, or cannot write one
  * @param inventory empty once it has entered a generation
- * @param copyFailed its directory could not store the last file that it copied
+ * @param readFailed an I/O error has left {@code inventory} or the record incomplete
+ * @param copyFailed its directory could not store the last file that it copied, or its replay hangs
  * @param candidate the member that it expects to restart the group
  * @param unmetRequirement why it does not restart the group, if it is the candidate
  */
@@ -23,7 +24,8 @@ record RestartStatus(
     Inventory inventory,
     boolean copyFailed,
     Optional<Peer> candidate,
-    Optional<String> unmetRequirement) {
+    Optional<String> unmetRequirement,
+    boolean readFailed) {
   enum Phase {
     /** Not admitted. Every identity that has used its directory has stopped for good. */
     WAITING,
@@ -39,7 +41,8 @@ record RestartStatus(
   }
 
   /** Identifies a view record. See {@link MemberRecord#findOwner} for {@code owner}. */
-  record Known(long groupId, ViewRecord.Version version, Optional<Peer> owner) {}
+  record Known(
+      long groupId, ViewRecord.Version version, Optional<Peer> owner, Optional<Boolean> hasState) {}
 
   /** The part of the synced {@link MemberRecord} that others need. */
   record Recorded(List<Long> memberIds, MemberRecord.Ballot promise, ViewRecord.Version version) {}

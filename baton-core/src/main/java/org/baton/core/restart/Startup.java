@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
@@ -22,6 +21,7 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.JarLibrary;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -39,6 +39,7 @@ public final class Startup {
   private final OwnNode node;
   private final DiskQueue diskQueue;
   private boolean awaitingGroup;
+  private volatile @Nullable String abandonmentReason;
 
   public Startup(
       ModuleContext context,
@@ -91,22 +92,52 @@ public final class Startup {
   void restartGroup(ArchiveReplay replay, Restart restart, ViewRecord fenced) {
     LOG.info("{} restarts the group from its archive: {}", local.self(), restart);
     joinClient.stopApplying();
-    Runnable enterGeneration =
-        () -> {
-          replay.getJars().forEach(library::addJar);
-          node.enter(replay.createEpochStart(local.self(), restart, fenced));
-        };
-    AtomicReference<Runnable> nextStep = new AtomicReference<>(enterGeneration);
     application.replay(
         target -> {
           try {
             return replay.replayTo(target);
           } catch (StaleInventoryException e) {
-            nextStep.set(() -> terminateToRejoin(String.valueOf(e.getMessage())));
-            return 0;
+            abandonReplay(String.valueOf(e.getMessage()));
+          } catch (IOException e) {
+            // The next restart may have deleted the spooled files of an abandoned replay.
+            if (abandonmentReason == null) {
+              throw e;
+            }
           }
+          return 0;
         },
-        () -> protocolExecutor.execute(nextStep.get()));
+        () -> protocolExecutor.execute(() -> enterGeneration(replay, restart, fenced)));
+  }
+
+  /**
+   * Makes this member rejoin when the replay ends, instead of entering its generation. Thread-safe.
+   */
+  void abandonReplay(String reason) {
+    abandonmentReason = reason;
+  }
+
+  boolean isReplayAbandoned() {
+    return abandonmentReason != null;
+  }
+
+  private void enterGeneration(ArchiveReplay replay, Restart restart, ViewRecord fenced) {
+    String reason = abandonmentReason;
+    if (reason != null) {
+      terminateToRejoin(reason);
+      return;
+    }
+    replay.getJars().forEach(library::addJar);
+    node.enter(replay.createEpochStart(local.self(), restart, fenced));
+  }
+
+  /** Returns false, and terminates this member, if its application does not suit the group. */
+  boolean verifyHasState(boolean groupHasState) {
+    if (groupHasState != local.hasState()) {
+      terminator.accept(
+          new Termination(
+              Termination.Cause.FAILED, LocalMember.describeStateMismatch(groupHasState)));
+    }
+    return groupHasState == local.hasState();
   }
 
   /** Deletes the archives of an unused forced restart, so that the next start reverts it. */

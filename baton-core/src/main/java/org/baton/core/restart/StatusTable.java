@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.core.archive.MemberRecord;
 import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.ViewRecord;
@@ -117,19 +118,24 @@ final class StatusTable {
    * candidate once it has a ballot, although the others catch up with it.
    */
   Optional<Entry> findCandidate() {
-    Set<Long> archiveIds = DurableView.collectIds(record.listArchiveMembers());
     long generation = findHistory().map(PooledHistory::generation).orElse(0L);
-    Predicate<RestartStatus> hasArchive =
-        it ->
-            !it.inventory().extents().isEmpty()
-                || !Collections.disjoint(archiveIds, it.getMemberIds());
-    return selectEntries(hasArchive.and(it -> it.recorded().isPresent()))
+    return selectCandidates()
         .max(
             Comparator.comparing((Entry it) -> it.status().phase() == RestartStatus.Phase.WAITING)
                 .thenComparing(it -> !it.status().copyFailed())
                 .thenComparing(StatusTable::hasOwnBallot)
+                .thenComparing(it -> !hasFailedAsFounder(it.status(), generation))
                 .thenComparingLong(it -> getEndSlot(it.status().inventory(), generation))
                 .thenComparingLong(it -> it.member().id()));
+  }
+
+  Stream<Entry> selectCandidates() {
+    Set<Long> archiveIds = DurableView.collectIds(record.listArchiveMembers());
+    Predicate<RestartStatus> hasArchive =
+        it ->
+            !it.inventory().extents().isEmpty()
+                || !Collections.disjoint(archiveIds, it.getMemberIds());
+    return selectEntries(hasArchive.and(it -> it.recorded().isPresent()));
   }
 
   /**
@@ -169,6 +175,13 @@ final class StatusTable {
 
   private static boolean hasOwnBallot(Entry entry) {
     return entry.status().recorded().orElseThrow().promise().founderId() == entry.member().id();
+  }
+
+  /** Tells whether this directory's member proposed the last restart, which reached no view. */
+  private static boolean hasFailedAsFounder(RestartStatus status, long historyGeneration) {
+    MemberRecord.Ballot promise = status.recorded().orElseThrow().promise();
+    return promise.generation() > historyGeneration
+        && status.getMemberIds().contains(promise.founderId());
   }
 
   private static long getEndSlot(Inventory inventory, long generation) {

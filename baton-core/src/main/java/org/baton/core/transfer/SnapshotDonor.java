@@ -2,6 +2,7 @@ package org.baton.core.transfer;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.baton.api.Application;
@@ -50,6 +51,8 @@ final class SnapshotDonor {
   private final Counters.Counter takenSnapshots;
   private final Map<Long, Entry> entries = new TreeMap<>();
   private long lastSnapshotId;
+  private int maxChunkCount;
+  private boolean hasCompletedSnapshot;
 
   SnapshotDonor(
       ModuleContext context,
@@ -92,6 +95,19 @@ final class SnapshotDonor {
     return delayNanos > 0
         && delayNanos < SnapshotDelay.MAX_NANOS
         && entries.values().stream().anyMatch(entry -> entry.content == content && !entry.taken);
+  }
+
+  /** See {@link StateTransfer#getFirstDonationProgress}. */
+  OptionalLong getFirstDonationProgress() {
+    entries.values().forEach(entry -> recordProgress(entry.content));
+    return lastSnapshotId == 0 || hasCompletedSnapshot
+        ? OptionalLong.empty()
+        : OptionalLong.of(maxChunkCount);
+  }
+
+  void recordProgress(Content content) {
+    maxChunkCount = Math.max(maxChunkCount, content.getStoredPrefix());
+    hasCompletedSnapshot |= content.isComplete();
   }
 
   /** Deletes the snapshots whose joiners have all left the group. */

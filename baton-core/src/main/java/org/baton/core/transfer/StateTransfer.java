@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -44,6 +45,8 @@ public final class StateTransfer implements ProtocolModule {
   private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(128);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final long FOUNDER_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
   private record Attempt(Peer donor, Content content, Download download) {}
 
   private final SnapshotPort application;
@@ -61,6 +64,7 @@ public final class StateTransfer implements ProtocolModule {
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
   private int refusalCount;
   private boolean isLeaving;
+  private boolean isProvisional;
 
   /** {@code failMember} terminates the member with a reason. */
   public StateTransfer(
@@ -90,6 +94,14 @@ public final class StateTransfer implements ProtocolModule {
    */
   public void markLeaving() {
     isLeaving = true;
+  }
+
+  /**
+   * Returns the most chunks that any snapshot for a joiner has reached. Empty before the first
+   * request, and once a snapshot has been complete.
+   */
+  public OptionalLong getFirstDonationProgress() {
+    return donor.getFirstDonationProgress();
   }
 
   private void startAttempt() {
@@ -128,6 +140,12 @@ public final class StateTransfer implements ProtocolModule {
     failedDonors.add(failed.donor());
     replacedDonors.increment();
     LOG.info("no snapshot from {}", reason);
+    if (failure == Download.Failure.REFUSED && isProvisional) {
+      // The founder may be the only donor. It gives up the generation if its snapshots keep
+      // failing.
+      attemptTimer.schedule(FOUNDER_RETRY_DELAY_NANOS);
+      return;
+    }
     if (failure == Download.Failure.REFUSED && ++refusalCount == MAX_REFUSALS) {
       failMember.accept(MAX_REFUSALS + " snapshot requests failed; the last went to " + reason);
       return;
@@ -171,6 +189,7 @@ public final class StateTransfer implements ProtocolModule {
 
     @Override
     public void onSettled(Content content) {
+      donor.recordProgress(content);
       if (attempt == null || attempt.content() != content) {
         return;
       }
@@ -196,6 +215,7 @@ public final class StateTransfer implements ProtocolModule {
     public void onState(GroupState state, Roster newRoster) {
       boolean first = roster == null;
       roster = newRoster;
+      isProvisional = state.isProvisional();
       if (first && !application.isRestored()) {
         startAttempt();
       } else if (attempt != null && !isWorthAwaiting(attempt, newRoster)) {

@@ -90,11 +90,9 @@ final class ArchivePolicy {
    * Tells whether the nominees should be the archive members now. They wait until most of them have
    * snapshots, unless delivery would wait too. A restart then reads the former members' files.
    */
-  boolean canAdopt(List<Long> nomineeIds, Durability durability) {
+  boolean canAdopt(List<Long> nomineeIds) {
     Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
-    if (!durability.established()) {
-      return completeIds.containsAll(nomineeIds);
-    }
+
     return 2 * nomineeIds.stream().filter(completeIds::contains).count() > nomineeIds.size();
   }
 

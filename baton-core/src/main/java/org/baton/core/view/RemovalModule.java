@@ -79,7 +79,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     this.node = context.require(OwnNode.SERVICE);
     this.isDelegate = isDelegate;
     this.clock = context.require(Clock.SERVICE);
-    this.seeds = new SeedAddresses(local);
+    this.seeds = new SeedAddresses(local, local.config().seeds());
     this.channel =
         new Channel<>(context, ChannelIds.REMOVAL_QUERIES, RemovalMessage.class, this::onMessage);
     this.pollTimer = new Timer(context, this::pollLeavingNodes);

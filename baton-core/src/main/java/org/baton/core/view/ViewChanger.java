@@ -81,7 +81,7 @@ final class ViewChanger {
 
     List<Long> currentIds = listIds(durability.getArchiveMembers());
     List<Long> archiveIds = nomineeIds;
-    if (!policy.canAdopt(nomineeIds, durability)
+    if (!policy.canAdopt(nomineeIds)
         || !listVotersAfter(change, membership).containsAll(nomineeIds)) {
       boolean awaitsSecondCopy = currentIds.size() == 1 && nomineeIds.size() > 1;
       // An archive member leaves only once its successors no longer need its files.
@@ -138,7 +138,7 @@ final class ViewChanger {
       return Optional.of(change);
     }
     List<List<Long>> formerIds = policy.listFormerIdentities(membership.voters());
-    if (policy.canAdopt(nomineeIds, durability)
+    if (policy.canAdopt(nomineeIds)
         && durability.getBaseViews().stream()
             .allMatch(view -> DurableView.hasDirectoryMajority(view.voters(), formerIds))) {
       var noChange = new Command.ChangeView(change.epoch(), List.of(), List.of(), List.of());

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -38,17 +40,23 @@ public final class FileDisk implements Disk, Closeable {
   private final Path directory;
   private final FileStore fileStore;
   private final @Nullable FileChannel lock;
+  private final boolean isWritable;
   private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
   private final StampedLock runningCalls = new StampedLock();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private FileDisk(Path directory, @Nullable FileChannel lock) throws IOException {
+  private FileDisk(Path directory, @Nullable FileChannel lock, boolean isWritable)
+      throws IOException {
+    this.isWritable = isWritable;
     this.directory = directory;
     this.fileStore = Files.getFileStore(directory);
     this.lock = lock;
   }
 
-  /** Creates the directory, accessible only to its owner, if it is missing, and locks it. */
+  /**
+   * Creates the directory, accessible only to its owner, if it is missing, and locks it. A used
+   * directory on a read-only file system opens for reading, because a restart may need it.
+   */
   public static FileDisk open(Path directory) throws IOException {
     createDurably(directory.toAbsolutePath());
     Path realPath = requireDirectory(directory);
@@ -57,11 +65,21 @@ public final class FileDisk implements Disk, Closeable {
     }
     FileChannel lock = null;
     try {
-      lock = FileChannel.open(realPath.resolve(LOCK_FILE), CREATE, WRITE);
-      if (lock.tryLock() == null) {
+      Path lockPath = realPath.resolve(LOCK_FILE);
+      boolean isWritable = true;
+      try {
+        lock = FileChannel.open(lockPath, CREATE, WRITE);
+      } catch (FileSystemException e) {
+        if (e instanceof AccessDeniedException || !Files.isRegularFile(lockPath)) {
+          throw e;
+        }
+        lock = FileChannel.open(lockPath, READ);
+        isWritable = false;
+      }
+      if (lock.tryLock(0, Long.MAX_VALUE, !isWritable) == null) {
         throw createInUseError(directory);
       }
-      return new FileDisk(realPath, lock);
+      return new FileDisk(realPath, lock, isWritable);
     } catch (IOException e) {
       try (FileChannel _ = lock) {
         throw e;
@@ -73,7 +91,7 @@ public final class FileDisk implements Disk, Closeable {
 
   /** Takes no lock, so a member may be using the directory. */
   public static FileDisk openReadOnly(Path directory) throws IOException {
-    return new FileDisk(requireDirectory(directory), null);
+    return new FileDisk(requireDirectory(directory), null, false);
   }
 
   private static Path requireDirectory(Path directory) throws IOException {
@@ -160,7 +178,7 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private Path resolveForWriting(String name) throws IOException {
-    if (lock == null) {
+    if (!isWritable) {
       throw new IOException("data directory " + directory + " is open read-only");
     }
     return resolveName(name);

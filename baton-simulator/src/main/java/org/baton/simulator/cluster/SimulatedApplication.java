@@ -93,7 +93,7 @@ public final class SimulatedApplication implements Application {
         && !termination.detail().matches("\\d+ snapshot requests failed.*" + SNAPSHOT_FAILURE);
   }
 
-  void setFailsSnapshots(boolean value) {
+  public void setFailsSnapshots(boolean value) {
     failsSnapshots = value;
   }
 

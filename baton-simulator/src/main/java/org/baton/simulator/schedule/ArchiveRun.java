@@ -54,7 +54,7 @@ final class ArchiveRun {
       // The history of a member without a snapshot does not show whether its generation is forced.
       poller.stop();
       runForcedRestart();
-    } else if (isRedundant() && !hasSmallDisks && random.nextBoolean(0.3)) {
+    } else if (isRedundant() && !hasSmallDisks && random.nextBoolean(0.5)) {
       runIdentityFault();
     }
     if (random.nextBoolean(0.25)) {

@@ -38,14 +38,20 @@ final class IdentityFaults {
   /** Needs a healthy group, and may leave members stopped. */
   void injectFault() {
     List<SimulatedMember> members = cluster.listActive();
-    if (members.size() < 3) {
+    List<SimulatedMember> archives =
+        members.stream().filter(SimulatedMember::isArchiveMember).toList();
+    if (archives.size() < 3) {
       return;
     }
     if (random.nextBoolean(0.3)) {
       restartClonesAlone(random.sample(members, Math.min(members.size() - 1, MAX_CLONE_COUNT)));
     } else {
-      List<SimulatedMember> chosen = random.sample(members, 3);
-      restartWithOldCopy(chosen.get(0), chosen.get(1), chosen.get(2));
+      List<SimulatedMember> shuffled = random.sample(archives, archives.size());
+      int majority = archives.size() / 2 + 1;
+      restartWithOldCopy(
+          shuffled.getFirst(),
+          shuffled.subList(majority, shuffled.size()),
+          shuffled.subList(1, majority));
     }
   }
 
@@ -62,21 +68,23 @@ final class IdentityFaults {
     runUnderLoad();
   }
 
-  /** Either the old copy is of the late directory, or the stale directory gets its address. */
+  /** Either the old copy is of a late directory, or a stale directory gets its address. */
   private void restartWithOldCopy(
-      SimulatedMember restored, SimulatedMember stale, SimulatedMember late) {
+      SimulatedMember restored, List<SimulatedMember> stale, List<SimulatedMember> late) {
     boolean reusesAddress = random.nextBoolean(0.5);
-    SimulatedDisk backup = directories.copyDirectory(reusesAddress ? restored : late);
-    losePower(List.of(stale));
+    SimulatedDisk backup = directories.copyDirectory(reusesAddress ? restored : late.getFirst());
+    losePower(stale);
     runUnderLoad();
     losePower(cluster.listRunning());
     directories.restoreDirectory(restored, backup);
+    List<SimulatedMember> absent = new ArrayList<>(late);
     if (reusesAddress) {
-      directories.swapAddresses(stale, late);
+      directories.swapAddresses(stale.getFirst(), late.getFirst());
+      absent.set(0, stale.getFirst());
     }
-    List<SimulatedMember> early = new ArrayList<>(cluster.getMembers());
-    early.remove((reusesAddress ? stale : late).getIndex());
-    early.stream().filter(it -> !it.isRunning()).forEach(faults::restart);
+    List.copyOf(cluster.getMembers()).stream()
+        .filter(it -> !absent.contains(it) && !it.isRunning())
+        .forEach(faults::restart);
     cluster.runFor(RESTART_TIME);
   }
 

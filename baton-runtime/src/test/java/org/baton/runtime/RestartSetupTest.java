@@ -1,0 +1,140 @@
+package org.baton.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.runtime.LocalGroup.TIMEOUT;
+import static org.baton.runtime.LocalGroup.waitUntil;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.api.Application;
+import org.baton.api.Baton;
+import org.baton.api.Member;
+import org.baton.api.MemberConfig;
+import org.baton.api.Peer;
+import org.baton.api.PendingRestart;
+import org.baton.api.Termination;
+import org.baton.runtime.ApiGuideTest.Total;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restarts with the seeds, addresses and applications that users really have. */
+@Timeout(120)
+class RestartSetupTest {
+  private static final Application STATELESS = _ -> {};
+
+  @TempDir Path directory;
+  private final List<Member> members = new ArrayList<>();
+
+  @AfterEach
+  void closeMembers() {
+    members.forEach(Member::close);
+  }
+
+  @Test
+  void restartDoesNotWaitForARetiredMemberOfAnEarlierView() {
+    MemberConfig config = createBuilder("m0").archiveMembers(1).build();
+    Member founder = found(config, STATELESS);
+    Member retired = join(createBuilder("m1", founder).build(), STATELESS);
+    waitUntil(() -> founder.getStatus().view().members().size() == 2);
+    MemberConfig rejoinConfig = config.createRejoinConfig(founder);
+    retired.leave().join();
+    founder.leave().join();
+
+    assertThat(join(rejoinConfig.createRejoinConfig(founder), STATELESS).whenJoined())
+        .succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void replacementAtANewAddressIsHeardThroughAnySeed() {
+    Member founder = found(createBuilder("m0").build(), STATELESS);
+    Member second = join(createBuilder("m1", founder).build(), STATELESS);
+    join(createBuilder("m2", founder).build(), STATELESS);
+    waitUntil(() -> founder.getStatus().archive().members().size() == 3);
+    closeMembers();
+    Member first = join(createBuilder("m0").build().createRejoinConfig(founder), STATELESS);
+    Member other = join(createBuilder("m1").build().createRejoinConfig(second), STATELESS);
+    waitUntil(
+        () ->
+            findCandidate(first).isPresent() && findCandidate(first).equals(findCandidate(other)));
+    Member seed = findCandidate(first).equals(Optional.of(first.getSelf())) ? other : first;
+
+    Member replacement =
+        join(createBuilder("m2", seed).dataDirectory(directory.resolve("new")).build(), STATELESS);
+
+    assertThat(replacement.whenJoined()).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void replayContinuesAfterACallbackLeavesTheInterruptStatusSet() {
+    Member founder = found(createBuilder("m0").build(), STATELESS);
+    founder.multicast(ByteBuffer.allocate(8)).join();
+    founder.multicast(ByteBuffer.allocate(8)).join();
+    founder.close();
+
+    found(createBuilder("m0").build(), _ -> Thread.currentThread().interrupt());
+  }
+
+  @Test
+  void statelessMemberIsRefusedOnADirectoryWithoutARecord() throws IOException {
+    Member founder = found(createBuilder("m0").build(), new Total());
+    founder.multicast(ByteBuffer.allocate(8)).join();
+    founder.close();
+    Files.delete(directory.resolve("m0/view"));
+
+    assertRefusedAsStateless(join(createBuilder("m0").build(), STATELESS));
+    assertThat(directory.resolve("m0/view")).doesNotExist();
+  }
+
+  @Test
+  void statelessMemberRecordsNoRestartInAnEmptyDirectory() {
+    Member founder = found(createBuilder("m0").build(), new Total());
+    join(createBuilder("m1", founder).build(), new Total()).whenJoined().join();
+    closeMembers();
+    Member waiting = join(createBuilder("m0").build(), new Total());
+
+    assertRefusedAsStateless(
+        join(
+            createBuilder("m1", waiting).dataDirectory(directory.resolve("new")).build(),
+            STATELESS));
+    assertThat(directory.resolve("new/view")).doesNotExist();
+  }
+
+  private static void assertRefusedAsStateless(Member member) {
+    assertThat(member.whenTerminated())
+        .succeedsWithin(TIMEOUT)
+        .extracting(Termination::detail)
+        .asString()
+        .contains("has no state, but the group has");
+  }
+
+  private static Optional<Peer> findCandidate(Member member) {
+    return member.getStatus().archive().pendingRestart().flatMap(PendingRestart::longestArchive);
+  }
+
+  private Member found(MemberConfig config, Application application) {
+    members.add(Baton.found(config, application));
+    assertThat(members.getLast().whenJoined()).succeedsWithin(TIMEOUT);
+    return members.getLast();
+  }
+
+  private Member join(MemberConfig config, Application application) {
+    members.add(Baton.join(config, application));
+    return members.getLast();
+  }
+
+  private MemberConfig.Builder createBuilder(String name, Member... seeds) {
+    return MemberConfig.builder(LocalGroup.NAME, "127.0.0.1:0")
+        .disableSecurity()
+        .name(name)
+        .dataDirectory(directory.resolve(name))
+        .seeds(Stream.of(seeds).map(it -> it.getSelf().address()).toList());
+  }
+}

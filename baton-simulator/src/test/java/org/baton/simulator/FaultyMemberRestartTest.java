@@ -1,0 +1,120 @@
+package org.baton.simulator;
+
+import static org.baton.simulator.RestartScripts.FOREVER;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One faulty member does not block the restart of the others. */
+final class FaultyMemberRestartTest {
+  /** Includes the timeout after which a founder gives up. */
+  private static final Duration SECOND_ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+
+  @Test
+  void firstViewDoesNotWaitForAMemberWhoseSnapshotsFail() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember candidate = restartUntilCandidate(cluster);
+          cluster
+              .getFaults()
+              .failSnapshots(cluster.getMembers().get((candidate.getIndex() + 1) % 3), FOREVER);
+          awaitCondition(cluster, candidate::isActive, TIMEOUT);
+        });
+  }
+
+  @Test
+  void membersOutlastBriefSnapshotFailuresOfTheCandidate() {
+    runScript(
+        3,
+        cluster -> {
+          cluster.getFaults().failSnapshots(restartUntilCandidate(cluster), Duration.ofSeconds(6));
+          List<SimulatedMember> members = cluster.listRunning();
+          awaitCondition(
+              cluster, () -> members.stream().allMatch(SimulatedMember::isActive), TIMEOUT);
+        });
+  }
+
+  @Test
+  void candidateWhoseSnapshotsKeepFailingIsReplaced() {
+    runScript(
+        3,
+        cluster -> {
+          int faultyIndex = restartUntilCandidate(cluster).getIndex();
+          cluster.setObserver(
+              (_, member) ->
+                  member.getApplication().setFailsSnapshots(member.getIndex() == faultyIndex));
+          awaitCondition(cluster, () -> cluster.listActive().size() >= 2, SECOND_ATTEMPT_TIMEOUT);
+        });
+  }
+
+  @Test
+  void candidateWhoseReplayHangsIsReplacedAndStillAnswers() {
+    runScript(
+        3,
+        cluster -> {
+          cluster.getFaults().blockConsumer(restartUntilCandidate(cluster), FOREVER);
+          awaitCondition(cluster, () -> cluster.listActive().size() == 2, SECOND_ATTEMPT_TIMEOUT);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5})
+  void candidateThatHangsAfterItsReplayIsReplaced(int memberCount) {
+    runScript(
+        ClusterSettings.of(memberCount)
+            .withArchive(new ClusterSettings.Archive(memberCount, 1 << 20)),
+        cluster -> {
+          SimulatedMember candidate = restartUntilCandidate(cluster);
+          while (candidate.getApplication().getLastIndex() == 0) {
+            cluster.runEvents(1, TIMEOUT);
+          }
+          cluster.getFaults().blockConsumer(candidate, FOREVER);
+          awaitCondition(
+              cluster,
+              () -> cluster.listActive().size() == memberCount - 1,
+              SECOND_ATTEMPT_TIMEOUT);
+        });
+  }
+
+  @Test
+  void diskOnWhichEveryWriteAndSyncFailsAnswersForItsMember() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          SimulatedDisk files = cluster.getDirectories().getFiles(members.getLast());
+          files.failAfter(0);
+          SimulatedMember first = restart(cluster, members).getFirst();
+          awaitCondition(cluster, first::isActive, TIMEOUT);
+          files.failAfter(Long.MAX_VALUE);
+        });
+  }
+
+  /**
+   * Returns the member that will restart the group, before its replay. It has the longest archive.
+   */
+  private static SimulatedMember restartUntilCandidate(Cluster cluster) {
+    List<SimulatedMember> members = cluster.listRunning();
+    members.stream()
+        .skip(1)
+        .forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(305)));
+    cluster.runFor(Duration.ofMillis(300));
+    losePower(cluster, members);
+    cluster.getWorkload().stop();
+    return restart(cluster, members).getFirst();
+  }
+}

@@ -1,0 +1,31 @@
+# H5: one faulty member blocked the restart of all
+
+**Found by** model-run tests of the restart, the storage and field conditions, on real processes.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| One of three could not write a snapshot, and no view came | The first view needed the snapshot of every nominee | It needs a majority, like every later view. `model/restart.pml` has the same rule |
+| The candidate's snapshots failed for 2 s, and all other daemons exited | Joiners counted 8 refusals, although there was one donor | In a provisional generation they retry every 500 ms |
+| The candidate's application hung, and four healthy members waited | It was the only voter and donor, and nothing limited that | `FounderWatchdog`, below |
+| A read-only or failing disk ended its member, which the others need | Any `IOException` at the start was fatal | An I/O error counts as damage. On a read-only file system, the lock is a shared one |
+| A stateless member stored `hasState` false, and the right application was refused | A rebuilt record took the flag from the local application | It is checked against the snapshot and against the other members, before any write |
+
+## The hung candidate
+
+The candidate gives up after 30 s without a byte or slot of progress. A slow application looks the same, so a
+fixed timeout would make a long `restore` a livelock. The timeout doubles with each generation that has reached no view,
+which needs no stored counter. The candidate adds its own id to its record, so the next attempt sees which directory
+failed, and ranks it last.
+
+The suggested fix was to terminate. That is not enough: a hung application never gets `onTerminated`, so it never
+rejoins, and a group of three needs all three directories. A candidate that hangs in the replay therefore goes back to
+answering, and terminates when the replay returns.
+
+## Cost
+
+An application that is silent for over 30 s in `restore` or `takeSnapshot` costs a restart one more attempt for each
+doubling. A waiting member that could not read a file rejoins after 30 s to read it again, because an error that has passed must not lead to a forced restart.
+
+## Tests
+
+`FaultyMemberRestartTest`, and the two stateless cases of `RestartSetupTest`. The read-only mount needs root, and has only run on real processes.
