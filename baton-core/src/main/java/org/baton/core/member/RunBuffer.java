@@ -73,6 +73,10 @@ final class RunBuffer {
   private final ArrayDeque<TakenRun> takenRuns = new ArrayDeque<>();
   private final ArrayDeque<SealedRun> repeatedRuns = new ArrayDeque<>();
   private final long senderId;
+
+  /** Allocated by {@link #prepareAppend} for the next message. */
+  private @Nullable Chunk preparedChunk;
+
   private long takenSequence;
   private long allocatedChunkCount;
   private long lastTrimNanos;
@@ -81,6 +85,17 @@ final class RunBuffer {
   RunBuffer(long senderId, long nowNanos) {
     this.senderId = senderId;
     lastTrimNanos = nowNanos;
+  }
+
+  /**
+   * Allocates the chunk that a payload of {@code length} bytes needs. Unlike {@link
+   * #appendMessage}, it leaves the buffer intact if it throws.
+   */
+  void prepareAppend(int length) {
+    int byteCount = SealedRun.LENGTH_BYTES + length;
+    if (!hasRoomInLastChunk(byteCount) && needsNewChunk(byteCount)) {
+      preparedChunk = takeNewChunk(byteCount);
+    }
   }
 
   void appendMessage(ByteBuffer payload) {
@@ -95,14 +110,11 @@ final class RunBuffer {
   }
 
   private Chunk reserveBytes(int byteCount) {
-    Chunk last = openChunks.peekLast();
-    if (last != null && last.bytes.remaining() >= byteCount) {
-      return last;
+    if (hasRoomInLastChunk(byteCount)) {
+      return openChunks.getLast();
     }
-    Chunk next =
-        byteCount > CHUNK_BYTES || freeChunks.isEmpty()
-            ? new Chunk(allocatedChunkCount++, Math.max(byteCount, CHUNK_BYTES))
-            : freeChunks.removeFirst();
+    Chunk last = openChunks.peekLast();
+    Chunk next = needsNewChunk(byteCount) ? takeNewChunk(byteCount) : freeChunks.removeFirst();
     minFreeCountSinceTrim = Math.min(minFreeCountSinceTrim, freeChunks.size());
     if (last != null && last.getUntakenBytes() + byteCount <= next.bytes.capacity()) {
       // The untaken messages move along, or they would become a short run of their own.
@@ -114,6 +126,24 @@ final class RunBuffer {
     }
     openChunks.addLast(next);
     return next;
+  }
+
+  private boolean hasRoomInLastChunk(int byteCount) {
+    Chunk last = openChunks.peekLast();
+    return last != null && last.bytes.remaining() >= byteCount;
+  }
+
+  private boolean needsNewChunk(int byteCount) {
+    return byteCount > CHUNK_BYTES || freeChunks.isEmpty();
+  }
+
+  private Chunk takeNewChunk(int byteCount) {
+    int capacity = Math.max(byteCount, CHUNK_BYTES);
+    Chunk chunk = preparedChunk;
+    preparedChunk = null;
+    return chunk != null && chunk.bytes.capacity() == capacity
+        ? chunk
+        : new Chunk(allocatedChunkCount++, capacity);
   }
 
   /** Returns untaken messages of the first chunk: those that fit {@code maxCost}, or one. */

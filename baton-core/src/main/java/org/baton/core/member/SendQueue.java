@@ -4,9 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedList;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,7 +23,13 @@ import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.state.Command;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers this member's messages, and holds them until the protocol thread takes them in runs. */
+/**
+ * Numbers this member's messages, and holds them until the protocol thread takes them in runs.
+ *
+ * <p>A send runs on a thread of the application, which may catch an {@link Error} and continue. So
+ * a send that throws has either changed nothing, or has failed the queue: see {@link
+ * #throwIfFailed}.
+ */
 final class SendQueue implements SendPort {
   /** What a future counts in the buffer while its result waits for the result thread. */
   static final int RESULT_BYTES = 128;
@@ -45,7 +49,10 @@ final class SendQueue implements SendPort {
   private final Runnable wakeConsumer;
   private final SendCredit credit = new SendCredit();
   private final RunBuffer runs;
-  private final ArrayDeque<PendingResult> pendingResults = new ArrayDeque<>();
+
+  @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
+  private final Queue<PendingResult> pendingResults = new LinkedList<>();
+
   private final long[] refusalCounts = new long[Refusal.values().length];
 
   private long unacceptedBytes;
@@ -53,6 +60,9 @@ final class SendQueue implements SendPort {
   private long takenSequence;
   private long lastCallbackSequence;
   private long awaitedSequence;
+  private long lastQueuedResultSequence;
+  private long lastScheduledResultSequence;
+  private volatile @Nullable Throwable failure;
   private volatile long acceptedSequence;
   private boolean consumerIdle = true;
   private boolean isWaitingForCredit;
@@ -102,24 +112,49 @@ final class SendQueue implements SendPort {
         refusalCounts[refusal.ordinal()]++;
         return refusal.code();
       }
-      runs.appendMessage(payload);
       sequence = lastSequence + 1;
-      if (future != null) {
-        pendingResults.add(new PendingResult(new MessageId(senderId, sequence), future));
+      PendingResult result =
+          future == null ? null : new PendingResult(new MessageId(senderId, sequence), future);
+      runs.prepareAppend(length);
+      try {
+        runs.appendMessage(payload);
+        credit.recordQueued(SealedRun.LENGTH_BYTES + length);
+        if (result != null) {
+          pendingResults.add(result);
+        }
+      } catch (Throwable thrown) {
+        // With a full heap or stack, only an assignment is certain to succeed.
+        failure = thrown;
+        throw thrown;
       }
       lastSequence = sequence;
       if (role == ThreadRole.DELIVERY) {
         lastCallbackSequence = sequence;
       }
-      credit.recordQueued(SealedRun.LENGTH_BYTES + length);
       unacceptedBytes += SealedRun.LENGTH_BYTES + length;
       wasIdle = consumerIdle;
       consumerIdle = false;
     }
     if (wasIdle) {
-      wakeConsumer.run();
+      try {
+        wakeConsumer.run();
+      } catch (Throwable thrown) {
+        failure = thrown;
+        throw thrown;
+      }
     }
     return sequence;
+  }
+
+  /**
+   * Throws if a send has failed after it changed the queue, which then refuses sends and yields no
+   * run. The protocol thread calls it in each turn, and so terminates the member.
+   */
+  void throwIfFailed() {
+    Throwable cause = failure;
+    if (cause != null) {
+      throw new IllegalStateException("a send failed after it had changed the send buffer", cause);
+    }
   }
 
   private void prepareWait() {
@@ -139,7 +174,7 @@ final class SendQueue implements SendPort {
     if (payloadBytes > Member.MAX_MESSAGE_BYTES) {
       return Refusal.TOO_LARGE;
     }
-    if (closed) {
+    if (closed || failure != null) {
       return Refusal.TERMINATED;
     }
     if (!opened) {
@@ -171,6 +206,9 @@ final class SendQueue implements SendPort {
 
   @Override
   public synchronized @Nullable SealedRun pollRun() {
+    if (failure != null) {
+      return null;
+    }
     SealedRun repeatedRun = runs.pollRepeatedRun();
     if (repeatedRun != null) {
       return repeatedRun;
@@ -245,19 +283,22 @@ final class SendQueue implements SendPort {
   synchronized void terminate() {
     close();
     runs.discardAll();
-    queueResults(lastSequence);
+    queueResults(Long.MAX_VALUE);
   }
 
+  /** If an allocation fails, no future is lost, and the next call continues. */
   private void queueResults(long sequence) {
-    List<PendingResult> batch = new ArrayList<>();
-    while (!pendingResults.isEmpty() && pendingResults.getFirst().id().sequence() <= sequence) {
-      batch.add(pendingResults.removeFirst());
+    PendingResult result;
+    while ((result = pendingResults.peek()) != null && result.id().sequence() <= sequence) {
+      queuedResults.add(result);
+      pendingResults.remove();
+      queuedResultCount.incrementAndGet();
+      lastQueuedResultSequence = result.id().sequence();
     }
-    if (!batch.isEmpty()) {
-      queuedResultCount.addAndGet(batch.size());
-      queuedResults.addAll(batch);
-      long lastQueuedSequence = batch.getLast().id().sequence();
+    long lastQueuedSequence = lastQueuedResultSequence;
+    if (lastQueuedSequence > lastScheduledResultSequence) {
       resultExecutor.execute(() -> completeResults(lastQueuedSequence));
+      lastScheduledResultSequence = lastQueuedSequence;
     }
   }
 

@@ -41,6 +41,7 @@ public final class StackMember implements ManagedMember {
   private final String group;
   private final boolean permitsOperatorSends;
   private final SendQueue sendQueue;
+  private final Runnable sendQueueCheck;
   private final Lifecycle lifecycle;
   private final StackDriver driver;
   private final MemberModules modules;
@@ -59,6 +60,7 @@ public final class StackMember implements ManagedMember {
             platform.getResultExecutor(),
             platform::getCurrentThreadRole,
             this::notifySendQueued);
+    sendQueueCheck = sendQueue::throwIfFailed;
     DeliveryQueue deliveryQueue =
         new DeliveryQueue(
             self,
@@ -112,6 +114,7 @@ public final class StackMember implements ManagedMember {
    * @throws AbandonedThreadError if a watchdog has abandoned the calling thread
    */
   public long runOnce() {
+    lifecycle.runGuarded(sendQueueCheck);
     return driver.runOnce();
   }
 

@@ -1,6 +1,7 @@
 package org.baton.core.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.core.flow.CostLedger.computeCost;
 
 import io.netty.buffer.ByteBuf;
@@ -261,5 +262,29 @@ class SendQueueTest {
       default -> queue.close();
     }
     assertThat(waiter.get()).isTrue();
+  }
+
+  @Test
+  void sendThatThrowsAfterQueuingItsMessageFailsTheQueue() {
+    var error = new OutOfMemoryError("test");
+    Runnable failingWakeUp =
+        () -> {
+          throw error;
+        };
+    var failing =
+        new SendQueue(
+            SENDER_ID,
+            CAPACITY_BYTES,
+            () -> 0,
+            Runnable::run,
+            () -> ThreadRole.OTHER,
+            failingWakeUp);
+    failing.open();
+
+    assertThatThrownBy(() -> failing.offer(ByteBuffer.allocate(1))).isSameAs(error);
+
+    assertThat(failing.offer(ByteBuffer.allocate(1))).isEqualTo(Refusal.TERMINATED.code());
+    assertThat(failing.pollRun()).isNull();
+    assertThatThrownBy(failing::throwIfFailed).hasCause(error);
   }
 }
