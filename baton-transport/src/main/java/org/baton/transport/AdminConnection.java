@@ -151,8 +151,7 @@ public final class AdminConnection implements AutoCloseable {
       throw new IllegalArgumentException(
           "message length " + message.length + " exceeds " + MAX_MESSAGE_BYTES);
     }
-    ByteBuf frame =
-        Unpooled.wrappedBuffer(Unpooled.copyInt(message.length), Unpooled.wrappedBuffer(message));
+    ByteBuf frame = FrameEncoder.wrapFrame(message, peerCertificates.isEmpty());
     try {
       ChannelFuture written = channel.writeAndFlush(frame).await();
       if (!written.isSuccess()) {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.baton.core.platform.Network.Priority;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Counters.Counter;
 import org.baton.transport.security.LoadedCredentials;
+import org.baton.transport.security.Role;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.event.Level;
@@ -38,7 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final EventQueue events;
   private final Counters counters;
   private final SilenceDetector silence;
-  private final Instant peerCertificateExpiry;
+  private final List<X509Certificate> peerCertificates;
 
   /** The links that have sent on it: the peer's, and a seed address's if that opened it. */
   private final List<Link> links = new ArrayList<>(1);
@@ -50,6 +52,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean hasReadData;
   private boolean closing;
   private boolean aborted;
+  private List<X509Certificate> verifiedAuthorities = List.of();
+  private volatile boolean isRevoked;
 
   private interface StreamWrite {
     void writeTo(FrameEncoder output) throws IOException;
@@ -63,7 +67,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.events = events;
     this.counters = counters;
     silence = new SilenceDetector(channel.eventLoop(), () -> links.forEach(Link::scheduleFlush));
-    peerCertificateExpiry = LoadedCredentials.getExpiry(TlsContexts.getPeerCertificates(channel));
+    peerCertificates = TlsContexts.getPeerCertificates(channel);
     decoder = channel.pipeline().get(FrameDecoder.class);
     decoder.setMaxFrameBytes(Network.MAX_FRAME_BYTES);
     SocketBackend.setKeepAlive(channel, KEEP_ALIVE_SECONDS);
@@ -89,7 +93,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     reads.setMode(usesTls ? ReadBufferSelector.Mode.CIPHERTEXT : ReadBufferSelector.Mode.PLAINTEXT);
     ByteSink sink =
         usesTls ? TlsStream.replaceHandshake(channel, buffers) : new SocketWriter(channel);
-    encoder = new FrameEncoder(sink, buffers.frameOutput);
+    encoder = new FrameEncoder(sink, buffers.frameOutput, !usesTls);
     acknowledgeData();
     links.forEach(Link::scheduleFlush);
   }
@@ -129,11 +133,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void writeStream(StreamWrite write) {
-    if (encoder != null && channel.isActive()) {
+    FrameEncoder output = encoder;
+    if (output != null && channel.isActive()) {
       try {
-        write.writeTo(encoder);
+        write.writeTo(output);
       } catch (IOException e) {
         closeAfterFailure(e);
+      } catch (RuntimeException | Error e) {
+        // The stream may end inside a frame, so nothing may follow.
+        encoder = null;
+        output.discardBatch();
+        channel.close();
+        throw e;
       }
     }
   }
@@ -152,10 +163,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (closing) {
         channel.close();
       } else if (!LoadedCredentials.hasExpired(ownCertificateExpiry)
-          && !LoadedCredentials.hasExpired(peerCertificateExpiry)) {
+          && !LoadedCredentials.hasExpired(LoadedCredentials.getExpiry(peerCertificates))) {
         counters.add(Counter.IDLE_TIMEOUTS, 1);
         sendCloseNotice();
       }
+    }
+  }
+
+  /**
+   * Closes this connection if the authority of its peer has been removed. That takes three calls:
+   * to verify, to let a peer with new credentials close without losing a frame, and to close.
+   */
+  void closeIfRevoked(TlsContexts tls, String group) {
+    List<X509Certificate> authorities = tls.getAuthorities();
+    if (isRevoked && closing) {
+      abort();
+    } else if (isRevoked) {
+      sendCloseNotice();
+    } else if (!authorities.equals(verifiedAuthorities)) {
+      verifiedAuthorities = authorities;
+      Instant validityStart = LoadedCredentials.getValidityStart(peerCertificates);
+      tls.closeUnlessTrusted(
+          peerCertificates, Role.MEMBER, group, validityStart, () -> isRevoked = true);
     }
   }
 

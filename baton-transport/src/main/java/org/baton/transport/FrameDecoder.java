@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits a stream into frames, each a big-endian 32-bit length followed by that many bytes. Every
  * frame gets a buffer of its own size, so retaining it retains no other memory.
+ *
+ * <p>With {@link #requireChecksums}, the length is followed by its complement, and the content by
+ * its {@link FrameChecksum}. A damaged length would otherwise stall the stream until enough bytes
+ * had arrived for the checksum to fail.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
   static final int PREFIX_BYTES = Integer.BYTES;
@@ -28,7 +32,14 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     PROBE_RECEIVED
   }
 
+  private static final int NO_LENGTH = -1;
+
   private int maxFrameBytes;
+  private boolean hasChecksums;
+
+  /** The length whose complement is the next prefix, or {@link #NO_LENGTH}. */
+  private int uncheckedLength = NO_LENGTH;
+
   private int prefix;
   private int prefixByteCount;
   private int frameLength;
@@ -41,6 +52,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   void setMaxFrameBytes(int value) {
     maxFrameBytes = value;
+  }
+
+  /** Applies from the next frame on. */
+  void requireChecksums() {
+    hasChecksums = true;
   }
 
   /** Returns the length of the partial frame, or else of the last complete one. */
@@ -113,6 +129,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   private void startFrame(ChannelHandlerContext context) {
     prefixByteCount = 0;
+    if (uncheckedLength != NO_LENGTH) {
+      startCheckedFrame(context);
+      return;
+    }
     if (prefix == ACKNOWLEDGEMENT) {
       return;
     }
@@ -129,7 +149,27 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
       throw new CorruptedFrameException(
           "frame length " + prefix + " is outside 0 to " + maxFrameBytes);
     }
-    frameLength = prefix;
+    if (hasChecksums) {
+      uncheckedLength = prefix;
+      stopped = false;
+    } else {
+      allocateFrame(context, prefix);
+    }
+  }
+
+  private void startCheckedFrame(ChannelHandlerContext context) {
+    int length = uncheckedLength;
+    uncheckedLength = NO_LENGTH;
+    stopped = true;
+    if (prefix != ~length) {
+      throw new CorruptedFrameException(
+          "frame length " + length + " does not match its complement, " + prefix);
+    }
+    allocateFrame(context, length + FrameChecksum.BYTES);
+  }
+
+  private void allocateFrame(ChannelHandlerContext context, int length) {
+    frameLength = length;
     int capacity = frameLength + PREFIX_BYTES;
     ByteBuf frame = context.alloc().directBuffer(capacity, capacity);
     stopped = false;
@@ -141,6 +181,14 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   private void emitFrame(ChannelHandlerContext context, ByteBuf frame) {
     partialFrame = null;
+    if (hasChecksums) {
+      if (!FrameChecksum.isIntact(frame)) {
+        stopped = true;
+        frame.release();
+        throw new CorruptedFrameException("a frame does not match its checksum");
+      }
+      frame.writerIndex(frameLength - FrameChecksum.BYTES);
+    }
     context.fireChannelRead(frame);
   }
 

@@ -1,5 +1,7 @@
 package org.baton.transport;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -12,16 +14,41 @@ final class FrameEncoder {
 
   private final ByteSink sink;
   private final ByteBuffer batch;
+  private final boolean hasChecksums;
 
   /** Other encoders may use {@code batch} after each {@link #flushBatch}. */
-  FrameEncoder(ByteSink sink, ByteBuffer batch) {
+  FrameEncoder(ByteSink sink, ByteBuffer batch, boolean hasChecksums) {
+    this.hasChecksums = hasChecksums;
     this.sink = sink;
     this.batch = batch;
   }
 
+  /** Returns a single frame that shares {@code content}, for a write through Netty's pipeline. */
+  static ByteBuf wrapFrame(byte[] content, boolean hasChecksums) {
+    int length = content.length;
+    return hasChecksums
+        ? Unpooled.wrappedBuffer(
+            Unpooled.copyInt(length, ~length),
+            Unpooled.wrappedBuffer(content),
+            Unpooled.copyInt(FrameChecksum.computeChecksum(ByteBuffer.wrap(content))))
+        : Unpooled.wrappedBuffer(Unpooled.copyInt(length), Unpooled.wrappedBuffer(content));
+  }
+
   /** Consumes {@code body}. */
   void writeFrame(byte[] header, ByteBuffer body) throws IOException {
-    writePrefix(header.length + body.remaining());
+    int length = header.length + body.remaining();
+    writePrefix(length);
+    if (hasChecksums) {
+      int checksum = FrameChecksum.computeChecksum(ByteBuffer.wrap(header), body);
+      writePrefix(~length);
+      writeContent(header, body);
+      writePrefix(checksum);
+    } else {
+      writeContent(header, body);
+    }
+  }
+
+  private void writeContent(byte[] header, ByteBuffer body) throws IOException {
     if (header.length <= batch.remaining()) {
       batch.put(header);
     } else {
@@ -44,6 +71,11 @@ final class FrameEncoder {
     if (batch.position() > 0) {
       writeBatch(batch.flip());
     }
+  }
+
+  /** Drops the bytes of a failed write, which the next user of the batch would send. */
+  void discardBatch() {
+    batch.clear();
   }
 
   void endStream() throws IOException {

@@ -19,16 +19,17 @@ import org.baton.transport.security.Role;
  * The first frame in each direction. Strings are in {@link DataOutput#writeUTF} form.
  *
  * <pre>
- * hello: magic(4) version(2) purpose(1) expected-id(8) group peer
- * reply: magic(4) status(1), then a peer if accepted, and otherwise a reason
+ * hello: magic(4) version(2) purpose(1) expected-id(8) group peer checksum(4)
+ * reply: magic(4) status(1), then a peer if accepted, and otherwise a reason; checksum(4)
  * peer:  id(8) name host address shared-memory-id(8)
  * </pre>
  *
- * A hello's first two fields and the layout of a refusal are the same in every version.
+ * A hello's first two fields and the layout of a refusal are the same in every version. A refusal
+ * by wire version 6 or earlier has no checksum.
  */
 final class Handshake {
   static final int MAGIC = 0x4241_544e; // "BATN"
-  static final int WIRE_VERSION = 6;
+  static final int WIRE_VERSION = 7;
   static final int MAX_FRAME_BYTES = 16 << 10;
 
   private static final int MAX_NAME_CHARACTERS = 4096;
@@ -100,6 +101,7 @@ final class Handshake {
   }
 
   static Hello decodeHello(ByteBuf frame) throws IOException {
+    boolean isIntact = FrameChecksum.isIntact(frame);
     return decodeFrame(
         frame,
         input -> {
@@ -112,8 +114,11 @@ final class Handshake {
           if (purpose >= Purpose.values().length) {
             throw new RefusedException("connection purpose " + purpose + " is unknown");
           }
-          return new Hello(
-              Purpose.values()[purpose], input.readLong(), input.readUTF(), readPeer(input));
+          var hello =
+              new Hello(
+                  Purpose.values()[purpose], input.readLong(), input.readUTF(), readPeer(input));
+          checkIntact(isIntact);
+          return hello;
         });
   }
 
@@ -137,14 +142,25 @@ final class Handshake {
 
   /** Returns the peer that accepted the connection. */
   static Peer decodeReply(ByteBuf frame) throws IOException {
+    boolean isIntact = FrameChecksum.isIntact(frame);
     return decodeFrame(
         frame,
-        input ->
-            switch (input.readUnsignedByte()) {
-              case STATUS_ACCEPTED -> readPeer(input);
-              case STATUS_OTHER_INCARNATION -> throw new PeerAbsentException(input.readUTF());
-              default -> throw new RefusedException(input.readUTF());
-            });
+        input -> {
+          int status = input.readUnsignedByte();
+          checkIntact(isIntact || status == STATUS_REFUSED);
+          return switch (status) {
+            case STATUS_ACCEPTED -> readPeer(input);
+            case STATUS_OTHER_INCARNATION -> throw new PeerAbsentException(input.readUTF());
+            default -> throw new RefusedException(input.readUTF());
+          };
+        });
+  }
+
+  /** Damage is no refusal, because the next connection can succeed. */
+  private static void checkIntact(boolean isIntact) throws IOException {
+    if (!isIntact) {
+      throw new IOException("the handshake does not match its checksum");
+    }
   }
 
   private static void writePeer(DataOutput output, Peer peer) throws IOException {
@@ -180,6 +196,9 @@ final class Handshake {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    int start = FrameDecoder.PREFIX_BYTES;
+    frame.writeInt(
+        FrameChecksum.computeChecksum(frame.nioBuffer(start, frame.writerIndex() - start)));
     return frame.setInt(0, frame.writerIndex() - FrameDecoder.PREFIX_BYTES);
   }
 

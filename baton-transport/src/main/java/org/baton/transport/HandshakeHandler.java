@@ -7,6 +7,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.EOFException;
 import java.io.IOException;
@@ -46,6 +47,9 @@ abstract class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
       throw new ClosedChannelException(); // A failed write closes the channel synchronously.
     }
     finished = true;
+    if (context.pipeline().get(SslHandler.class) == null) {
+      context.pipeline().get(FrameDecoder.class).requireChecksums();
+    }
     context.pipeline().remove(this);
   }
 

@@ -248,6 +248,10 @@ final class LinkTable {
     closeLinks(Link::isUnused);
   }
 
+  void closeRevoked(TlsContexts tls) {
+    List.copyOf(connections).forEach(connection -> connection.closeIfRevoked(tls, group));
+  }
+
   void setStandbyPeers(List<Peer> peers) {
     standbyPeers = List.copyOf(peers);
     refreshStandbyLinks();

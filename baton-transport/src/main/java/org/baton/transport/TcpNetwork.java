@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.baton.api.MemberConfig;
@@ -31,6 +32,7 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Counters.Counter;
 import org.baton.transport.Handshake.Hello;
 import org.baton.transport.Handshake.Purpose;
+import org.baton.transport.security.ReloadingCredentials;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -130,6 +132,13 @@ public final class TcpNetwork implements Network, AutoCloseable {
   /** Returns the bound port. Thread-safe. */
   public int getPort() {
     return port;
+  }
+
+  /**
+   * Returns the credentials that TLS uses and reloads, unless security is disabled. Thread-safe.
+   */
+  public Optional<ReloadingCredentials> getCredentials() {
+    return Optional.ofNullable(setup.tls).map(TlsContexts::getCredentials);
   }
 
   /** Starts accepting connections as {@code self}. Call it once, before any send or poll. */
@@ -263,6 +272,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     getLinks().refreshStandbyLinks();
     if (setup.tls != null) {
       setup.tls.reloadInBackground();
+      getLinks().closeRevoked(setup.tls);
       for (Channel channel : adminChannels) {
         setup.tls.closeUnlessOperator(channel, group);
       }

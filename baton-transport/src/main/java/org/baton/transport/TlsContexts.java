@@ -67,6 +67,10 @@ final class TlsContexts {
     }
   }
 
+  ReloadingCredentials getCredentials() {
+    return credentials;
+  }
+
   /** Returns when the certificates in use expire. */
   Instant getExpiry() {
     return LoadedCredentials.getExpiry(contexts.source().certificateChain());
@@ -74,14 +78,24 @@ final class TlsContexts {
 
   /** Closes {@code channel} if its operator could no longer connect. Does not block. */
   void closeUnlessOperator(Channel channel, String group) {
-    List<X509Certificate> chain = getPeerCertificates(channel);
+    closeUnlessTrusted(
+        getPeerCertificates(channel), Role.OPERATOR, group, Instant.now(), channel::close);
+  }
+
+  List<X509Certificate> getAuthorities() {
+    return contexts.source().authorities();
+  }
+
+  /** Runs {@code close} on another thread, unless {@code chain} grants the role at {@code time}. */
+  void closeUnlessTrusted(
+      List<X509Certificate> chain, Role role, String group, Instant time, Runnable close) {
     Workers.HANDSHAKES.execute(
         () -> {
           try {
-            contexts.source().verifyChain(chain, Role.OPERATOR, group);
+            contexts.source().verifyChain(chain, role, group, time);
           } catch (CertificateException e) {
-            LOGGER.warn("Closing an admin connection: {}", e.getMessage());
-            channel.close();
+            LOGGER.warn("Closing a connection of the role {}: {}", role, e.getMessage());
+            close.run();
           }
         });
   }

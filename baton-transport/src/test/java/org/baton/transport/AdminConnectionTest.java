@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.transport.TestCluster.GROUP;
 import static org.baton.transport.TestCluster.TIMEOUT;
 
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -89,16 +89,17 @@ class AdminConnectionTest {
           }
         });
     int byteCount = 10;
+    ByteBuf frame = RawClient.encodeFrames(List.of(new byte[byteCount]));
     try (RawClient client = RawClient.connect(server)) {
       cluster.pollDuring(
           () -> {
             client.exchangeHandshake(RawClient.createHello(Handshake.Purpose.ADMIN));
-            client.writeBytes(Unpooled.copyInt(byteCount));
+            client.writeBytes(frame.readSlice(frame.readableBytes() - byteCount));
             var input = new DataInputStream(client.socket().getInputStream());
             for (int index = 0; index < byteCount; index++) {
               assertThat(input.readInt()).isEqualTo(FrameDecoder.ACKNOWLEDGEMENT);
               Thread.sleep(250);
-              client.writeBytes(Unpooled.wrappedBuffer(new byte[1]));
+              client.writeBytes(frame.readSlice(1));
             }
             return received.get();
           });

@@ -88,6 +88,26 @@ class CertificateExpiryTest {
   }
 
   @Test
+  void memberConnectionEndsWhenItsAuthorityIsRemoved(@TempDir Path rotated, @TempDir Path revoked)
+      throws IOException {
+    TestNode server = cluster.addNode();
+    TestNode renewed = cluster.addNode();
+    copyMemberFiles(directory, revoked);
+    cluster.credentials = Optional.of(Credentials.inDirectory(revoked, "member"));
+    TestNode client = cluster.addNode();
+    cluster.exchangeFrame(client, server);
+    cluster.exchangeFrame(renewed, server);
+
+    replaceAuthority(rotated);
+
+    cluster.pollUntil(() -> server.getCounter("open_connections") == 0);
+    client.sendBulk(server.peer, new byte[1], new byte[0]);
+    cluster.pollUntil(() -> !client.refusals.isEmpty());
+    cluster.exchangeFrame(renewed, server);
+    assertThat(renewed.downPeers).isEmpty();
+  }
+
+  @Test
   void connectionOutlastsKeyLimitAndIdleTimeoutWhileItCannotBeReplaced() {
     cluster.maxBytesPerTlsKey = 1 << 20;
     cluster.idleTimeout = Duration.ofMillis(400);
@@ -116,8 +136,12 @@ class CertificateExpiryTest {
 
   private void replaceAuthority(Path source) throws IOException {
     CredentialGenerator.generateAll(source, GROUP, Duration.ofDays(1));
+    copyMemberFiles(source, directory);
+  }
+
+  private static void copyMemberFiles(Path source, Path destination) throws IOException {
     for (String name : List.of("ca.pem", "member.pem", "member.key")) {
-      Files.copy(source.resolve(name), directory.resolve(name), REPLACE_EXISTING);
+      Files.copy(source.resolve(name), destination.resolve(name), REPLACE_EXISTING);
     }
   }
 

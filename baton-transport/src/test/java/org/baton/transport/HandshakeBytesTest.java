@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HandshakeBytesTest {
   @ParameterizedTest
-  @CsvSource({"CONTROL, 00", "BULK, 01", "ADMIN, 02"})
-  void helloIsStable(Handshake.Purpose purpose, String purposeCode) {
-    String lengthMagicAndVersion = "0000002b" + "4241544e" + "0006";
+  @CsvSource({"CONTROL, 00, 2587e636", "BULK, 01, dae29794", "ADMIN, 02, dea17383"})
+  void helloIsStable(Handshake.Purpose purpose, String purposeCode, String checksum) {
+    String lengthMagicAndVersion = "0000002f" + "4241544e" + "0007";
     String expectedIdAndGroup = "0000000000000002" + "000167";
     String sender = "0000000000000001" + "00016e" + "000168" + "000161" + "0000000000000003";
 
@@ -20,7 +20,7 @@ class HandshakeBytesTest {
         Handshake.encodeHello(new Handshake.Hello(purpose, 2, "g", new Peer(1, "n", "h", "a", 3)));
 
     assertThat(ByteBufUtil.hexDump(frame))
-        .isEqualTo(lengthMagicAndVersion + purposeCode + expectedIdAndGroup + sender);
+        .isEqualTo(lengthMagicAndVersion + purposeCode + expectedIdAndGroup + sender + checksum);
     frame.release();
   }
 }

@@ -1,6 +1,8 @@
 package org.baton.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.baton.transport.RawClient.encodeFrames;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -44,29 +46,37 @@ class MalformedInputTest {
   }
 
   @Property(tries = 500, seed = "2")
-  void corruptedHelloIsDecodedOrRefused(@ForAll Random random) {
+  void corruptedHelloIsNeverDecoded(@ForAll Random random) {
     ByteBuf hello = RawClient.createHello(Purpose.CONTROL).skipBytes(FrameDecoder.PREFIX_BYTES);
     int corruptedIndex = random.nextInt(hello.readerIndex(), hello.writerIndex());
     hello.setByte(corruptedIndex, hello.getByte(corruptedIndex) ^ random.nextInt(1, 256));
-    try {
-      assertThat(Handshake.decodeHello(hello).sender().id()).isNotEqualTo(Network.ANY_ID);
-      assertThat(corruptedIndex).as("index after the magic and the version").isGreaterThan(9);
-    } catch (IOException e) {
-      assertThat(e).isInstanceOf(Handshake.RefusedException.class);
-    }
+    assertThatThrownBy(() -> Handshake.decodeHello(hello))
+        .satisfiesAnyOf(
+            error -> assertThat(error).isInstanceOf(Handshake.RefusedException.class),
+            error ->
+                assertThat(error).isInstanceOf(IOException.class).hasMessageContaining("checksum"));
   }
 
   @Property(tries = 200, seed = "3")
-  @SuppressWarnings("deprecation") // The type that Netty's own read loop uses.
   void framesSurviveAnySplitIntoReads(@ForAll Random random) {
+    assertFramesSurviveSplit(random, false);
+    assertFramesSurviveSplit(random, true);
+  }
+
+  @SuppressWarnings("deprecation") // The type that Netty's own read loop uses.
+  private static void assertFramesSurviveSplit(Random random, boolean hasChecksums) {
     List<byte[]> frames = new ArrayList<>();
     for (int index = 0; index < 12; index++) {
       frames.add(new byte[random.nextBoolean() ? random.nextInt(3) : random.nextInt(70_000)]);
       random.nextBytes(frames.getLast());
     }
-    ByteBuf stream = encodeFrames(frames);
+    ByteBuf stream = Unpooled.buffer();
+    frames.forEach(frame -> stream.writeBytes(FrameEncoder.wrapFrame(frame, hasChecksums)));
     var allocator = new UnpooledByteBufAllocator(true);
     var decoder = new FrameDecoder(Network.MAX_FRAME_BYTES);
+    if (hasChecksums) {
+      decoder.requireChecksums();
+    }
     var channel = new EmbeddedChannel(decoder);
     channel.config().setAllocator(allocator);
     ByteBuf sharedBuffer = allocator.directBuffer(128 << 10);
@@ -90,11 +100,5 @@ class MalformedInputTest {
     assertThat(channel.finish()).as("has further frames").isFalse();
     sharedBuffer.release();
     assertThat(allocator.metric().usedDirectMemory()).isZero();
-  }
-
-  private static ByteBuf encodeFrames(List<byte[]> frames) {
-    ByteBuf stream = Unpooled.buffer();
-    frames.forEach(frame -> stream.writeInt(frame.length).writeBytes(frame));
-    return stream;
   }
 }

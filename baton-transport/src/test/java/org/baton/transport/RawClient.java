@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.List;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.transport.Handshake.Hello;
@@ -24,6 +25,13 @@ record RawClient(Socket socket) implements AutoCloseable {
 
   static ByteBuf createHello(Purpose purpose) {
     return Handshake.encodeHello(new Hello(purpose, Network.ANY_ID, TestCluster.GROUP, PEER));
+  }
+
+  /** Returns {@code frames} as a connection without TLS carries them. */
+  static ByteBuf encodeFrames(List<byte[]> frames) {
+    ByteBuf stream = Unpooled.buffer();
+    frames.forEach(frame -> stream.writeBytes(FrameEncoder.wrapFrame(frame, true)));
+    return stream;
   }
 
   void writeBytes(ByteBuf bytes) throws IOException {

@@ -68,7 +68,8 @@ class TlsStreamTest {
       transferBytes(sender, receiver);
       transferBytes(receiver, sender);
     }
-    encoder = new FrameEncoder(TlsStream.replaceHandshake(sender, buffers), buffers.frameOutput);
+    encoder =
+        new FrameEncoder(TlsStream.replaceHandshake(sender, buffers), buffers.frameOutput, false);
     TlsStream.replaceHandshake(receiver, buffers);
   }
 

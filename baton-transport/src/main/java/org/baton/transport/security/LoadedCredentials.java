@@ -95,6 +95,14 @@ public record LoadedCredentials(
         .orElse(Instant.MAX);
   }
 
+  /** Returns the first time at which all of {@code chain} is valid. */
+  public static Instant getValidityStart(List<X509Certificate> chain) {
+    return chain.stream()
+        .map(certificate -> certificate.getNotBefore().toInstant())
+        .max(Instant::compareTo)
+        .orElse(Instant.EPOCH);
+  }
+
   public String signatureAlgorithm() {
     return getSignatureAlgorithm(privateKey);
   }
