@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.baton.api.Application;
 import org.baton.api.Baton;
@@ -28,10 +29,11 @@ public final class BatonRuntime implements Baton.Implementation {
   @Override
   public Member found(MemberConfig requested, Application application) {
     MemberConfig config = DirectMemoryLimit.limitRetention(requested);
-    ModuleLoader loader = new JarModuleLoader(config);
-    config.modules().forEach(spec -> validateFoundingModule(config, spec, loader));
+    config.modules().forEach(spec -> validateFoundingModule(config, spec));
     return RuntimeMember.start(
-        config, loader, (self, platform) -> StackMember.found(self, config, application, platform));
+        config,
+        JarModuleLoader::new,
+        (self, platform) -> StackMember.found(self, config, application, platform));
   }
 
   @Override
@@ -42,7 +44,7 @@ public final class BatonRuntime implements Baton.Implementation {
     }
     return RuntimeMember.start(
         config,
-        new JarModuleLoader(config),
+        JarModuleLoader::new,
         (self, platform) -> StackMember.join(self, config, application, platform));
   }
 
@@ -77,13 +79,14 @@ public final class BatonRuntime implements Baton.Implementation {
     }
   }
 
-  private static void validateFoundingModule(
-      MemberConfig config, ModuleSpec spec, ModuleLoader loader) {
+  private static void validateFoundingModule(MemberConfig config, ModuleSpec spec) {
     String prefix = "cannot found a group with the " + spec.kind() + " module " + spec + ": ";
     if (spec.hasArtifact()) {
       throw new IllegalArgumentException(prefix + "a founding module must be on the class path");
     }
     try {
+      // A module on the class path has no signature.
+      var loader = new JarModuleLoader(config, Optional.empty());
       DetachedInstance.construct(config, spec, loader.load(spec, null));
     } catch (ModuleLoader.Refused | IllegalArgumentException e) {
       throw new IllegalArgumentException(prefix + e.getMessage(), e);

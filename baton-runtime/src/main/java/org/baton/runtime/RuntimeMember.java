@@ -40,6 +40,7 @@ import org.baton.runtime.admin.AdminServer;
 import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.transport.TcpNetwork;
+import org.baton.transport.security.ReloadingCredentials;
 import org.slf4j.Logger;
 
 /** A {@link StackMember} with its threads and its network. */
@@ -86,7 +87,7 @@ final class RuntimeMember implements ManagedMember {
   /** Binds the address, and runs the member that {@code createMember} returns. */
   static RuntimeMember start(
       MemberConfig config,
-      ModuleLoader loader,
+      BiFunction<MemberConfig, Optional<ReloadingCredentials>, ModuleLoader> createLoader,
       BiFunction<Peer, Platform, StackMember> createMember) {
     BatonRuntime.checkAdvertisedAddress(config);
     Compressors.loadLibraries();
@@ -101,7 +102,8 @@ final class RuntimeMember implements ManagedMember {
               .orElse(0L);
       Peer self = createIdentity(config, network.getPort(), sharedMemoryId);
       ProtocolLoop loop = new ProtocolLoop(network);
-      JarReleaseDetector jars = new JarReleaseDetector(loader);
+      JarReleaseDetector jars =
+          new JarReleaseDetector(createLoader.apply(config, network.getCredentials()));
       RuntimePlatform platform =
           new RuntimePlatform(
               self,

@@ -9,13 +9,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -31,6 +31,7 @@ import org.baton.core.member.StackMember;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.loader.JarModuleLoader;
+import org.baton.transport.security.ReloadingCredentials;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -152,19 +153,20 @@ final class LocalGroup implements AfterEachCallback {
     return addMemberWithLoader(JarModuleLoader::new, MemberConfig.Builder::disableSharedMemory);
   }
 
-  RecordingApplication addMemberWithLoader(Function<MemberConfig, ModuleLoader> loaderFactory) {
+  RecordingApplication addMemberWithLoader(
+      BiFunction<MemberConfig, Optional<ReloadingCredentials>, ModuleLoader> loaderFactory) {
     return addMemberWithLoader(loaderFactory, UnaryOperator.identity());
   }
 
   private RecordingApplication addMemberWithLoader(
-      Function<MemberConfig, ModuleLoader> loaderFactory,
+      BiFunction<MemberConfig, Optional<ReloadingCredentials>, ModuleLoader> loaderFactory,
       UnaryOperator<MemberConfig.Builder> ownSettings) {
     RecordingApplication application = new RecordingApplication();
     MemberConfig config = ownSettings.apply(createBuilder("127.0.0.1:0")).build();
     Member member =
         RuntimeMember.start(
             config,
-            loaderFactory.apply(config),
+            loaderFactory,
             (self, platform) -> {
               platforms.put(self, platform);
               return StackMember.join(self, config, application, platform);

@@ -122,7 +122,8 @@ class SwapTest extends GroupTestBase {
   @Test
   void memberWithAWrongClockAbortsNoSwap() {
     Member initiator = group.startMembers(2).getFirst().getMember();
-    group.addMemberWithLoader(config -> new FastClockLoader(new JarModuleLoader(config)));
+    group.addMemberWithLoader(
+        (config, credentials) -> new FastClockLoader(new JarModuleLoader(config, credentials)));
 
     assertOutcome(initiator, SwapRequest.of(SWIM), SwapRecord.State.COMPLETED, "");
   }

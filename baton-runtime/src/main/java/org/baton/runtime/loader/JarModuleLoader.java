@@ -25,9 +25,13 @@ public final class JarModuleLoader implements ModuleLoader {
   /** Empty if security is disabled. */
   private final Optional<ReloadingCredentials> credentials;
 
-  public JarModuleLoader(MemberConfig config) {
+  /**
+   * {@code credentials} must be those of the member's TLS, which reloads them every second. Others
+   * could miss the removal of an authority.
+   */
+  public JarModuleLoader(MemberConfig config, Optional<ReloadingCredentials> credentials) {
     this.config = config;
-    credentials = config.credentials().map(ReloadingCredentials::new);
+    this.credentials = credentials;
   }
 
   /** Returns the modules on the class path. */

@@ -1,5 +1,7 @@
 package org.baton.runtime.loader;
 
+import static org.baton.transport.security.LoadedCredentials.getValidityStart;
+
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
@@ -10,7 +12,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader.Expired;
@@ -24,6 +25,8 @@ import org.baton.transport.security.Role;
 final class RequestSignature {
   /** Bounds how far a signer with a wrong clock can advance the expiries in the swap history. */
   private static final Duration MAX_VALIDITY = Duration.ofDays(1);
+
+  private static final String CODE_SIGNING_OID = "1.3.6.1.5.5.7.3.3";
 
   private RequestSignature() {}
 
@@ -41,11 +44,33 @@ final class RequestSignature {
 
   /** Checks that an operator of {@code group} signed {@code request}, and that it is valid now. */
   static Grant verify(SwapRequest request, LoadedCredentials trust, String group) throws Refused {
+    Grant grant;
     try {
-      return verify(request, trust, group, /* checksExpiry= */ true);
+      grant = verify(request, trust, group, /* checksExpiry= */ true);
     } catch (Refused refusal) {
       verify(request, trust, group, /* checksExpiry= */ false);
       throw new Expired(refusal);
+    }
+    checkCodeSigning(request);
+    return grant;
+  }
+
+  /**
+   * A certificate without an extended key usage permits every use (RFC 5280, section 4.2.1.12).
+   * {@link #verifyJar} omits this check, so that a jar that a group has installed always loads.
+   */
+  private static void checkCodeSigning(SwapRequest verified) throws Refused {
+    try {
+      X509Certificate signer =
+          decodeChain(Authorization.parse(verified.authorization()).certificateChain()).getFirst();
+      List<String> usages = signer.getExtendedKeyUsage();
+      if (usages != null && !usages.contains(CODE_SIGNING_OID)) {
+        throw new CertificateException(
+            "certificate '%s' lacks the extended key usage codeSigning"
+                .formatted(signer.getSubjectX500Principal()));
+      }
+    } catch (CertificateException e) {
+      throw new Refused("the request is not signed by an operator: " + e.getMessage(), e);
     }
   }
 
@@ -105,13 +130,6 @@ final class RequestSignature {
       }
     }
     throw new Refused("the jar is not signed by an operator: " + cause);
-  }
-
-  private static Instant getValidityStart(List<X509Certificate> chain) {
-    return chain.stream()
-        .map(certificate -> certificate.getNotBefore().toInstant())
-        .max(Comparator.naturalOrder())
-        .orElse(Instant.EPOCH);
   }
 
   private static List<X509Certificate> decodeChain(byte[] encoded) throws CertificateException {

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.baton.api.Artifact;
 import org.baton.api.Credentials;
 import org.baton.api.MemberConfig;
@@ -26,6 +27,7 @@ import org.baton.core.platform.ModuleLoader.Grant;
 import org.baton.core.platform.ModuleLoader.Refused;
 import org.baton.spi.ModuleFactory;
 import org.baton.transport.security.CredentialGenerator;
+import org.baton.transport.security.ReloadingCredentials;
 import org.baton.transport.security.Role;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,7 +92,7 @@ class AuthorizationTest {
   @Test
   void needsNoSignatureWithSecurityDisabled() throws Refused {
     var config = MemberConfig.builder(GROUP, "127.0.0.1:0").memoryOnly().disableSecurity().build();
-    assertThat(new JarModuleLoader(config).authorize(createRequest())).isEmpty();
+    assertThat(new JarModuleLoader(config, Optional.empty()).authorize(createRequest())).isEmpty();
   }
 
   @Test
@@ -272,6 +274,7 @@ class AuthorizationTest {
 
   private static JarModuleLoader createLoader(Credentials credentials) {
     return new JarModuleLoader(
-        MemberConfig.builder(GROUP, "127.0.0.1:0").memoryOnly().credentials(credentials).build());
+        MemberConfig.builder(GROUP, "127.0.0.1:0").memoryOnly().credentials(credentials).build(),
+        Optional.of(new ReloadingCredentials(credentials)));
   }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.jar.JarFile;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,7 +49,8 @@ class JarModuleLoaderTest {
 
   private final JarModuleLoader loader =
       new JarModuleLoader(
-          MemberConfig.builder("orders", "127.0.0.1:0").memoryOnly().disableSecurity().build());
+          MemberConfig.builder("orders", "127.0.0.1:0").memoryOnly().disableSecurity().build(),
+          Optional.empty());
 
   @BeforeAll
   static void compileValidJar() throws IOException {
