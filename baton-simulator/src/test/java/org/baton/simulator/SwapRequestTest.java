@@ -6,12 +6,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRecord.State;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.platform.ModuleCatalog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +87,42 @@ final class SwapRequestTest {
 
           assertThat(rollBack(cluster).modules()).containsExactly(FIRST);
           assertThat(getModules(cluster)).contains(FIRST);
+        });
+  }
+
+  @Test
+  void repeatedRequestHasItsOutcomeAfterItsSignatureHasExpired() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          SwapRecord completed = submit(cluster, REQUEST);
+          SwapRequest unknown = REQUEST.withId("CHG-2");
+          Stream.of(REQUEST, unknown).forEach(cluster.getCatalog()::expireSignature);
+
+          assertThat(submit(cluster, REQUEST)).isEqualTo(completed);
+          assertThat(submit(cluster, unknown).reason()).contains("expired");
+        });
+  }
+
+  @Test
+  void loadFailureThatHasPassedDoesNotAbortARollback() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec predecessor = jar.selectModule(FIRST.kind(), FIRST.name());
+          Scripts.swap(cluster, predecessor, jar);
+          Scripts.swap(cluster, SECOND);
+          cluster.getCatalog().setLoadable(jar, false);
+          Scripts.awaitCondition(
+              cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(10));
+          cluster.runFor(Duration.ofSeconds(10));
+          cluster.getCatalog().setLoadable(jar, true);
+
+          SwapRecord rollback = rollBack(cluster);
+
+          assertThat(rollback.state()).as(rollback.reason()).isEqualTo(State.COMPLETED);
+          assertThat(getModules(cluster)).contains(predecessor);
         });
   }
 

@@ -106,6 +106,10 @@ final class ArchiveSession {
     unsyncedJarCount++;
   }
 
+  boolean hasUnsyncedJars() {
+    return unsyncedJarCount > 0;
+  }
+
   /** Deletes the other jars, once no archive on the disk ends in a state that needs them. */
   void retainJars(Set<String> hashes) {
     retainedHashes = hashes;

@@ -1,18 +1,12 @@
 package org.baton.core.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import org.baton.api.ArchiveMember.State;
-import org.baton.api.Artifact;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.state.Durability;
-import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -47,8 +41,7 @@ final class Archiver {
   private final Counters.Counter failureCount;
   private final SpaceReserve reserve = new SpaceReserve();
   private final long backlogLimitBytes;
-  private final Set<String> missingHashes = new LinkedHashSet<>();
-  private Set<String> retainedHashes = Set.of();
+  private @Nullable ArchivedJars jars;
 
   private @Nullable ArchiveSession session;
   private @Nullable ArchiveSession closedSession;
@@ -83,9 +76,7 @@ final class Archiver {
   /** Does nothing unless this member archives. */
   void append(LogEntry entry) {
     if (session != null && entry.slot().isArchived()) {
-      if (entry.slot().archivesState()) {
-        retainJars(session, entry.state());
-      }
+      requireNonNull(jars).recordEntry(entry);
       session.append(entry.getPosition(), entry.toArchivedSlot());
     }
   }
@@ -119,13 +110,13 @@ final class Archiver {
     }
     highestReportedSlot = Math.max(highestReportedSlot, synced.slotIndex());
     reserve.setRecordedMemberCount(gate.getState().membership().voters().size());
-    addMissingJars(session);
+    requireNonNull(jars).addArrivedJars();
     session.setDurablePosition(gate.getArchivedPosition());
     snapshots.reconcile(session, gate, durability);
     session.startTasks();
     reporter.report(
-        synced,
-        session.hasSnapshot() ? State.SYNCED : State.NO_SNAPSHOT,
+        jars.limitPosition(synced),
+        session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT,
         snapshots.needsTurn(session));
   }
 
@@ -149,8 +140,7 @@ final class Archiver {
     lastOpenNanos = clock.getNanos();
     session = new ArchiveSession(local, clock, protocolExecutor, reserve, onProgress);
     session.open(generation, gate.getArchivedPosition());
-    retainedHashes = Set.of();
-    retainJars(session, gate.getState());
+    jars = new ArchivedJars(library, session, gate.getArchivedPosition(), gate.getState());
     gate.getHeldEntries().forEach(this::append);
   }
 
@@ -170,25 +160,6 @@ final class Archiver {
       nextOpenNanos = lastOpenNanos + RETRY_DELAY_NANOS;
       failureEndNanos = clock.getNanos() + RETRY_DELAY_NANOS;
       closeSession();
-    }
-  }
-
-  private void retainJars(ArchiveSession open, GroupState state) {
-    Set<String> hashes = state.deployment().getRetainedJarHashes();
-    hashes.stream().filter(hash -> !retainedHashes.contains(hash)).forEach(missingHashes::add);
-    missingHashes.retainAll(hashes);
-    retainedHashes = hashes;
-    open.retainJars(hashes);
-    addMissingJars(open);
-  }
-
-  private void addMissingJars(ArchiveSession open) {
-    for (String hash : List.copyOf(missingHashes)) {
-      Optional<Callable<Artifact>> source = library.findJar(hash);
-      if (source.isPresent()) {
-        missingHashes.remove(hash);
-        open.addJar(source.get());
-      }
     }
   }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.baton.api.Compression;
 import org.baton.api.Departure;
@@ -20,6 +21,7 @@ import org.baton.api.SwapRequest;
 import org.baton.api.View;
 import org.baton.core.archive.v2.V2;
 import org.baton.core.archive.v2.V2Block;
+import org.baton.core.archive.v2.V2Rollbacks;
 import org.baton.core.block.Block;
 import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 import org.baton.core.delivery.SlotEvent;
@@ -132,22 +134,32 @@ final class V2Migration {
   }
 
   private static Deployment toDeployment(V2.Deployment old) {
+    Set<V2.ModuleKind> rolledBackKinds = V2Rollbacks.findRolledBackKinds(old);
     return new Deployment(
         old.lastModuleId(),
-        mapList(old.installations(), it -> toInstallation(it, old.foundingModules())),
+        mapList(
+            old.installations(), it -> toInstallation(it, old.foundingModules(), rolledBackKinds)),
         toModules(old.foundingModules()),
-        toModules(old.rollbackModules()),
+        toModules(
+            old.rollbackModules().stream()
+                .filter(it -> !rolledBackKinds.contains(it.kind()))
+                .toList()),
         mapList(old.jarProposals(), V2Migration::toSwapProposal),
         old.pendingSwap().map(V2Migration::toPendingSwap),
-        new SwapHistory(mapList(old.history(), V2Migration::toHistoryEntry), SwapProposal.UNSIGNED),
+        new SwapHistory(
+            mapList(old.history(), V2Migration::toHistoryEntry), SwapProposal.UNSIGNED, List.of()),
         old.stallCount(),
         old.stallExpiry());
   }
 
-  /** In version 2, a module that replaced itself became its own fallback. */
-  private static Installation toInstallation(V2.Installation old, List<V2.ModuleSpec> founding) {
+  /**
+   * In version 2, a module that replaced itself became its own fallback, and a rollback made the
+   * module that it removed the fallback.
+   */
+  private static Installation toInstallation(
+      V2.Installation old, List<V2.ModuleSpec> founding, Set<V2.ModuleKind> rolledBackKinds) {
     V2.ModuleSpec fallback =
-        old.fallback().equals(old.spec())
+        old.fallback().equals(old.spec()) || rolledBackKinds.contains(old.spec().kind())
             ? founding.get(old.spec().kind().ordinal())
             : old.fallback();
     return new Installation(

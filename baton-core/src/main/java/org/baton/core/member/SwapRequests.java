@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The swaps that this member's application requested, from the call until the outcome. */
 final class SwapRequests {
+  /** A request with this expiry cannot start, even if its record leaves the history meanwhile. */
+  private static final long EARLIEST_EXPIRY_MILLIS = Long.MIN_VALUE;
+
   private record Submission(SwapProposal proposal, List<CompletableFuture<SwapRecord>> futures) {}
 
   private final Peer self;
@@ -66,7 +69,17 @@ final class SwapRequests {
       protocolExecutor.execute(() -> submit(request, grant, future));
     } catch (Throwable failure) {
       String reason = JarLibrary.describeFailure(failure);
-      protocolExecutor.execute(() -> reject(request, self.name(), reason, future));
+      protocolExecutor.execute(() -> rejectUnlessKnown(request, reason, future));
+    }
+  }
+
+  /** A repeated request has its outcome, even if its signature is no longer valid. */
+  private void rejectUnlessKnown(
+      SwapRequest request, String reason, CompletableFuture<SwapRecord> future) {
+    if (submissions.containsKey(request.id()) || preparer.isRecorded(request.id())) {
+      submit(request, new ModuleLoader.Grant(self.name(), EARLIEST_EXPIRY_MILLIS), future);
+    } else {
+      reject(request, self.name(), reason, future);
     }
   }
 

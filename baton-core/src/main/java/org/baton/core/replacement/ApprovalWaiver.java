@@ -2,8 +2,11 @@ package org.baton.core.replacement;
 
 import java.util.List;
 import java.util.Set;
+import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.timing.TimingConfig;
@@ -22,7 +25,8 @@ final class ApprovalWaiver {
 
   /** Returns the voters for which the leader now approves. It must have passed the phase itself. */
   Set<Long> selectWaivedIds(
-      PendingSwap swap, Membership membership, Roster routingRoster, long nowNanos) {
+      PendingSwap swap, GroupState state, Roster routingRoster, long nowNanos) {
+    Membership membership = state.membership();
     List<Peer> missing = swap.listMissingVoters(membership.voters());
     if (swap.trialId() != trialId) {
       trialId = swap.trialId();
@@ -30,7 +34,7 @@ final class ApprovalWaiver {
     }
     boolean isMinority = 2 * missing.size() < membership.voters().size();
     deadlineNanos = isMinority ? Math.min(deadlineNanos, nowNanos + GRACE_PERIOD_NANOS) : NEVER;
-    if (nowNanos < deadlineNanos) {
+    if (nowNanos < deadlineNanos || awaitsArchives(swap, state)) {
       return Set.of();
     }
     // If nobody is slow, a minority that does not pass the trial shows a fault of the module.
@@ -41,5 +45,16 @@ final class ApprovalWaiver {
             .noneMatch(
                 node -> !node.voterIds().isEmpty() && missingIds.containsAll(node.voterIds()));
     return hasSlowMember || hasEveryNodePassed ? missingIds : Set.of();
+  }
+
+  /** After the commit, delivery would wait until a majority of the archives has the jars. */
+  private static boolean awaitsArchives(PendingSwap swap, GroupState state) {
+    if (swap.isInTrial() || swap.modules().stream().noneMatch(ModuleSpec::hasArtifact)) {
+      return false;
+    }
+    List<Peer> archiveMembers =
+        state.durability().map(Durability::getArchiveMembers).orElse(List.of());
+    return !archiveMembers.isEmpty()
+        && 2 * swap.listMissingVoters(archiveMembers).size() >= archiveMembers.size();
   }
 }

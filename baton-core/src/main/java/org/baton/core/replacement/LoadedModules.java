@@ -1,23 +1,36 @@
 package org.baton.core.replacement;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.baton.api.ModuleSpec;
 import org.baton.core.state.SwapProposal;
+import org.baton.core.timing.Backoff;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
-/** This member's results of loading the modules that the group retains. */
+/**
+ * This member's results of loading the modules that the group retains. A failure is known only
+ * during the {@code onResult} that reports it, because its cause may pass.
+ */
 final class LoadedModules implements ModuleLibrary.Results {
+  private static final long FIRST_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(300);
+
   record AuthorizationFailure(String reason, boolean expired) {}
 
   private final ModuleLibrary library;
   private final Listener<ModuleLibrary.Results> listener;
   private final Runnable onResult;
+  private final Timer retryTimer;
+  private final Backoff retryBackoff = new Backoff(MAX_RETRY_DELAY_NANOS);
+  private final Set<ModuleSpec> recentlyFailedModules = new HashSet<>();
   private final Set<ModuleSpec> requestedModules = new HashSet<>();
   private final Map<ModuleSpec, ModuleFactory> factories = new HashMap<>();
   private final Map<ModuleSpec, String> failures = new HashMap<>();
@@ -29,6 +42,14 @@ final class LoadedModules implements ModuleLibrary.Results {
     this.library = context.require(ModuleLibrary.SERVICE);
     this.listener = context.listen(ModuleLibrary.SERVICE, this);
     this.onResult = onResult;
+    this.retryTimer = new Timer(context, this::retryPreloads);
+  }
+
+  /** Loads a module that may be needed later, with a backoff, and tells whether it is loaded. */
+  boolean preload(ModuleSpec spec) {
+    return recentlyFailedModules.contains(spec)
+        ? factories.containsKey(spec)
+        : findFactory(spec) != null;
   }
 
   /** Returns the factory, or null while it is loading or if loading failed. */
@@ -39,13 +60,9 @@ final class LoadedModules implements ModuleLibrary.Results {
     return factories.get(spec);
   }
 
-  /** Returns why loading failed, once. The next {@link #findFactory} tries again. */
+  /** Returns why loading has just failed, once. A later {@link #findFactory} tries again. */
   @Nullable String takeFailure(ModuleSpec spec) {
-    String reason = failures.remove(spec);
-    if (reason != null) {
-      requestedModules.remove(spec);
-    }
-    return reason;
+    return failures.remove(spec);
   }
 
   boolean isAuthorized(SwapProposal proposal) {
@@ -67,13 +84,18 @@ final class LoadedModules implements ModuleLibrary.Results {
   void retainOnly(Set<ModuleSpec> retained) {
     requestedModules.retainAll(retained);
     factories.keySet().retainAll(retained);
-    failures.keySet().retainAll(retained);
+  }
+
+  private void retryPreloads() {
+    recentlyFailedModules.clear();
+    onResult.run();
   }
 
   @Override
   public void onLoaded(ModuleSpec spec, ModuleFactory factory) {
     if (requestedModules.contains(spec)) {
       factories.put(spec, factory);
+      retryBackoff.reset();
       onResult.run();
     }
   }
@@ -83,6 +105,10 @@ final class LoadedModules implements ModuleLibrary.Results {
     if (requestedModules.contains(spec)) {
       failures.put(spec, reason);
       onResult.run();
+      failures.remove(spec);
+      requestedModules.remove(spec);
+      recentlyFailedModules.add(spec);
+      retryTimer.scheduleIfIdle(retryBackoff.recordAttempt(FIRST_RETRY_DELAY_NANOS));
     }
   }
 

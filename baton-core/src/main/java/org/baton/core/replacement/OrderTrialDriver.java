@@ -33,6 +33,7 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
   private final OrderingTimeout timeout;
   private final Timer timer;
   private long periodStartNanos;
+  private boolean hasOrderedInPeriod;
 
   OrderTrialDriver(ModuleContext context, Roster roster, Duration batchInterval) {
     this.roster = roster;
@@ -59,7 +60,7 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
   @Override
   public @Nullable String findShortfall() {
     long periodNanos = blocks.findOldestOfferNanos().orElse(clock.getNanos()) - periodStartNanos;
-    return isLeader() && periodNanos < REQUIRED_PERIOD_NANOS
+    return isLeader() && (periodNanos < REQUIRED_PERIOD_NANOS || !hasOrderedInPeriod)
         ? "did not order the offered blocks within "
             + NANOSECONDS.toMillis(timeout.getNanos())
             + " ms"
@@ -70,7 +71,7 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
   public void onAgreed(List<RunRange> runs) {
     restartPeriodIfOverdue();
     blocks.addOutput(runs);
-    blocks.takeOutput();
+    takeOutput();
   }
 
   @Override
@@ -82,8 +83,12 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
   @Override
   public void onRestartRequired() {}
 
+  private void takeOutput() {
+    hasOrderedInPeriod |= !blocks.takeOutput().isEmpty();
+  }
+
   private void runProbePeriod() {
-    blocks.takeOutput();
+    takeOutput();
     restartPeriodIfOverdue();
     blocks.releaseBlocksOfferedBefore(clock.getNanos() - timeout.getNanos());
     if (isLeader()) {
@@ -100,6 +105,7 @@ final class OrderTrialDriver implements TrialDriver, Agreement.Events {
     if (nowNanos - blocks.findOldestOfferNanos().orElse(nowNanos) >= timeout.getNanos()) {
       blocks.takeAll();
       periodStartNanos = nowNanos;
+      hasOrderedInPeriod = false;
     }
   }
 

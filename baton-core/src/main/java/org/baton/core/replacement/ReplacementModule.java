@@ -17,7 +17,6 @@ import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
@@ -56,7 +55,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private Map<Command, Long> submissionNanos = Map.of();
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
-  private @Nullable Membership membership;
+  private @Nullable GroupState groupState;
 
   public ReplacementModule(FixedModuleContext context, LocalMember local, ServiceStack stack) {
     this.stack = stack;
@@ -98,7 +97,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   @Override
   public void onState(GroupState state, Roster newRoster) {
     deployment = state.deployment();
-    membership = state.membership();
+    groupState = state;
     roster = newRoster;
     loaded.retainOnly(deployment.getRetainedModules());
     reconcile();
@@ -129,7 +128,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     if (deployment == null || roster == null) {
       return;
     }
-    if (!members.isTermRecorded(requireNonNull(membership))) {
+    if (!members.isTermRecorded(requireNonNull(groupState).membership())) {
       awaitNewInstances(deployment);
       return;
     }
@@ -140,7 +139,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     if (swap == null) {
       voter.reset();
     } else {
-      Command vote = voter.reconcile(swap, requireNonNull(membership), roster);
+      Command vote = voter.reconcile(swap, requireNonNull(groupState), roster);
       if (vote != null) {
         commands.add(vote);
       }
@@ -158,7 +157,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
    * that briefly, and are then left to the repair.
    */
   private void awaitNewInstances(Deployment inherited) {
-    inherited.getModules().forEach(loaded::findFactory);
+    inherited.getModules().forEach(loaded::preload);
     stack.bindNullProvider(Agreement.SERVICE);
     stack.bindNullProvider(FailureDetector.SERVICE);
     long remainingNanos = TimingConfig.DEFAULT.getStallTimeoutNanos() - clock.getNanos();

@@ -129,7 +129,7 @@ final class RunningModules {
     InstallationSupervisor supervisor = getSupervisor(installation);
     if (installation.hasFallback()) {
       // Loading the fallback now makes a rollback immediate.
-      loaded.findFactory(installation.fallback());
+      loaded.preload(installation.fallback());
     }
     if (isRunning(installation)) {
       return;

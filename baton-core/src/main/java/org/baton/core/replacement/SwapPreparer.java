@@ -105,8 +105,8 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     GroupState current = requireNonNull(state);
     hasLoadedModules = true;
     for (Installation installation : current.deployment().installations()) {
-      loaded.findFactory(installation.fallback());
-      if (loaded.findFactory(installation.spec()) == null) {
+      loaded.preload(installation.fallback());
+      if (!loaded.preload(installation.spec())) {
         hasLoadedModules = false;
         if (current.membership().learners().contains(self)) {
           terminateIfUnloadable(installation.spec());

@@ -17,6 +17,7 @@ import org.baton.core.node.MemberReport;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.RankSet;
@@ -78,7 +79,8 @@ final class SwapVoter {
   }
 
   /** Advances this node's work on {@code swap}, and returns the command to submit, or null. */
-  @Nullable Command reconcile(PendingSwap swap, Membership membership, Roster roster) {
+  @Nullable Command reconcile(PendingSwap swap, GroupState state, Roster roster) {
+    Membership membership = state.membership();
     if (!swap.getId().equals(swapId)) {
       reset();
       swapId = swap.getId();
@@ -96,6 +98,9 @@ final class SwapVoter {
     boolean prepared = factories.size() == swap.modules().size();
     if (swap.trialId() != trialId) {
       closeTrial();
+      if (swap.hasOrderModule() && trialRoster != null) {
+        trialPassed &= trialRoster.getLeader().equals(roster.getLeader());
+      }
       trialId = swap.trialId();
       trialRoster = roster;
     }
@@ -121,7 +126,7 @@ final class SwapVoter {
     if (roster.getLeader().equals(self)) {
       approvedIds.addAll(
           waiver.selectWaivedIds(
-              swap, membership, leaves.findRoutingRoster().orElse(roster), clock.getNanos()));
+              swap, state, leaves.findRoutingRoster().orElse(roster), clock.getNanos()));
     }
     return approvedIds.isEmpty() ? null : createApproval(swap, membership, approvedIds);
   }
@@ -146,7 +151,7 @@ final class SwapVoter {
         IntStream.range(0, voters.size())
             .filter(rank -> approvedIds.contains(voters.get(rank).id()))
             .toArray();
-    return new Command.ApproveSwap(swapId, swap.isInTrial(), membership.epoch(), RankSet.of(ranks));
+    return new Command.ApproveSwap(swapId, swap.trialId(), membership.epoch(), RankSet.of(ranks));
   }
 
   /** Ends all work on the current swap. */

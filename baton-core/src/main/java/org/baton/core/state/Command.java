@@ -128,8 +128,10 @@ public sealed interface Command {
 
   /**
    * The voters with {@code ranks} in {@code epoch} have loaded the modules, or passed their trial.
+   *
+   * @param trialId see {@link PendingSwap#trialId}
    */
-  record ApproveSwap(String swapId, boolean trial, long epoch, RankSet ranks) implements Command {
+  record ApproveSwap(String swapId, long trialId, long epoch, RankSet ranks) implements Command {
     @Override
     public boolean repeats(Command other) {
       return mergeWith(other).filter(other::equals).isPresent();
@@ -139,9 +141,9 @@ public sealed interface Command {
     public Optional<Command> mergeWith(Command earlier) {
       return earlier instanceof ApproveSwap approval
               && approval.swapId.equals(swapId)
-              && approval.trial == trial
+              && approval.trialId == trialId
               && approval.epoch == epoch
-          ? Optional.of(new ApproveSwap(swapId, trial, epoch, ranks.union(approval.ranks)))
+          ? Optional.of(new ApproveSwap(swapId, trialId, epoch, ranks.union(approval.ranks)))
           : Optional.empty();
     }
   }

@@ -88,6 +88,13 @@ final class DeploymentEditor {
     }
   }
 
+  /** The new leader has not judged an order module on trial, so that trial starts again. */
+  void recordLeaderChange() {
+    if (swap != null && swap.isInTrial() && swap.hasOrderModule()) {
+      swap = new PendingSwap(swap.proposal(), swap.modules(), List.of(), reserveTrialIds());
+    }
+  }
+
   void startSwap(SwapProposal proposal) {
     if (history.findRecord(proposal, orderedIndex).isPresent()) {
       return;
@@ -108,7 +115,7 @@ final class DeploymentEditor {
   void approveSwap(Command.ApproveSwap approval, Membership membership) {
     if (swap != null
         && isPending(approval.swapId())
-        && swap.isInTrial() == approval.trial()
+        && swap.trialId() == approval.trialId()
         && approval.epoch() == membership.epoch()) {
       Set<Long> approvals = new LinkedHashSet<>(swap.approvals());
       approvals.addAll(approval.ranks().selectIds(membership.voters()));

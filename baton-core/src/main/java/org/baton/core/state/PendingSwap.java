@@ -3,6 +3,7 @@ package org.baton.core.state;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 
@@ -24,6 +25,11 @@ public record PendingSwap(
 
   public boolean isInTrial() {
     return trialId != 0;
+  }
+
+  /** Only the leader judges an order module, so its trial depends on the leader. */
+  public boolean hasOrderModule() {
+    return modules.stream().anyMatch(module -> module.kind() == ModuleKind.TOTAL_ORDER);
   }
 
   /** Returns those of {@code voters} that have yet to approve the current phase. */

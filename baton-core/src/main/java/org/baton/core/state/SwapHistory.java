@@ -1,10 +1,11 @@
 package org.baton.core.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
@@ -14,20 +15,26 @@ import org.baton.spi.codec.Codec;
  * The group's record of swap requests, which lets each request run at most once.
  *
  * <p>The history is bounded. A signed request that has left it still cannot run again, because its
- * expiry is not after {@code forgottenExpiryMillis}. No member's clock has a part in that. See
- * journal/swap-history.md.
+ * expiry is not after {@code forgottenExpiryMillis}. No member's clock has a part in that. An
+ * unsigned request has no expiry, and leaves a digest of its id. See journal/swap-history.md.
  *
  * @param entries oldest first
  * @param forgottenExpiryMillis the latest expiry of any request that has left {@code entries}
+ * @param forgottenIdDigests one for each unsigned swap or rollback that has left {@code entries}
  */
-public record SwapHistory(List<Entry> entries, long forgottenExpiryMillis) {
-  public static final SwapHistory EMPTY = new SwapHistory(List.of(), SwapProposal.UNSIGNED);
+public record SwapHistory(
+    List<Entry> entries, long forgottenExpiryMillis, List<Long> forgottenIdDigests) {
+  public static final SwapHistory EMPTY =
+      new SwapHistory(List.of(), SwapProposal.UNSIGNED, List.of());
 
   static final int MAX_CHANGES = 512;
   static final int MAX_OTHER_ENTRIES = 128;
 
   /** For each of those two categories, because a joiner receives the history in one frame. */
   static final int MAX_CATEGORY_BYTES = 1 << 20;
+
+  /** For the same reason. The group then rejects unsigned requests, and needs no more digests. */
+  static final int MAX_ID_DIGESTS = 1 << 16;
 
   private static final Codec<Entry> ENTRY_CODEC = Codec.of(Entry.class);
 
@@ -36,6 +43,17 @@ public record SwapHistory(List<Entry> entries, long forgottenExpiryMillis) {
     private boolean changedModules() {
       return swap.state() == SwapRecord.State.COMPLETED
           || swap.state() == SwapRecord.State.ROLLED_BACK;
+    }
+
+    private boolean isSigned() {
+      return expiryMillis != SwapProposal.UNSIGNED;
+    }
+
+    /** A dry run changes nothing, and an automatic rollback has no request. */
+    private boolean needsIdDigest() {
+      return !isSigned()
+          && mode != SwapRequest.Mode.DRY_RUN
+          && swap.state() != SwapRecord.State.ROLLED_BACK;
     }
 
     private boolean isPending() {
@@ -61,8 +79,16 @@ public record SwapHistory(List<Entry> entries, long forgottenExpiryMillis) {
                 : proposal.rejectReusedId(orderedIndex));
       }
     }
-    if (proposal.expiryMillis() != SwapProposal.UNSIGNED
-        && proposal.expiryMillis() <= forgottenExpiryMillis) {
+    boolean isSigned = proposal.expiryMillis() != SwapProposal.UNSIGNED;
+    if (!isSigned && forgottenIdDigests.size() >= MAX_ID_DIGESTS) {
+      return Optional.of(
+          proposal.createRejection(
+              orderedIndex,
+              "the group has had over %d unsigned requests, and cannot recognize more; restart it with security"
+                  .formatted(MAX_ID_DIGESTS)));
+    }
+    if ((isSigned && proposal.expiryMillis() <= forgottenExpiryMillis)
+        || forgottenIdDigests.contains(computeIdDigest(proposal.id()))) {
       return Optional.of(
           proposal.createRejection(
               orderedIndex,
@@ -80,17 +106,40 @@ public record SwapHistory(List<Entry> entries, long forgottenExpiryMillis) {
             .filter(entry -> entry.changedModules() == added.changedModules() && !entry.isPending())
             .collect(Collectors.toCollection(ArrayList::new));
     long expiryMillis = forgottenExpiryMillis;
+    List<Long> idDigests = new ArrayList<>(forgottenIdDigests);
     int maxCount = added.changedModules() ? MAX_CHANGES : MAX_OTHER_ENTRIES;
     while (sameCategory.size() >= maxCount || countBytes(sameCategory) > MAX_CATEGORY_BYTES) {
-      // Not the oldest entry: an expiry from a clock that runs ahead would reject new requests.
-      Entry forgotten =
-          Collections.min(sameCategory, Comparator.comparingLong(Entry::expiryMillis));
+      Entry forgotten = selectEntryToForget(sameCategory);
       retained.remove(forgotten);
       sameCategory.remove(forgotten);
       expiryMillis = Math.max(expiryMillis, forgotten.expiryMillis);
+      if (forgotten.needsIdDigest() && idDigests.size() < MAX_ID_DIGESTS) {
+        idDigests.add(computeIdDigest(forgotten.swap.id()));
+      }
     }
     retained.add(added);
-    return new SwapHistory(List.copyOf(retained), expiryMillis);
+    return new SwapHistory(List.copyOf(retained), expiryMillis, List.copyOf(idDigests));
+  }
+
+  /**
+   * Selects the oldest entry, but of the signed ones only that with the earliest expiry: an expiry
+   * from a clock that runs ahead would reject new requests.
+   */
+  private static Entry selectEntryToForget(List<Entry> candidates) {
+    long minExpiryMillis =
+        candidates.stream()
+            .filter(Entry::isSigned)
+            .mapToLong(Entry::expiryMillis)
+            .min()
+            .orElse(SwapProposal.UNSIGNED);
+    return candidates.stream()
+        .filter(entry -> !entry.isSigned() || entry.expiryMillis == minExpiryMillis)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static long computeIdDigest(String id) {
+    return UUID.nameUUIDFromBytes(id.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   private static int countBytes(List<Entry> entries) {

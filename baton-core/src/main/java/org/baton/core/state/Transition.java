@@ -2,8 +2,10 @@ package org.baton.core.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import org.baton.api.ModuleKind;
+import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 
 /** The effect of one slot's commands: the next state, and the swap records that it adds. */
@@ -74,8 +76,19 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
       editor.restart(ModuleKind.RELIABLE_MULTICAST);
       editor.restartTrial();
     }
+    if (hasOtherLeader(current.membership(), membership)) {
+      editor.recordLeaderChange();
+    }
     editor.advanceSwap(membership.voters());
     GroupState next = new GroupState(membership, editor.build(), views.build());
     return new Transition(next.equals(current) ? current : next, swapEvents);
+  }
+
+  private static boolean hasOtherLeader(Membership before, Membership after) {
+    return !before.equals(after) && !findLeader(before).equals(findLeader(after));
+  }
+
+  private static Optional<Peer> findLeader(Membership membership) {
+    return membership.getNodeRoles().coordinators().stream().findFirst();
   }
 }

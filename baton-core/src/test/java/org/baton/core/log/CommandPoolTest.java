@@ -40,9 +40,9 @@ final class CommandPoolTest {
     List<Command> approvals =
         List.of(
             createApproval(RankSet.of(0)),
-            new Command.ApproveSwap("b", false, 1, RankSet.of(1)),
-            new Command.ApproveSwap("a", true, 1, RankSet.of(2)),
-            new Command.ApproveSwap("a", false, 2, RankSet.of(3)));
+            new Command.ApproveSwap("b", 0, 1, RankSet.of(1)),
+            new Command.ApproveSwap("a", 1, 1, RankSet.of(2)),
+            new Command.ApproveSwap("a", 0, 2, RankSet.of(3)));
 
     approvals.forEach(pool::add);
 
@@ -60,6 +60,6 @@ final class CommandPoolTest {
   }
 
   private static Command createApproval(RankSet ranks) {
-    return new Command.ApproveSwap("a", false, 1, ranks);
+    return new Command.ApproveSwap("a", 0, 1, ranks);
   }
 }

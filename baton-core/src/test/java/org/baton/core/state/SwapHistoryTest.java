@@ -3,6 +3,7 @@ package org.baton.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,6 +39,41 @@ class SwapHistoryTest {
     }
 
     assertThat(history.findRecord(createProposal(1000), 0)).isEmpty();
+  }
+
+  @Test
+  void noUnsignedRequestStartsTwice() {
+    for (int i = 0; i < 2 * SwapHistory.MAX_CHANGES; i++) {
+      addRequest(State.COMPLETED, SwapProposal.UNSIGNED);
+    }
+
+    assertThat(proposals).allMatch(proposal -> history.findRecord(proposal, 0).isPresent());
+    assertThat(history.findRecord(createProposal(SwapProposal.UNSIGNED), 0)).isEmpty();
+  }
+
+  @Test
+  void onlySignedRequestsStartOnceNoDigestFits() {
+    history = new SwapHistory(List.of(), 0, Collections.nCopies(SwapHistory.MAX_ID_DIGESTS, 0L));
+
+    assertThat(history.findRecord(createProposal(SwapProposal.UNSIGNED), 0))
+        .map(SwapRecord::state)
+        .contains(State.REJECTED);
+    assertThat(history.findRecord(createProposal(1), 0)).isEmpty();
+  }
+
+  @Test
+  void automaticRollbackLeavesTheHistoryInItsTurn() {
+    for (int i = 1; i <= 2 * SwapHistory.MAX_CHANGES; i++) {
+      if (i % 100 == 0) {
+        addRequest(State.ROLLED_BACK, SwapProposal.UNSIGNED);
+      } else {
+        addRequest(State.COMPLETED, i);
+      }
+    }
+
+    assertThat(history.listRecords())
+        .map(SwapRecord::id)
+        .isEqualTo(proposals.stream().skip(SwapHistory.MAX_CHANGES).map(SwapProposal::id).toList());
   }
 
   @Test

@@ -194,7 +194,9 @@ class TransitionTest {
   private Command createApproval(String id, boolean trial, long voterId) {
 
     int rank = DurableView.listIds(state.membership().voters()).indexOf(voterId);
-    return new Command.ApproveSwap(id, trial, state.getEpoch(), RankSet.of(rank));
+    long trialId =
+        Math.max(state.deployment().pendingSwap().map(PendingSwap::trialId).orElse(0L), 1);
+    return new Command.ApproveSwap(id, trial ? trialId : 0, state.getEpoch(), RankSet.of(rank));
   }
 
   private static List<Joiner> toJoiners(List<Peer> members) {

@@ -1,10 +1,12 @@
 package org.baton.simulator.platform;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.Set;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
@@ -27,6 +29,8 @@ public final class ModuleCatalog implements ModuleLoader {
 
   private final Map<String, List<ModuleFactory>> factoriesByHash = new HashMap<>();
   private final SeededRandom random;
+  private final Set<String> unloadableHashes = new HashSet<>();
+  private final Set<String> expiredRequestIds = new HashSet<>();
 
   public ModuleCatalog(SeededRandom random) {
     this.random = random;
@@ -53,11 +57,28 @@ public final class ModuleCatalog implements ModuleLoader {
     return jar;
   }
 
+  /** Makes every load of {@code jar} fail, as on a full temporary directory, or succeed again. */
+  public void setLoadable(Artifact jar, boolean isLoadable) {
+    if (isLoadable) {
+      unloadableHashes.remove(jar.getHash());
+    } else {
+      unloadableHashes.add(jar.getHash());
+    }
+  }
+
+  /** From now on, members find the signature of {@code request} expired. */
+  public void expireSignature(SwapRequest request) {
+    expiredRequestIds.add(request.id());
+  }
+
   @Override
   public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
     String hash = artifact == null ? CLASS_PATH : artifact.getHash();
     if (!hash.equals(spec.artifactHash())) {
       throw new IllegalStateException(spec + " was loaded from the jar '" + hash + "'");
+    }
+    if (unloadableHashes.contains(hash)) {
+      throw new Refused("No space left on device");
     }
     for (ModuleFactory factory : factoriesByHash.getOrDefault(hash, List.of())) {
       ModuleDescription module = factory.describe();
@@ -72,7 +93,10 @@ public final class ModuleCatalog implements ModuleLoader {
   public void verifyJar(String hash, List<SwapRequest> requests) {}
 
   @Override
-  public Optional<Grant> authorize(SwapRequest request) {
+  public Optional<Grant> authorize(SwapRequest request) throws Refused {
+    if (expiredRequestIds.contains(request.id())) {
+      throw new Expired(new Refused("the request expired"));
+    }
     return Optional.empty();
   }
 }

@@ -1,0 +1,78 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.core.FixedModule;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.Frame;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SimulatedNetwork;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A swap is completed only once a majority of the archives has its jar. */
+final class ArchivedJarTest {
+  /**
+   * Two of three archive members get no jar for 3 s. With {@code hangsDisk}, one of the two gets it
+   * but cannot write, so the leader commits without the other, whose archive is then needed.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completedSwapHasItsJarInAMajorityOfTheArchives(boolean hangsDisk) {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(7).withHostCount(7),
+        cluster -> {
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          List<SimulatedMember> archiveMembers = RestartScripts.listArchiving(cluster);
+          List<SimulatedMember> slowMembers =
+              archiveMembers.stream().filter(it -> !it.equals(leader)).limit(2).toList();
+          List<Peer> peersWithoutJar =
+              slowMembers.stream().skip(hangsDisk ? 1 : 0).map(SimulatedMember::getSelf).toList();
+          Duration faultDuration = Duration.ofSeconds(3);
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  isJarFrame(frame) && peersWithoutJar.contains(frame.destination())
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+          cluster.schedule(
+              faultDuration.toNanos(), () -> network.setInterceptor(UnaryOperator.identity()));
+          if (hangsDisk) {
+            cluster.getFaults().hangDisk(slowMembers.getFirst(), faultDuration);
+          }
+          Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
+
+          SwapRecord swap =
+              cluster.await(
+                  leader.swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(module), jar)));
+
+          assertThat(swap.state()).as(swap.reason()).isEqualTo(SwapRecord.State.COMPLETED);
+          // The group may have replaced the slow archives.
+          assertThat(cluster.getMembers())
+              .filteredOn(
+                  it ->
+                      RestartScripts.getDisk(cluster, it)
+                          .getFiles()
+                          .listFiles()
+                          .contains("jar_" + jar.getHash()))
+              .hasSizeGreaterThanOrEqualTo(2);
+          RestartScripts.restartAll(cluster);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+        });
+  }
+
+  private static boolean isJarFrame(Frame frame) {
+    return ByteBuffer.wrap(frame.header()).getLong() == FixedModule.JAR_LIBRARY.getIdentity().id();
+  }
+}
