@@ -93,16 +93,52 @@ class ArchiveCommandsTest {
   @Test
   void printsThePrefixOfACorruptArchiveAndFails() throws IOException {
     closeMembers();
-    try (Stream<Path> files = Files.list(directory.resolve("a"))) {
-      for (Path segment : files.filter(file -> file.toString().endsWith(".segment")).toList()) {
-        String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
-        Files.writeString(segment, content.replace("break", "BREAK"), StandardCharsets.ISO_8859_1);
-      }
+    for (Path segment : listFiles(".segment")) {
+      String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
+      Files.writeString(segment, content.replace("break", "BREAK"), StandardCharsets.ISO_8859_1);
     }
 
     CommandResult result = readArchive().assertExitCode(1);
     assertThat(result.output()).contains("first").hasLineCount(1);
     assertThat(result.errors()).contains("stops before index 2", ".segment");
+  }
+
+  @Test
+  void readsARebuiltArchiveBesideTheDamagedOne() throws Exception {
+    Files.write(listFiles(".segment").getLast(), new byte[0]);
+    members.get("b").multicast("fourth".getBytes(UTF_8)).get();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(readArchive().assertExitCode(0).output()).hasLineCount(4));
+  }
+
+  @Test
+  void printsBothSidesOfAGapAndReportsIt() throws Exception {
+    members.get("a").leave().get();
+    List<Path> earlierSegments = listFiles(".segment");
+    members.get("b").multicast("fourth".getBytes(UTF_8)).get();
+    Member successor = joinMember("a", members.get("b").getSelf().address());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !earlierSegments.containsAll(listFiles(".segment")));
+    successor.whenJoined().get();
+    successor.multicast("fifth".getBytes(UTF_8)).get();
+    await().until(() -> readArchive("--from=5", "--to=5").exitCode() == 0);
+    closeMembers();
+    String newestArchive =
+        listFiles(".segment").getLast().getFileName().toString().replaceAll("-.*", "");
+    for (Path copiedHistory : listFiles(".history")) {
+      if (copiedHistory.getFileName().toString().startsWith(newestArchive)) {
+        Files.delete(copiedHistory);
+      }
+    }
+
+    CommandResult result = readArchive().assertExitCode(1);
+
+    assertThat(result.output()).contains("first", "third", "fifth").hasLineCount(4);
+    assertThat(result.errors()).contains("lacks the indexes 4 to 4");
+    assertThat(readArchive("--from=1").assertExitCode(1).output()).hasLineCount(3);
   }
 
   @Test
@@ -153,6 +189,12 @@ class ArchiveCommandsTest {
     assertThat(readArchive("--from=4").assertExitCode(0).output()).contains("fourth");
     assertThat(runAdmin("status").assertExitCode(0).output())
         .containsPattern("generation +\\d+ \\(forced restart after index 3\\)");
+  }
+
+  private List<Path> listFiles(String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("a"))) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+    }
   }
 
   private CommandResult readArchive(String... options) {

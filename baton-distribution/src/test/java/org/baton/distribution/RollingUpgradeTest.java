@@ -121,8 +121,12 @@ class RollingUpgradeTest {
       // The archives also retain the messages from before the client joined.
       long firstIndex = List.copyOf(deliveries).getFirst().index();
       for (String name : listArchiveMembers(client)) {
-        assertClientDelivers(
-            readArchive(name).stream().dropWhile(it -> it.index() < firstIndex).toList());
+        // The command exits with 1 until the member has copied what it missed while it was stopped.
+        await().atMost(Duration.ofSeconds(90)).untilAsserted(() -> readArchive(name));
+        List<Delivery> archived =
+            readArchive(name).stream().dropWhile(it -> it.index() < firstIndex).toList();
+        assertThat(archived.getFirst().index()).isEqualTo(firstIndex);
+        assertClientDelivers(archived);
       }
       for (Daemon daemon : daemons) {
         assertThat(readVersion(daemon)).isEqualTo(NEW_VERSION);

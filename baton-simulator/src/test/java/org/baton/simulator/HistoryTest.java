@@ -66,6 +66,24 @@ class HistoryTest {
   }
 
   @Test
+  void historyIsCopiedAgainAfterAllFilesWereDeleted() {
+    runScript(
+        THREE_MEMBERS,
+        cluster -> {
+          cluster.runFor(PERIOD);
+          cluster.getWorkload().stop();
+          cluster.runFor(PERIOD);
+          SimulatedMember member = listArchiving(cluster).getLast();
+          List<Integer> expected = readHashes(cluster, member, 1);
+
+          cluster.getDirectories().emptyDirectory(member);
+          cluster.runFor(PERIOD);
+
+          assertStartsWith(readHashes(cluster, member, 1), expected);
+        });
+  }
+
+  @Test
   void restartKeepsTheHistoryWithoutReadingIt() {
     runScript(
         THREE_MEMBERS,
@@ -136,8 +154,7 @@ class HistoryTest {
   }
 
   /** Returns a hash of each payload from index 1 on. */
-  private static List<Integer> readHashes(
-      Cluster cluster, SimulatedMember member, long generation) {
+  static List<Integer> readHashes(Cluster cluster, SimulatedMember member, long generation) {
     List<Integer> hashes = new ArrayList<>();
     assertThatCode(
             () ->

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:The whole range was printed.",
-      "1:The output is incomplete: the archive is corrupt or ends before --to, or a write failed.",
+      "1:The output is incomplete: the archive is corrupt, has a gap or ends before --to, or a write failed.",
       "2:Bad input, or the archive no longer has --from."
     })
 final class ArchiveReadCommand implements Callable<Integer> {
@@ -39,7 +39,8 @@ final class ArchiveReadCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "INDEX",
-      description = "The first index. Default: the oldest after the last gap.")
+      description =
+          "The first index. Default: the oldest, and then the output continues after gaps.")
   private @Nullable Long fromIndex;
 
   @Option(
@@ -64,7 +65,7 @@ final class ArchiveReadCommand implements Callable<Integer> {
     try (FileDisk disk = FileDisk.openReadOnly(directory)) {
       ArchivedMessages messages = ArchivedMessages.open(disk, Optional.ofNullable(generation));
       long oldestIndex = messages.getFirstIndex();
-      nextIndex = fromIndex != null ? fromIndex : messages.getFirstContiguousIndex();
+      nextIndex = fromIndex != null ? fromIndex : oldestIndex;
       if (Math.min(nextIndex, lastIndex) < oldestIndex) {
         throw new IllegalArgumentException(
             "index %d is before %d, the oldest that %s retains"
@@ -77,13 +78,35 @@ final class ArchiveReadCommand implements Callable<Integer> {
         console.printError(
             "the group has restarted since this archive ended, and may have replaced its last messages; read a current archive member's directory");
       }
-      messages.read(nextIndex, lastIndex, this::printMessage);
+      if (!printRange(messages, lastIndex)) {
+        return AdminCommand.EXIT_FAILED;
+      }
     } catch (CorruptFileException | CancellationException e) {
       return reportIncomplete(String.valueOf(e.getMessage()));
     }
     return toIndex == null || nextIndex > lastIndex
         ? ExitCode.OK
         : reportIncomplete("the archive ends there, and --to is " + lastIndex);
+  }
+
+  /** Returns false if it has reported missing messages. */
+  private boolean printRange(ArchivedMessages messages, long lastIndex) throws IOException {
+    for (boolean isComplete = true; ; isComplete = false) {
+      try {
+        messages.read(nextIndex, lastIndex, this::printMessage);
+        return isComplete;
+      } catch (IOException e) {
+        Long resumeIndex = messages.listFirstIndexes().higher(nextIndex);
+        if (fromIndex != null || resumeIndex == null || resumeIndex > lastIndex) {
+          reportIncomplete(String.valueOf(e.getMessage()));
+          return false;
+        }
+        console.printError(
+            "the output lacks the indexes %d to %d: %s"
+                .formatted(nextIndex, resumeIndex - 1, e.getMessage()));
+        nextIndex = resumeIndex;
+      }
+    }
   }
 
   private void printMessage(Message message) {

@@ -2,6 +2,7 @@ package org.baton.core.archive;
 
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,8 @@ import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
+import org.baton.core.state.Generation;
+import org.baton.core.system.LocalMember;
 
 /**
  * The archives and jars in a data directory. Every method blocks.
@@ -26,7 +29,10 @@ import org.baton.core.platform.Disk;
  * snapshot, so the others are retired only once it has one, and reaches as far as they did.
  */
 public record ArchiveCatalog(Disk disk) {
-  private static final Pattern ARCHIVE_NAME = Pattern.compile("g(\\d{12})_(\\d{9})");
+  /** The generation, a serial number, and from format 4 on the founder's id and a unique tag. */
+  private static final Pattern ARCHIVE_NAME =
+      Pattern.compile("g(\\d{12})_(\\d{9})(?:m([0-9a-f]{16})t[0-9a-f]{16})?");
+
   private static final Pattern ARCHIVE_FILE_NAME = Pattern.compile(ARCHIVE_NAME + "-[\\w.-]+");
   private static final String JAR_PREFIX = "jar_";
   private static final Pattern JAR_NAME = Pattern.compile(JAR_PREFIX + "(\\p{XDigit}+)");
@@ -46,17 +52,17 @@ public record ArchiveCatalog(Disk disk) {
     }
     return startSlots.keySet().stream()
         .sorted(
-            Comparator.<Archive>comparingLong(ArchiveCatalog::getGeneration)
+            Comparator.<Archive>comparingLong(it -> getGeneration(it).number())
                 .thenComparing(startSlots::get))
         .toList();
   }
 
-  public List<Archive> listWithHistory(long generation) throws IOException {
-    return listWithHistory().stream().filter(it -> getGeneration(it) == generation).toList();
+  public List<Archive> listWithHistory(Generation generation) throws IOException {
+    return listWithHistory().stream().filter(it -> getGeneration(it).equals(generation)).toList();
   }
 
   /** Finds an archive, with its history, that has the entry at {@code position}. */
-  public Optional<Archive> findArchiveWithEntry(long generation, ArchivePosition position)
+  public Optional<Archive> findArchiveWithEntry(Generation generation, ArchivePosition position)
       throws IOException {
     for (Archive archive : listWithHistory(generation).reversed()) {
       if (position.isAfter(archive.getStart())) {
@@ -77,16 +83,20 @@ public record ArchiveCatalog(Disk disk) {
     return ARCHIVE_FILE_NAME.matcher(fileName).matches();
   }
 
-  public static long getGeneration(Archive archive) {
+  public static Generation getGeneration(Archive archive) {
     return getGeneration(archive.getName());
   }
 
-  static long getGeneration(String archiveName) {
-    return parseName(archiveName, 1);
+  static Generation getGeneration(String archiveName) {
+    String founderId = ARCHIVE_NAME.matcher(archiveName).replaceFirst("$3");
+    return new Generation(parseName(archiveName, 1), HexFormat.fromHexDigitsToLong(founderId));
   }
 
-  /** Names a new archive. */
-  public Archive createArchive(long generation) throws IOException {
+  /**
+   * Names a new archive. Serial numbers repeat once their files are gone, so the name also has a
+   * tag that is unique to {@code writer} and this moment.
+   */
+  public Archive createArchive(Generation generation, LocalMember writer) throws IOException {
     long serial = 0;
     for (Archive archive : listArchives()) {
       serial = Math.max(serial, parseName(archive.getName(), 2));
@@ -95,7 +105,16 @@ public record ArchiveCatalog(Disk disk) {
     for (Archive archive : listWithHistory()) {
       serial = Math.max(serial, parseName(archive.getName(), 2));
     }
-    return new Archive(disk, String.format(Locale.ROOT, "g%012d_%09d", generation, serial + 1));
+    long tag = writer.self().id() ^ writer.platform().nanoTime();
+    return new Archive(
+        disk,
+        String.format(
+            Locale.ROOT,
+            "g%012d_%09dm%016xt%016x",
+            generation.number(),
+            serial + 1,
+            generation.founderId(),
+            tag));
   }
 
   /** Returns false, and retires nothing, while a forced restart may still be reverted. */
@@ -108,7 +127,8 @@ public record ArchiveCatalog(Disk disk) {
       return false;
     }
     for (Archive archive : listArchives()) {
-      if (archive.getName().compareTo(newest.getName()) < 0) {
+      if (archive.getName().compareTo(newest.getName()) < 0
+          || !getGeneration(archive).equals(getGeneration(newest))) {
         archive.retire(epochSeconds);
       }
     }

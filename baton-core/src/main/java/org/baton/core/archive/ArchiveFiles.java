@@ -15,6 +15,7 @@ import org.baton.core.archive.storage.ArchiveWriter;
 import org.baton.core.archive.storage.AtomicOutputStream;
 import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
+import org.baton.core.state.Generation;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +65,11 @@ final class ArchiveFiles {
   private volatile boolean onlyArchive;
 
   /** Creates an empty archive that starts at {@code start}. */
-  ArchiveFiles(Disk directory, long generation, ArchivePosition start, LocalMember local)
+  ArchiveFiles(Disk directory, Generation generation, ArchivePosition start, LocalMember local)
       throws IOException {
     disk = new AuditedDisk(directory);
     catalog = new ArchiveCatalog(disk);
-    archive = catalog.createArchive(generation);
+    archive = catalog.createArchive(generation, local);
     retention = new HistoryRetention(local);
     retention.trimHistory(0);
     usableBytes = disk.getUsableBytes();

@@ -194,6 +194,12 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
               .formatted(generation, own.version().generation());
       return Optional.of(new Termination(Termination.Cause.RESTARTED, detail));
     }
+    if (own.findCommittedHead()
+        .filter(groupDurability.get().record().lineage()::divergesFrom)
+        .isPresent()) {
+      return createFailure(
+          "the history in its data directory diverges from the group's, as after an incomplete return to a backup; to abandon that history and join, empty the directory");
+    }
     return Optional.empty();
   }
 

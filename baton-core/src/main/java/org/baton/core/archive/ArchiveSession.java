@@ -13,6 +13,7 @@ import org.baton.api.Artifact;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.block.Block;
 import org.baton.core.platform.Disk;
+import org.baton.core.state.Generation;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.service.Clock;
@@ -81,7 +82,7 @@ final class ArchiveSession {
     this.nextAuditNanos = roomNanos + AuditedDisk.INTERVAL_NANOS;
   }
 
-  void open(long generation, ArchivePosition start) {
+  void open(Generation generation, ArchivePosition start) {
     Disk disk = local.platform().getDisk().orElseThrow();
     entryQueue.run(
         () -> new ArchiveFiles(disk, generation, start, local),

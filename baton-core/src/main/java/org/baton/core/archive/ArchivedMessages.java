@@ -1,105 +1,193 @@
 package org.baton.core.archive;
 
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Message;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchiveReader;
+import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.platform.Disk;
+import org.baton.core.state.Generation;
+import org.baton.core.state.ViewRecord;
 
 /** Reads a range of messages from a data directory, which a member may be using. */
 public final class ArchivedMessages {
   private final Disk disk;
-  private final long generation;
+  private final Generation generation;
+
+  /** In the order of their creation. Their ranges may overlap, and leave gaps. */
   private final List<Archive> archives;
 
-  private ArchivedMessages(Disk disk, long generation) throws IOException {
+  private ArchivedMessages(Disk disk, Generation generation) throws IOException {
     this.disk = disk;
     this.generation = generation;
-    this.archives = new ArchiveCatalog(disk).listWithHistory(generation);
+    this.archives =
+        new ArchiveCatalog(disk)
+            .listWithHistory(generation).stream()
+                .sorted(Comparator.comparing(Archive::getName))
+                .toList();
   }
 
-  /** Selects the messages of {@code generation}, or else of the newest one in the directory. */
-  public static ArchivedMessages open(Disk disk, Optional<Long> generation) throws IOException {
-    List<Long> generations =
-        new ArchiveCatalog(disk)
-            .listWithHistory().stream().map(ArchiveCatalog::getGeneration).distinct().toList();
-    if (generations.isEmpty()) {
-      throw new IOException(
-          "data directory " + disk + " has no archive; only archive members have one");
-    }
-    long selected = generation.orElse(generations.getLast());
-    if (!generations.contains(selected)) {
+  /**
+   * Selects the messages of the generation with {@code number}, or else of the newest one in the
+   * directory. Ignores the files of any other history than that of the directory's view record.
+   */
+  public static ArchivedMessages open(Disk disk, Optional<Long> number) throws IOException {
+    List<Generation> generations = listGenerations(disk);
+    List<Long> numbers = generations.stream().map(Generation::number).distinct().toList();
+    long selectedNumber = number.orElse(numbers.getLast());
+    List<Generation> selected =
+        generations.stream().filter(it -> it.number() == selectedNumber).toList();
+    if (selected.isEmpty()) {
       throw new IOException(
           "data directory %s has the generations %s, not %d"
-              .formatted(disk, generations, selected));
+              .formatted(disk, numbers, selectedNumber));
     }
-    return new ArchivedMessages(disk, selected);
+    if (selected.size() > 1) {
+      throw new IOException(
+          "data directory %s has %d different histories as generation %d, and no view record that selects one"
+              .formatted(disk, selected.size(), selectedNumber));
+    }
+    return new ArchivedMessages(disk, selected.getFirst());
+  }
+
+  private static List<Generation> listGenerations(Disk disk) throws IOException {
+    List<Archive> archives = new ArchiveCatalog(disk).listWithHistory();
+    Optional<ViewRecord> record = readRecord(disk);
+    List<Generation> generations =
+        archives.stream()
+            .map(ArchiveCatalog::getGeneration)
+            .distinct()
+            .filter(it -> record.isEmpty() || record.get().lineage().mayContain(it))
+            .toList();
+    if (generations.isEmpty()) {
+      throw new IOException(
+          "data directory %s has no archive%s; only archive members have one"
+              .formatted(disk, archives.isEmpty() ? "" : " of its group's history"));
+    }
+    return generations;
+  }
+
+  private static Optional<ViewRecord> readRecord(Disk disk) throws IOException {
+    try {
+      return MemberRecord.read(disk).map(MemberRecord::view);
+    } catch (CorruptFileException e) {
+      if (e.hasUnknownVersion()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /**
    * Passes the archived messages from {@code firstIndex} to {@code lastIndex} to {@code consumer}.
    * Each is valid only during its call. The last of them may not be accepted yet.
    *
-   * @throws IOException if the archive starts after {@code firstIndex}, or is corrupt
+   * @throws IOException if no archive has an intact copy of the next message, although it is not
+   *     beyond their end
    */
   public void read(long firstIndex, long lastIndex, Consumer<Message> consumer) throws IOException {
-    long nextIndex = firstIndex;
-    for (Archive archive : archives) {
-      if (nextIndex <= lastIndex) {
-        nextIndex = readArchive(archive, nextIndex, lastIndex, consumer);
+    RangeReader range = new RangeReader(firstIndex, lastIndex, consumer);
+    // Listed first, so that neither a new segment looks like a gap, nor a writer prolongs the read.
+    long lastSegmentIndex = listFirstIndexes().last();
+    Map<Archive, Long> endIndexes = new HashMap<>();
+    IOException failure;
+    long startIndex;
+    do {
+      failure = null;
+      startIndex = range.nextIndex;
+      for (Archive archive : archives) {
+        if (range.nextIndex > lastIndex) {
+          return;
+        }
+        try {
+          if (!endIndexes.containsKey(archive) && startsBefore(archive, range.nextIndex)) {
+            endIndexes.put(archive, range.readArchive(archive));
+          }
+          if (endIndexes.getOrDefault(archive, -1L) == range.nextIndex - 1) {
+            // A member replaces a damaged archive, so the end of a later one is the true end.
+            failure = null;
+          }
+        } catch (IOException e) {
+          failure = e;
+        }
       }
+    } while (range.nextIndex > startIndex);
+    if (failure != null) {
+      throw failure;
+    }
+    if (range.nextIndex < lastSegmentIndex) {
+      throw new IOException(
+          "data directory " + disk + " does not contain index " + range.nextIndex);
     }
   }
 
-  /** Returns the index of the first message that was not passed. */
-  private static long readArchive(
-      Archive archive, long firstIndex, long lastIndex, Consumer<Message> consumer)
-      throws IOException {
-    Application filter =
-        message -> {
-          if (message.index() >= firstIndex && message.index() <= lastIndex) {
-            consumer.accept(message);
-          }
-        };
-    try (ArchiveReader reader = archive.readFromIndex(firstIndex)) {
-      for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
-        ArchivedSlot.decode(entry).replayTo(filter, entry.previous().lastIndex());
-        if (entry.position().lastIndex() >= lastIndex) {
-          break;
-        }
-      }
-      return Math.max(firstIndex, reader.getPosition().lastIndex() + 1);
-    }
+  private static boolean startsBefore(Archive archive, long index) throws IOException {
+    return archive.listSegments().stream().anyMatch(it -> it.lastIndex() < index);
   }
 
   /** Returns the index of the oldest message that the directory retains. */
   public long getFirstIndex() throws IOException {
-    return archives.getFirst().getStart().lastIndex() + 1;
+    return listFirstIndexes().first();
   }
 
-  /** Returns the first index after the last gap. A member that rejoins fills a gap only later. */
-  public long getFirstContiguousIndex() throws IOException {
-    long firstIndex = archives.getLast().getStart().lastIndex() + 1;
-    for (Archive archive : archives.reversed()) {
-      long startIndex = archive.getStart().lastIndex() + 1;
-      if (startIndex < firstIndex
-          && readArchive(archive, firstIndex - 1, firstIndex - 1, _ -> {}) >= firstIndex) {
-        firstIndex = startIndex;
-      }
+  /** Returns the first index of each segment. After a gap, a read can resume only there. */
+  public NavigableSet<Long> listFirstIndexes() throws IOException {
+    NavigableSet<Long> indexes = new TreeSet<>();
+    for (Archive archive : archives) {
+      archive.listSegments().forEach(start -> indexes.add(start.lastIndex() + 1));
     }
-    return firstIndex;
+    return indexes;
   }
 
   /**
    * Tells whether the group has restarted since, and may have replaced the archive's last messages.
    */
   public boolean isSuperseded() throws IOException {
-    return MemberRecord.read(disk)
-        .filter(it -> it.view().version().generation() > generation)
+    return readRecord(disk)
+        .filter(it -> it.version().generation() > generation.number())
         .isPresent();
+  }
+
+  /** Passes each message of a range once, in order. */
+  private static final class RangeReader implements Application {
+    private final long lastIndex;
+    private final Consumer<Message> consumer;
+    private long nextIndex;
+
+    RangeReader(long firstIndex, long lastIndex, Consumer<Message> consumer) {
+      this.nextIndex = firstIndex;
+      this.lastIndex = lastIndex;
+      this.consumer = consumer;
+    }
+
+    /** Returns the last index that it has found in {@code archive}. */
+    long readArchive(Archive archive) throws IOException {
+      try (ArchiveReader reader = archive.readFromIndex(nextIndex)) {
+        for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
+          ArchivedSlot.decode(entry).replayTo(this, entry.previous().lastIndex());
+          if (nextIndex > lastIndex) {
+            break;
+          }
+        }
+        return reader.getPosition().lastIndex();
+      }
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (message.index() == nextIndex && nextIndex <= lastIndex) {
+        consumer.accept(message);
+        nextIndex++;
+      }
+    }
   }
 }

@@ -51,7 +51,18 @@ public record ArchivedSlot(
     return new ArchivedSlot(slot.getEventsBefore(), slot.getRuns(), slot.getEventsAfter(), state);
   }
 
+  /** Throws unless {@code entry} has exactly the messages since the preceding one. */
   public static ArchivedSlot decode(ArchiveReader.Entry entry) throws IOException {
+    ArchivedSlot slot = decodePayload(entry);
+    if (entry.previous().lastIndex() + slot.countMessages() != entry.position().lastIndex()) {
+      throw new IOException(
+          "the entry of %s has %d messages, so it does not follow %s"
+              .formatted(entry.position(), slot.countMessages(), entry.previous()));
+    }
+    return slot;
+  }
+
+  private static ArchivedSlot decodePayload(ArchiveReader.Entry entry) throws IOException {
     try {
       return entry.formatVersion() == 2
           ? V2Migration.decodeSlot(entry.payload())

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import org.baton.api.ArchiveMember.State;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.state.Durability;
+import org.baton.core.state.Generation;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -93,7 +94,7 @@ final class Archiver {
     if (session == null
         && clock.getNanos() >= nextOpenNanos
         && (closedSession == null || closedSession.isIdle())) {
-      openSession(gate, durability.getGeneration());
+      openSession(gate, durability.identifyGeneration());
     }
     ArchivePosition synced = session == null ? null : session.getSyncedPosition();
     if (session == null || synced == null) {
@@ -135,7 +136,7 @@ final class Archiver {
     }
   }
 
-  private void openSession(DurabilityGate gate, long generation) {
+  private void openSession(DurabilityGate gate, Generation generation) {
     LOG.info("{} starts to archive after {}", local.self(), gate.getArchivedPosition());
     lastOpenNanos = clock.getNanos();
     session = new ArchiveSession(local, clock, protocolExecutor, reserve, onProgress);

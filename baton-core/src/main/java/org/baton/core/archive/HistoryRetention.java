@@ -71,7 +71,7 @@ public final class HistoryRetention {
     double reserveBytes = extraBytes + computeReserveBytes(fileNames);
     long historyBytes = entriesByName.values().stream().mapToLong(Entry::byteCount).sum();
     double spaceBytes = (double) disk.getUsableBytes() + historyBytes;
-    for (Entry oldest : entriesByName.values().stream().sorted(OLDEST_FIRST).toList()) {
+    for (Entry oldest : listInDeletionOrder()) {
       if (historyBytes <= Math.min(getLimitBytes(oldest, spaceBytes), spaceBytes - reserveBytes)) {
         break;
       }
@@ -79,6 +79,23 @@ public final class HistoryRetention {
       historyBytes -= oldest.byteCount();
     }
     return historyBytes;
+  }
+
+  /**
+   * History of a later generation than the newest archive's is not this group's, and goes first.
+   */
+  private List<Entry> listInDeletionOrder() throws IOException {
+    long newestGeneration =
+        new ArchiveCatalog(disk)
+            .listArchives().stream()
+                .mapToLong(it -> ArchiveCatalog.getGeneration(it).number())
+                .max()
+                .orElse(0);
+    return entriesByName.values().stream()
+        .sorted(
+            Comparator.comparing((Entry it) -> it.generation() <= newestGeneration)
+                .thenComparing(OLDEST_FIRST))
+        .toList();
   }
 
   /** Tells whether a copied segment would leave the reserve free. Blocks. */
@@ -111,7 +128,7 @@ public final class HistoryRetention {
       Optional<HistoryFile> added =
           entriesByName.containsKey(name) ? Optional.empty() : HistoryFile.parseName(name);
       if (added.isPresent() && ArchiveCatalog.isArchiveFile(name)) {
-        long generation = ArchiveCatalog.getGeneration(added.get().archiveName());
+        long generation = ArchiveCatalog.getGeneration(added.get().archiveName()).number();
         entriesByName.put(name, new Entry(name, generation, added.get(), readSize(name)));
       }
     }

@@ -30,6 +30,7 @@ import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Installation;
+import org.baton.core.state.Lineage;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.SwapHistory;
@@ -231,7 +232,8 @@ final class V2Migration {
         old.epoch(),
         mapList(old.views(), V2Migration::toDurableView),
         toPeers(old.departed()),
-        List.of());
+        List.of(),
+        Lineage.UNRECORDED);
   }
 
   /** The generation is unknown, because a record may have inherited the view. */

@@ -17,6 +17,7 @@ import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.FileCopy;
 import org.baton.core.state.Durability;
+import org.baton.core.state.Generation;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -49,7 +50,7 @@ final class Backfill {
   private final Timer timer;
   private final Counters.Counter copiedSegments;
   private final Backoff backoff = new Backoff(SECONDS.toNanos(30));
-  private long generation;
+  private volatile Generation generation = new Generation(0, 0);
 
   /** The last message of the earlier generations. */
   private volatile long inheritedIndex;
@@ -80,7 +81,7 @@ final class Backfill {
   }
 
   void setArchiving(Durability durability, boolean value) {
-    generation = durability.getGeneration();
+    generation = durability.identifyGeneration();
     inheritedIndex = durability.restart().map(Restart::recoveredIndex).orElse(0L);
     isArchiving = value;
     if (isArchiving && !isRunning) {
@@ -133,7 +134,10 @@ final class Backfill {
   /** Blocks. A search that has ended starts again with this member's next archive. */
   private Optional<Gap> findGap() throws IOException {
     Archive newest =
-        catalog.listArchives().stream().max(Comparator.comparing(Archive::getName)).orElseThrow();
+        catalog.listArchives().stream()
+            .filter(it -> ArchiveCatalog.getGeneration(it).equals(generation))
+            .max(Comparator.comparing(Archive::getName))
+            .orElseThrow();
     Optional<Archive> next =
         newest.getName().equals(newestName) ? oldestArchive : Optional.of(newest.includeHistory());
     newestName = newest.getName();
@@ -145,7 +149,7 @@ final class Backfill {
         return Optional.empty();
       }
       gap = Optional.of(new Gap(next.get(), start));
-      next = catalog.findArchiveWithEntry(ArchiveCatalog.getGeneration(newest), start);
+      next = catalog.findArchiveWithEntry(generation, start);
     }
     oldestArchive = gap.map(Gap::archive);
     return gap;

@@ -12,6 +12,7 @@ import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveReader;
+import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.archive.storage.FileCopy;
 import org.baton.core.archive.storage.HistoryFile;
 import org.baton.core.platform.Disk;
@@ -60,7 +61,9 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
       throws IOException {
     List<ArchiveReader.Entry> entries = new ArrayList<>();
     try (ArchiveReader reader = archive.readAfterSlot(request.afterSlot())) {
-      bookmarks.forEach(reader::skipTo);
+      for (ArchiveReader.Bookmark bookmark : bookmarks.reversed()) {
+        reader.skipTo(bookmark);
+      }
       long remainingBytes = Math.min(request.maxBytes(), HistoryReader.MAX_BATCH_BYTES);
       ArchiveReader.Bookmark end = null;
       while (remainingBytes > 0) {
@@ -76,6 +79,8 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
       if (end != null && bookmarks.add(end) && bookmarks.size() > MAX_BOOKMARK_COUNT) {
         bookmarks.poll();
       }
+    } catch (CorruptFileException _) {
+      // The entries so far are intact, and another archive may have the rest.
     }
     return entries;
   }

@@ -11,6 +11,7 @@ import org.baton.core.archive.DiskQueue;
 import org.baton.core.archive.HistoryRetention;
 import org.baton.core.node.OwnNode;
 import org.baton.core.state.Durability;
+import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -56,7 +57,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final Timer retryTimer;
   private final Counters.Counter fetchedMessages;
   private List<Peer> sources = List.of();
-  private long generation;
+  private Generation generation = new Generation(0, 0);
   private boolean isArchiving = true;
   private boolean isTrimming;
   private boolean isFetching;
@@ -100,7 +101,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     if (durability == null) {
       return;
     }
-    generation = durability.getGeneration();
+    generation = durability.identifyGeneration();
     List<Peer> latest = listSources(durability, roster);
     if (!latest.equals(sources)) {
       sources = latest;

@@ -3,6 +3,7 @@ package org.baton.core.history;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.state.Generation;
 import org.baton.core.timing.TimingConfig;
 
 /** Fetches durable slots from whichever archives have them, in batches that suit the path. */
@@ -26,7 +27,7 @@ final class HistoryReader {
    * onUnavailable} runs if no archive can supply the first of them now.
    */
   void fetchEntries(
-      long generation,
+      Generation generation,
       ArchivePosition position,
       long lastSlot,
       Consumer<EntryBatch> onFetched,

@@ -1,13 +1,14 @@
 package org.baton.core.history;
 
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.state.Generation;
 
 /** A part of one generation's history. The reply starts with 1, or is 0 if the source lacks it. */
 sealed interface HistoryRequest {
   /** An {@link EntryBatch}. It ends at {@code lastSlot}, or once it exceeds {@code maxBytes}. */
-  record Entries(long generation, long afterSlot, long lastSlot, int maxBytes)
+  record Entries(Generation generation, long afterSlot, long lastSlot, int maxBytes)
       implements HistoryRequest {}
 
   /** The segment that has the entry at {@code end}, up to that entry. */
-  record Segment(long generation, ArchivePosition end) implements HistoryRequest {}
+  record Segment(Generation generation, ArchivePosition end) implements HistoryRequest {}
 }

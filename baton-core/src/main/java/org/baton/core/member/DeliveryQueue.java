@@ -68,6 +68,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   // Confined to the delivery thread.
   private final BlockReader reader = new BlockReader();
+  private long nextIndex = 1;
   private boolean joined;
 
   DeliveryQueue(
@@ -130,7 +131,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     restoreStep =
         () -> {
           try (snapshot) {
-            application.restore(snapshotPosition.lastIndex(), snapshot);
+            filter.restore(snapshotPosition.lastIndex(), snapshot);
           }
           backlog.setPosition(snapshotPosition);
           restored = true;
@@ -254,12 +255,18 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private final class CallbackFilter implements Application {
     @Override
     public void restore(long index, InputStream snapshot) throws IOException {
+      nextIndex = index + 1;
       application.restore(index, snapshot);
     }
 
     @Override
     public void onMessage(Message message) {
       if (!stopped) {
+        if (message.index() != nextIndex) {
+          throw new IllegalStateException(
+              "the next message has index " + message.index() + ", not " + nextIndex);
+        }
+        nextIndex++;
         application.onMessage(message);
         consumedIndex.setOpaque(message.index());
       }

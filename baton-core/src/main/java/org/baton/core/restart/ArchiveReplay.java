@@ -29,6 +29,7 @@ import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
+import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.Transition;
@@ -99,7 +100,13 @@ final class ArchiveReplay implements RecoveryPort.Replay {
             Math.max(fenced.epoch(), last.getEpoch()) + 2,
             restart.forced() ? List.of() : fenced.views(),
             ViewRecord.selectDeparted(departures),
-            fenced.formerArchiveMembers());
+            fenced.formerArchiveMembers(),
+            fenced
+                .lineage()
+                .addGeneration(
+                    history.getGeneration(),
+                    new Generation(restart.generation(), founder.id()),
+                    restart.forced()));
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);

@@ -152,7 +152,8 @@ final class Candidacy {
         table
             .findHistory()
             .filter(
-                it -> it.generation() == original.history().generation() && it.end().equals(end))
+                it ->
+                    it.generation().equals(original.history().generation()) && it.end().equals(end))
             .orElse(null);
     if (history == null || table.getFencedGeneration() > generation) {
       ballot = null;
@@ -228,7 +229,7 @@ final class Candidacy {
     PooledHistory history = table.findHistory().orElseThrow();
     List<DurableView> views = new ArrayList<>();
     for (DurableView view : highest.views()) {
-      long generation = view.generation() > 0 ? view.generation() : history.generation();
+      long generation = view.generation() > 0 ? view.generation() : history.generation().number();
       views.add(
           new DurableView(
               view.voters(),
@@ -244,7 +245,8 @@ final class Candidacy {
             highest.epoch(),
             views,
             highest.departed(),
-            highest.formerArchiveMembers());
+            highest.formerArchiveMembers(),
+            highest.lineage());
     return new Proposal(record, history, Map.of());
   }
 

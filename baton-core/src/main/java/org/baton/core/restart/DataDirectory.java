@@ -21,7 +21,9 @@ import org.baton.core.archive.storage.FileCopy;
 import org.baton.core.archive.storage.HistoryFile;
 import org.baton.core.platform.Disk;
 import org.baton.core.restart.Inventory.Extent;
+import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
+import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -160,13 +162,15 @@ final class DataDirectory {
   }
 
   /** Stores and closes what {@link #exportFile} wrote. Returns what the directory has gained. */
-  Inventory importFile(StoredFile file, long generation, InputStream input) throws IOException {
+  Inventory importFile(
+      StoredFile file, Generation generation, LocalMember writer, InputStream input)
+      throws IOException {
     try (input) {
       if (file instanceof StoredFile.Jar(String hash)) {
         catalog.writeJar(new Artifact(input.readAllBytes()));
         return new Inventory(List.of(), List.of(hash));
       }
-      return importArchive(file, catalog.createArchive(generation), input);
+      return importArchive(file, catalog.createArchive(generation, writer), input);
     }
   }
 

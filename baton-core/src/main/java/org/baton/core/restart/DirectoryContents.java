@@ -124,7 +124,9 @@ record DirectoryContents(
         forced.generation());
     directory.deleteArchives(inventory.listExtents(forced.generation()));
     List<Extent> remaining =
-        inventory.extents().stream().filter(it -> it.generation() != forced.generation()).toList();
+        inventory.extents().stream()
+            .filter(it -> it.generation().number() != forced.generation())
+            .toList();
     return new DirectoryContents(
         directory,
         Optional.of(record.revertForcedRestart()),

@@ -89,8 +89,6 @@ final class HistoryCopier {
         history,
         getDisk(),
         added -> {
-          // The new archive may have the name of a spooled one.
-          deleteSpooledFiles();
           inventory = inventory.merge(added);
           copyTail(history);
         });
@@ -170,7 +168,7 @@ final class HistoryCopier {
                 () -> {
                   new HistoryRetention(local).trimHistory(0);
                   return new DataDirectory(target)
-                      .importFile(offer.file(), history.generation(), input);
+                      .importFile(offer.file(), history.generation(), local, input);
                 },
                 onCopied),
         this::onDownloadFailed);

@@ -3,6 +3,7 @@ package org.baton.core.restart;
 import java.util.List;
 import java.util.stream.Stream;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.state.Generation;
 
 /** What a data directory holds intact. */
 record Inventory(List<Extent> extents, List<String> jarHashes) {
@@ -18,7 +19,7 @@ record Inventory(List<Extent> extents, List<String> jarHashes) {
    */
   record Extent(
       String archiveName,
-      long generation,
+      Generation generation,
       boolean hasSnapshot,
       ArchivePosition start,
       ArchivePosition end,
@@ -29,12 +30,17 @@ record Inventory(List<Extent> extents, List<String> jarHashes) {
     }
   }
 
-  List<Extent> listExtents(long generation) {
-    return extents.stream().filter(extent -> extent.generation() == generation).toList();
+  List<Extent> listExtents(Generation generation) {
+    return extents.stream().filter(it -> it.generation().equals(generation)).toList();
+  }
+
+  /** The result may mix several histories. */
+  List<Extent> listExtents(long generationNumber) {
+    return extents.stream().filter(it -> it.generation().number() == generationNumber).toList();
   }
 
   /** Tells whether the directory is known to have lost its last entries of {@code generation}. */
-  boolean hasLostEnd(long generation) {
+  boolean hasLostEnd(Generation generation) {
     List<Extent> all = listExtents(generation);
     return all.stream()
         .filter(Extent::damaged)

@@ -8,9 +8,10 @@ import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.restart.Inventory.Extent;
+import org.baton.core.state.Generation;
 
 /** The history of {@code generation} up to {@code end}, which {@code sources} hold between them. */
-record PooledHistory(long generation, ArchivePosition end, List<Source> sources) {
+record PooledHistory(Generation generation, ArchivePosition end, List<Source> sources) {
   record Source(Peer member, Inventory inventory) {}
 
   record Offer(Peer member, StoredFile file) {}

@@ -44,7 +44,7 @@ sealed interface RestartMessage {
 
     private List<List<Peer>> listArchiveSets() {
       return record.views().stream()
-          .filter(view -> view.generation() == history.generation())
+          .filter(view -> view.generation() == history.generation().number())
           .map(DurableView::archiveMembers)
           .toList();
     }

@@ -204,7 +204,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
                         it.view().groupId(),
                         it.view().version(),
                         it.findOwner(),
-                        it.findHasState())),
+                        it.findHasState(),
+                        it.view().findCommittedHead())),
         records
             .getSynced()
             .filter(_ -> !records.hasFailed())

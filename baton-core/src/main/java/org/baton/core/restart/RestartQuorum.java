@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.Generation;
+import org.baton.core.state.Lineage;
 import org.baton.core.state.ViewRecord;
 
 /**
@@ -30,6 +32,7 @@ record RestartQuorum(
   /** Returns what the restart still needs, as a message for an operator. */
   Optional<String> findUnmetRequirement() {
     return findConflict()
+        .or(this::findDivergence)
         .or(this::findMissingVoters)
         .or(this::findMissingArchives)
         .or(this::findMissingHistory);
@@ -89,6 +92,24 @@ record RestartQuorum(
                     + (it.status().isActive() ? " is in a running group" : " knows a later view"));
   }
 
+  /** Both histories may have accepted messages, so only an operator can choose one. */
+  private Optional<String> findDivergence() {
+    Lineage lineage = table.getRecord().lineage();
+    List<Peer> diverged =
+        table.listMembers(
+            it ->
+                it.known()
+                    .flatMap(RestartStatus.Known::head)
+                    .filter(lineage::divergesFrom)
+                    .isPresent());
+    return diverged.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the history of "
+                + formatNames(diverged)
+                + " diverges from that of the other members, as after an incomplete return to a backup; empty the data directories of the abandoned history");
+  }
+
   private Optional<String> findMissingVoters() {
     for (DurableView view : table.getRecord().views()) {
       Tally voters = countVoters(view);
@@ -123,10 +144,12 @@ record RestartQuorum(
     }
     Tally holders = countHolders();
     PooledHistory history =
-        table.findHistory().filter(it -> it.generation() == getGeneration()).orElse(null);
+        table.findHistory().filter(it -> it.generation().equals(getGeneration())).orElse(null);
     if (history == null) {
       return Optional.of(
-          "found no intact snapshot of generation " + getGeneration() + describeMissing(holders));
+          "found no intact snapshot of generation "
+              + getGeneration().number()
+              + describeMissing(holders));
     }
     // An entry that is missing although at most one directory is faulty was never delivered.
     boolean mayFillGap = !holders.silent().isEmpty() || holders.faulty().size() > 1;
@@ -139,12 +162,14 @@ record RestartQuorum(
         : Optional.empty();
   }
 
-  private long getGeneration() {
+  private Generation getGeneration() {
     long latest = table.getRecord().version().generation();
-    return table
-        .findArchiveGeneration()
-        .or(() -> table.findHistory().map(it -> Math.min(it.generation(), latest)))
-        .orElse(latest);
+    long number =
+        table
+            .findArchiveGeneration()
+            .or(() -> table.findHistory().map(it -> Math.min(it.generation().number(), latest)))
+            .orElse(latest);
+    return table.getRecord().lineage().getGeneration(number);
   }
 
   /** Returns the views of the last generation, whose history includes that of all earlier ones. */
@@ -202,7 +227,7 @@ record RestartQuorum(
   }
 
   private Tally countArchives(List<Peer> members, Map<Peer, StatusTable.Entry> matches) {
-    long generation = getGeneration();
+    Generation generation = getGeneration();
     return Tally.countAnswers(
         members,
         matches,

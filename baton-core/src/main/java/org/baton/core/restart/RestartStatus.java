@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.archive.MemberRecord;
+import org.baton.core.state.Lineage;
 import org.baton.core.state.ViewRecord;
 
 /**
@@ -42,7 +43,11 @@ record RestartStatus(
 
   /** Identifies a view record. See {@link MemberRecord#findOwner} for {@code owner}. */
   record Known(
-      long groupId, ViewRecord.Version version, Optional<Peer> owner, Optional<Boolean> hasState) {}
+      long groupId,
+      ViewRecord.Version version,
+      Optional<Peer> owner,
+      Optional<Boolean> hasState,
+      Optional<Lineage.Head> head) {}
 
   /** The part of the synced {@link MemberRecord} that others need. */
   record Recorded(List<Long> memberIds, MemberRecord.Ballot promise, ViewRecord.Version version) {}

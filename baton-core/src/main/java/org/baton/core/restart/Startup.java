@@ -15,6 +15,7 @@ import org.baton.core.delivery.EpochStart;
 import org.baton.core.node.OwnNode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Durability;
+import org.baton.core.state.Lineage;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -179,7 +180,13 @@ public final class Startup {
     if (local.platform().getDisk().isPresent()) {
       ViewRecord record =
           new ViewRecord(
-              self.id(), new ViewRecord.Version(1, 1), 1, List.of(), List.of(), List.of());
+              self.id(),
+              new ViewRecord.Version(1, 1),
+              1,
+              List.of(),
+              List.of(),
+              List.of(),
+              Lineage.createFirst(self.id()));
       Durability durability =
           Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
       start =

@@ -13,6 +13,7 @@ import org.baton.api.Peer;
 import org.baton.core.archive.MemberRecord;
 import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.Generation;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.timing.TimingConfig;
 
@@ -118,7 +119,7 @@ final class StatusTable {
    * candidate once it has a ballot, although the others catch up with it.
    */
   Optional<Entry> findCandidate() {
-    long generation = findHistory().map(PooledHistory::generation).orElse(0L);
+    long generation = findHistory().map(it -> it.generation().number()).orElse(0L);
     return selectCandidates()
         .max(
             Comparator.comparing((Entry it) -> it.status().phase() == RestartStatus.Phase.WAITING)
@@ -155,7 +156,10 @@ final class StatusTable {
     return pool.extents().stream()
         .filter(Extent::hasSnapshot)
         .map(Extent::generation)
-        .max(Comparator.comparing((Long it) -> it <= maxGeneration).thenComparingLong(it -> it))
+        .filter(it -> it.number() > maxGeneration || record.lineage().mayContain(it))
+        .max(
+            Comparator.comparing((Generation it) -> it.number() <= maxGeneration)
+                .thenComparingLong(Generation::number))
         .flatMap(generation -> StoredHistory.assemble(pool.listExtents(generation)))
         .map(it -> new PooledHistory(it.getGeneration(), it.getEnd(), sources));
   }

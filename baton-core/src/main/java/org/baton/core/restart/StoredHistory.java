@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.restart.Inventory.Extent;
+import org.baton.core.state.Generation;
 
 /** Extents of one generation, of which the first has a snapshot and each continues the previous. */
 record StoredHistory(List<Extent> extents) {
@@ -26,7 +27,7 @@ record StoredHistory(List<Extent> extents) {
     return chain.isEmpty() ? Optional.empty() : Optional.of(new StoredHistory(chain));
   }
 
-  long getGeneration() {
+  Generation getGeneration() {
     return extents.getFirst().generation();
   }
 

@@ -38,6 +38,10 @@ public record Durability(
     return record.version().generation();
   }
 
+  public Generation identifyGeneration() {
+    return record.lineage().getGeneration(getGeneration());
+  }
+
   public long getRevision() {
     return record.version().revision();
   }

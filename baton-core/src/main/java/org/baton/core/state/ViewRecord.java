@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
@@ -23,7 +24,8 @@ public record ViewRecord(
     long epoch,
     List<DurableView> views,
     List<Peer> departed,
-    List<Peer> formerArchiveMembers) {
+    List<Peer> formerArchiveMembers,
+    Lineage lineage) {
   private static final int MAX_FORMER_ARCHIVE_COUNT = 32;
   private static final int MAX_DEPARTED_COUNT = 256;
 
@@ -54,6 +56,16 @@ public record ViewRecord(
         .anyMatch(it -> it.id() == memberId);
   }
 
+  /** Returns the generation of the last committed view, which may have delivered messages. */
+  public Optional<Lineage.Head> findCommittedHead() {
+    return views.stream()
+        .findFirst()
+        .map(
+            it ->
+                new Lineage.Head(
+                    lineage.getGeneration(it.generation()), lineage.lastForcedNumber()));
+  }
+
   public List<Peer> listVoters() {
     return views.stream().flatMap(view -> view.voters().stream()).distinct().toList();
   }
@@ -81,6 +93,7 @@ public record ViewRecord(
         membership.epoch(),
         List.copyOf(newViews),
         selectDeparted(membership.departures()),
-        former.stream().skip(Math.max(former.size() - MAX_FORMER_ARCHIVE_COUNT, 0)).toList());
+        former.stream().skip(Math.max(former.size() - MAX_FORMER_ARCHIVE_COUNT, 0)).toList(),
+        lineage);
   }
 }

@@ -3,6 +3,7 @@ package org.baton.core.member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,9 +30,18 @@ class DeliveryQueueTest {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private Runnable onView = () -> {};
 
+  private record EmptyMessage(long index, Peer sender, long sequence, ByteBuffer payload)
+      implements Message {
+    EmptyMessage(long index) {
+      this(index, OTHER, index, ByteBuffer.allocate(0));
+    }
+  }
+
   private final class Recorder implements Application, DeliveryQueue.Observer {
     @Override
-    public void onMessage(Message message) {}
+    public void onMessage(Message message) {
+      events.add("message " + message.index());
+    }
 
     @Override
     public void onView(View view) {
@@ -122,6 +132,26 @@ class DeliveryQueueTest {
     assertThat(events.removeFirst()).isEqualTo("restore 77");
     assertThat(events)
         .isEqualTo(LongStream.rangeClosed(snapshotSlot + 1, 9).mapToObj(i -> "view " + i).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, 10})
+  void repeatedOrSkippedIndexFailsTheMember(long index) {
+    createQueue(false)
+        .replay(
+            application -> {
+              application.restore(7, InputStream.nullInputStream());
+              application.onMessage(new EmptyMessage(8));
+              application.onMessage(new EmptyMessage(index));
+              return index;
+            },
+            () -> {});
+
+    runTasks();
+
+    assertThat(events)
+        .containsExactly(
+            "restore 7", "message 8", "failed: the next message has index " + index + ", not 9");
   }
 
   @Test

@@ -162,7 +162,7 @@ class ArchiveCorruptionTest {
       }
     }
     assertThatThrownBy(() -> RecordFiles.read(copyWithFlippedByte("view", 7).disk, "view"))
-        .hasMessage("view: it has format version 1, and this release reads versions 2 to 3");
+        .hasMessage("view: it has format version 6, and this release reads versions 2 to 4");
   }
 
   private String findNewestSnapshot() {

@@ -6,6 +6,8 @@ import static org.baton.simulator.disk.ArchiveFixture.appendSlot;
 import static org.baton.simulator.disk.ArchiveFixture.createEntry;
 import static org.baton.simulator.disk.ArchiveFixture.getPosition;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.archive.storage.ArchiveWriter;
 import org.baton.core.archive.storage.AtomicOutputStream;
+import org.baton.core.archive.storage.FileCopy;
 import org.baton.core.archive.storage.RecordFiles;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -172,5 +175,30 @@ class ArchiveStorageTest {
     assertThat(Archive.listAll(disk)).map(Archive::getName).containsExactly("g1_b");
     assertThat(RecordFiles.read(disk, "view")).contains(new byte[0]);
     assertThat(archive.inspect().snapshot()).isEmpty();
+  }
+
+  /** A copy has fewer sync markers than its original, so its entries have other offsets. */
+  @Test
+  void bookmarkOfAReplacedSegmentSkipsNoEntry() throws IOException {
+    try (ArchiveWriter writer = archive.createWriter(getPosition(0))) {
+      for (int slot = 1; slot <= 6; slot++) {
+        writer.append(getPosition(slot), List.of(), ByteBuffer.allocate(28));
+        writer.sync();
+      }
+    }
+    ArchiveReader.Bookmark bookmark;
+    try (ArchiveReader reader = archive.readAfterSlot(2)) {
+      reader.readNext();
+      bookmark = reader.getBookmark();
+    }
+    var exported = new ByteArrayOutputStream();
+    FileCopy.exportSegment(archive, getPosition(0), getPosition(6), exported);
+    archive.delete();
+    FileCopy.importSegment(new ByteArrayInputStream(exported.toByteArray()), archive);
+
+    try (ArchiveReader reader = archive.readAfterSlot(3)) {
+      reader.skipTo(bookmark);
+      assertThat(reader.readNext().position()).isEqualTo(getPosition(4));
+    }
   }
 }

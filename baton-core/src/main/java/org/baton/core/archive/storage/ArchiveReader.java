@@ -26,6 +26,7 @@ public final class ArchiveReader implements Closeable {
   private RecordReader segment;
   private ArchivePosition position;
   private ArchivePosition syncedPosition;
+  private long entryOffset;
   private boolean segmentEnded;
   private boolean finished;
 
@@ -42,7 +43,7 @@ public final class ArchiveReader implements Closeable {
       List<ByteBuffer> blocks,
       ByteBuffer payload) {}
 
-  /** Where the entry after {@code position} starts in a segment. */
+  /** Where the record of the entry at {@code position} starts in a segment. */
   public record Bookmark(String segmentName, long offset, ArchivePosition position) {}
 
   /** {@code segments} starts with the first segment to read. */
@@ -94,6 +95,7 @@ public final class ArchiveReader implements Closeable {
     recentBlocks.clear();
     Entry entry = new Entry(position, data.position(), version, blocks, data.payload().slice());
     position = data.position();
+    entryOffset = data.offset();
     return entry;
   }
 
@@ -151,15 +153,18 @@ public final class ArchiveReader implements Closeable {
 
   /** Call it after {@link #readNext} has returned an entry. */
   public Bookmark getBookmark() {
-    return new Bookmark(segment.getOriginalName(), segment.getOffset(), position);
+    return new Bookmark(segment.getOriginalName(), entryOffset, position);
   }
 
-  /** Spares a new reader the entries before {@code bookmark}, which it would skip anyway. */
-  public void skipTo(Bookmark bookmark) {
+  /**
+   * Spares a new reader the entries up to {@code bookmark}, which it would skip anyway. Does
+   * nothing if a copy with other offsets has replaced the segment.
+   */
+  public void skipTo(Bookmark bookmark) throws IOException {
     if (bookmark.segmentName().equals(segment.getOriginalName())
         && bookmark.position().isAfter(position)
-        && isSkipped.test(bookmark.position())) {
-      segment.setOffset(bookmark.offset());
+        && isSkipped.test(bookmark.position())
+        && segment.skipEntry(bookmark.offset(), bookmark.position())) {
       position = bookmark.position();
     }
   }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 record RecordHeader(
     RecordKind kind, int payloadLength, ArchivePosition position, int payloadChecksum) {
   static final int MAGIC = 0x4241_5441; // "BATA"
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
   static final int MIN_FORMAT_VERSION = 2;
   static final int PREAMBLE_BYTES = 8;
   static final int BYTES = 32;

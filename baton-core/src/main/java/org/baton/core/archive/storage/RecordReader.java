@@ -109,12 +109,16 @@ final class RecordReader implements Closeable {
     return originalName;
   }
 
-  long getOffset() {
-    return offset;
-  }
-
-  void setOffset(long recordOffset) {
-    offset = recordOffset;
+  /**
+   * Continues after the record at {@code recordOffset} if that is the entry at {@code position}.
+   */
+  boolean skipEntry(long recordOffset, ArchivePosition position) throws IOException {
+    FileRecord entry = readRecordAt(recordOffset);
+    if (entry == null || entry.kind() != RecordKind.DATA || !entry.position().equals(position)) {
+      return false;
+    }
+    offset = recordOffset + RecordHeader.BYTES + entry.payload().remaining();
+    return true;
   }
 
   int getFormatVersion() {

@@ -1,0 +1,152 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.HistoryTest.readHashes;
+import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.assertNoGroupForms;
+import static org.baton.simulator.RestartScripts.awaitFullArchive;
+import static org.baton.simulator.RestartScripts.getPendingRestart;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+
+/** Data directories with the files of another group, or of an abandoned history of this one. */
+final class ForeignHistoryTest {
+  private static final ClusterSettings THREE_MEMBERS =
+      ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 32 << 10));
+
+  @Test
+  void restartPoolsNoSegmentOfAnotherGroup() {
+    ClusterSettings settings = RestartScripts.createSettings(3);
+    SimulatedDisk foreign = createFilesOfOtherGroup(settings, ".segment");
+    runScript(
+        settings,
+        cluster -> {
+          losePower(cluster, cluster.listRunning());
+          cluster.getDirectories().restoreDirectory(cluster.getMembers().getLast(), foreign);
+
+          restartAll(cluster);
+        });
+  }
+
+  @Test
+  void historyOfAnotherGroupIsNeitherReadNorTakenForTheGroupsOwn() {
+    SimulatedDisk foreign = createFilesOfOtherGroup(THREE_MEMBERS, ".history");
+    runScript(
+        THREE_MEMBERS,
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.getWorkload().stop();
+          SimulatedMember member = cluster.getMembers().getLast();
+          losePower(cluster, List.of(member));
+          cluster.getDirectories().restoreDirectory(member, foreign);
+
+          cluster.getFaults().restart(member);
+          cluster.runFor(TIMEOUT);
+
+          assertThat(readHashes(cluster, member, 1))
+              .isNotEmpty()
+              .isEqualTo(readHashes(cluster, cluster.getMembers().getFirst(), 1));
+        });
+  }
+
+  @Test
+  void restartWaitsUntilTheAbandonedHistoryIsRemoved() {
+    SimulatedDisk abandoned = createAbandonedDirectory();
+    runScript(
+        FIVE_ARCHIVES,
+        cluster -> {
+          SimulatedMember absent = returnToBackup(cluster, abandoned);
+          losePower(cluster, cluster.listRunning());
+
+          List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
+
+          assertNoGroupForms(cluster, members);
+          assertThat(getPendingRestart(members.getFirst()).unmetRequirement()).contains("diverges");
+          losePower(cluster, members);
+          cluster.getDirectories().emptyDirectory(absent);
+          restartAll(cluster);
+        });
+  }
+
+  @Test
+  void directoryWithAnAbandonedHistoryDoesNotJoin() {
+    SimulatedDisk abandoned = createAbandonedDirectory();
+    Outcome outcome =
+        new Simulation(1, FIVE_ARCHIVES, null)
+            .run(
+                Scripts.addLoad(
+                    cluster -> {
+                      awaitFullArchive(cluster);
+                      SimulatedMember joiner =
+                          cluster.getFaults().restart(returnToBackup(cluster, abandoned));
+
+                      awaitCondition(cluster, () -> !joiner.isRunning(), TIMEOUT);
+
+                      assertThat(cluster.getDirectories().getFiles(joiner).listFiles())
+                          .isEqualTo(abandoned.listFiles());
+                    }));
+
+    assertThat(outcome.violations())
+        .singleElement()
+        .asString()
+        .contains("member_failed", "diverges");
+  }
+
+  private static SimulatedDisk createFilesOfOtherGroup(ClusterSettings settings, String suffix) {
+    SimulatedDisk files = new SimulatedDisk();
+    Scripts.assertPasses(
+        2,
+        settings,
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(10));
+          files.restore(cluster.getDirectories().getFiles(cluster.getMembers().getFirst()));
+        });
+    files.listFiles().stream().filter(it -> !it.endsWith(suffix)).forEach(files::removeFile);
+    assertThat(files.listFiles()).isNotEmpty();
+    return files;
+  }
+
+  /**
+   * Runs with one seed are identical up to the first power loss, which is the time of the backup.
+   */
+  private static SimulatedDisk createAbandonedDirectory() {
+    SimulatedDisk files = new SimulatedDisk();
+    runScript(
+        FIVE_ARCHIVES,
+        cluster -> {
+          restartAll(cluster);
+          cluster.runFor(Duration.ofSeconds(10));
+          files.restore(cluster.getDirectories().getFiles(cluster.getMembers().getLast()));
+        });
+    return files;
+  }
+
+  /** Restarts the group without its last member, which gets {@code abandoned} and is returned. */
+  private static SimulatedMember returnToBackup(Cluster cluster, SimulatedDisk abandoned) {
+    List<SimulatedMember> members = List.copyOf(cluster.getMembers());
+    losePower(cluster, members);
+    // These incarnations use up the member ids that the seed gave the abandoned generation.
+    List<SimulatedMember> discarded = restart(cluster, members);
+    cluster.runFor(Duration.ofMillis(1));
+    losePower(cluster, discarded);
+    cluster.getDirectories().restoreDirectory(members.getLast(), abandoned);
+    List<SimulatedMember> restored = restart(cluster, members.subList(0, 4));
+    awaitCondition(cluster, () -> cluster.listActive().equals(restored), TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(1));
+    return members.getLast();
+  }
+}
