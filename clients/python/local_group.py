@@ -23,13 +23,13 @@ class LocalGroup(ExitStack):
         super().__init__()
         self._command = json.loads(os.environ.get("BATON_COMMAND", "[]")) or [_LAUNCHER]
         self._directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
-        self._credentials = self._directory / "credentials"
+        self.credentials = self._directory / "credentials"
         self._daemons: dict[str, subprocess.Popen[bytes]] = {}
         arguments = [
             "credentials",
             "create",
             f"--group={GROUP}",
-            str(self._credentials),
+            str(self.credentials),
         ]
         subprocess.run([*self._command, *arguments], check=True, stdout=subprocess.DEVNULL)
 
@@ -45,7 +45,7 @@ class LocalGroup(ExitStack):
             f"--group={GROUP}",
             f"--name={name}",
             "--bind=127.0.0.1:0",
-            f"--credentials={self._credentials}",
+            f"--credentials={self.credentials}",
             f"--data-directory={self._directory / name}",
             *([f"--socket={path}"] if has_socket else []),
         ]

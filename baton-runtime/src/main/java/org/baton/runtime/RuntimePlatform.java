@@ -205,21 +205,32 @@ final class RuntimePlatform implements Platform {
   @Override
   public void shutDown() {
     protocolLoop.stop();
-    backgroundExecutor.shutdownNow();
+    backgroundExecutor.shutdown();
     deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
     resultExecutor.stopIdleThreads();
     nodeDirectory.close();
     network.close();
-    if (disk != null) {
+    if (disk == null) {
+      backgroundExecutor.shutdownNow();
+    } else {
       closeDisk(disk);
     }
   }
 
   /**
    * A disk that hangs keeps the directory locked, but does not keep the member from terminating.
+   * The interrupts can hang too: each closes its thread's channel, and waits for the running write.
    */
-  private static void closeDisk(FileDisk disk) {
-    Thread closer = Thread.ofPlatform().name("baton-disk-close").daemon().start(() -> unlock(disk));
+  private void closeDisk(FileDisk disk) {
+    Thread closer =
+        Thread.ofPlatform()
+            .name("baton-disk-close")
+            .daemon()
+            .start(
+                () -> {
+                  backgroundExecutor.shutdownNow();
+                  unlock(disk);
+                });
     try {
       if (!closer.join(DISK_CLOSE_TIMEOUT)) {
         LOG.warn("data directory {} stays locked until a write to it returns", disk);

@@ -37,6 +37,8 @@ public final class ClientSession implements Application {
   private final FrameWriter output = new FrameWriter();
   private final SnapshotRequests snapshots = new SnapshotRequests(output);
   private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> outputEnded = new CompletableFuture<>();
+  private volatile boolean hasSuccessor;
   private final Thread writerThread =
       Thread.ofPlatform().daemon().name("baton-socket-writer").unstarted(this::writeFrames);
 
@@ -61,6 +63,25 @@ public final class ClientSession implements Application {
   /** Completes when the client can send no more requests. Its member should then leave. */
   public CompletableFuture<?> whenInputEnded() {
     return inputEnded.copy();
+  }
+
+  /** Completes when the socket has taken the last frame, or the client has disconnected. */
+  public CompletableFuture<?> whenOutputEnded() {
+    return outputEnded.copy();
+  }
+
+  /**
+   * Tells whether the client has read events within {@code timeout}. The socket shows that only in
+   * steps of its buffer size, so unread events count as well while they delay no other client.
+   */
+  public boolean isReading(Duration timeout) {
+    return (output.isWriting() && !hasSuccessor)
+        || System.nanoTime() - output.getLastWriteNanos() < timeout.toNanos();
+  }
+
+  /** Records that the next client waits for the end of this session. */
+  void markSuccessorWaiting() {
+    hasSuccessor = true;
   }
 
   @Override
@@ -160,6 +181,8 @@ public final class ClientSession implements Application {
       output.writeTo(channel);
     } catch (IOException e) {
       LOG.debug("Cannot write to the client", e);
+    } finally {
+      outputEnded.complete(true);
     }
   }
 }

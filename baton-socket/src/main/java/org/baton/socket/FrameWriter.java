@@ -32,6 +32,8 @@ final class FrameWriter {
   private volatile long acceptedSequence;
   private long reportedSequence;
   private boolean ended;
+  private volatile boolean isWriting;
+  private volatile long lastWriteNanos = System.nanoTime();
 
   /** The allocation-free form of {@link #addEvent}. */
   void addMessage(Message message) {
@@ -100,13 +102,27 @@ final class FrameWriter {
   void writeTo(WritableByteChannel channel) throws IOException {
     try {
       for (ByteBuffer bytes = takeBatch(); bytes.hasRemaining(); bytes = takeBatch()) {
+        isWriting = true;
         while (bytes.hasRemaining()) {
           channel.write(bytes);
         }
+        lastWriteNanos = System.nanoTime();
+        isWriting = false;
       }
     } finally {
+      isWriting = false;
       endOutput();
     }
+  }
+
+  /** Tells whether a batch is in a write, which blocks until the client has read earlier ones. */
+  boolean isWriting() {
+    return isWriting;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the last batch was completely written. */
+  long getLastWriteNanos() {
+    return lastWriteNanos;
   }
 
   void endOutput() {

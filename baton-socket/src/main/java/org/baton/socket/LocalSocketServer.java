@@ -68,7 +68,10 @@ public final class LocalSocketServer implements AutoCloseable {
         Thread.ofPlatform().daemon().name("baton-socket-acceptor").start(this::acceptConnections);
   }
 
-  /** Completes with the next client. Call it when the previous client's member has terminated. */
+  /**
+   * Completes with the next client, whose arrival closes the previous connection. Call it when the
+   * previous client's output has ended, or that client has stopped reading.
+   */
   public CompletableFuture<ClientSession> acceptSession() {
     LOG.info("Waiting for a client on {}", path);
     var session = new CompletableFuture<ClientSession>();
@@ -175,6 +178,7 @@ public final class LocalSocketServer implements AutoCloseable {
     try {
       if (session != null) {
         session.whenInputEnded().get(BUSY_TIMEOUT_SECONDS, SECONDS);
+        session.markSuccessorWaiting();
       }
     } catch (TimeoutException | ExecutionException _) {
       throw new HandshakeException(ErrorCode.BUSY, "another client is connected to this member");

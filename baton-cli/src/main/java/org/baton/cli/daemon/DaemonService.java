@@ -1,8 +1,10 @@
 package org.baton.cli.daemon;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
@@ -12,8 +14,18 @@ import org.baton.api.MemberConfig;
  * incarnation of the member, and stays open across rejoins.
  */
 public interface DaemonService extends AutoCloseable {
-  /** The application of one incarnation. The member leaves when {@code disconnected} completes. */
-  record Client(Application application, CompletableFuture<?> disconnected) {}
+  /**
+   * The application of one incarnation.
+   *
+   * @param disconnected makes the member leave
+   * @param outputEnded completes when the daemon holds no more events for the client
+   * @param isReading tells whether the client has read events within the given duration
+   */
+  record Client(
+      Application application,
+      CompletableFuture<?> disconnected,
+      CompletableFuture<?> outputEnded,
+      Predicate<Duration> isReading) {}
 
   /**
    * Returns the client that the next incarnation waits for. Its callbacks can run before {@link

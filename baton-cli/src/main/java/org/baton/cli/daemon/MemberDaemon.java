@@ -2,6 +2,7 @@ package org.baton.cli.daemon;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,11 +23,14 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.cli.daemon.DaemonService.Client;
 import org.baton.core.text.PlainTextLogger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Runs one member after another on the same address, until a stop is requested or one fails. */
 public final class MemberDaemon implements AutoCloseable {
   private static final Logger LOGGER = PlainTextLogger.getLogger(MemberDaemon.class);
+  private static final Duration REJOIN_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final MemberConfig initialConfig;
   private final double rate;
@@ -35,6 +38,7 @@ public final class MemberDaemon implements AutoCloseable {
   private final List<DaemonService> services = new ArrayList<>();
   private final Consumer<Peer> joinListener;
   private final CompletableFuture<Boolean> stopRequested = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> stopTimedOut = new CompletableFuture<>();
 
   public MemberDaemon(
       MemberConfig config, double rate, Duration leaveTimeout, Consumer<Peer> joinListener) {
@@ -74,12 +78,14 @@ public final class MemberDaemon implements AutoCloseable {
   /** Makes {@link #run} leave the group and return. Thread-safe. */
   public void requestStop() {
     stopRequested.complete(true);
+    var _ = stopTimedOut.completeOnTimeout(true, leaveTimeout.toMillis(), MILLISECONDS);
   }
 
   /** Returns the cause of the failure, or empty after a requested stop. */
   public Optional<String> run(boolean found) {
     MemberConfig config = initialConfig;
     boolean isFounder = found;
+    boolean isRejoin = false;
     while (isFounder || !config.seeds().isEmpty() || config.dataDirectory().isPresent()) {
       CompletableFuture<Client> client = acceptClient();
       CompletableFuture.anyOf(client, stopRequested).join();
@@ -88,18 +94,27 @@ public final class MemberDaemon implements AutoCloseable {
       }
       Application application = client.join().application();
       Member member =
-          isFounder ? Baton.found(config, application) : Baton.join(config, application);
+          isRejoin
+              ? restartMember(config, application, isFounder)
+              : startMember(config, application, isFounder);
+      if (member == null) {
+        return Optional.empty();
+      }
+      isRejoin = true;
       try (member) {
         services.forEach(service -> service.attach(member));
         serve(member, client.join());
-        leaveGroup(member);
+        leaveGroup(member, client.join());
         services.forEach(DaemonService::detach);
+      }
+      // There is no termination yet if a callback waits for a client that has stopped reading.
+      Termination end = member.whenTerminated().getNow(null);
+      if (end != null) {
+        var _ = waitWhileReading(client.join().outputEnded(), client.join());
       }
       if (stopRequested.isDone()) {
         return Optional.empty();
       }
-      // There is no termination yet if a callback waits for a client that has stopped reading.
-      Termination end = member.whenTerminated().getNow(null);
       if (end != null && end.cause() == Termination.Cause.FAILED) {
         return Optional.of(end.detail());
       }
@@ -122,6 +137,36 @@ public final class MemberDaemon implements AutoCloseable {
     services.reversed().forEach(DaemonService::close);
   }
 
+  private static Member startMember(
+      MemberConfig config, Application application, boolean isFounder) {
+    return isFounder ? Baton.found(config, application) : Baton.join(config, application);
+  }
+
+  /**
+   * Retries until the member starts, or returns null after a stop request. The settings have worked
+   * before, so a failure can pass: a hung write keeps the data directory locked, or a renewal has
+   * replaced only one of the credential files.
+   */
+  private @Nullable Member restartMember(
+      MemberConfig config, Application application, boolean isFounder) {
+    String lastFailure = "";
+    do {
+      try {
+        return startMember(config, application, isFounder);
+      } catch (UncheckedIOException | IllegalArgumentException e) {
+        String failure = String.valueOf(e.getMessage());
+        if (!failure.equals(lastFailure)) {
+          LOGGER.warn(
+              "Cannot rejoin yet; retrying every {} s: {}",
+              REJOIN_RETRY_DELAY.toSeconds(),
+              failure);
+        }
+        lastFailure = failure;
+      }
+    } while (!waitFor(stopRequested, REJOIN_RETRY_DELAY));
+    return null;
+  }
+
   /** Without a service that has clients, the application has no state and never disconnects. */
   private CompletableFuture<Client> acceptClient() {
     return services.stream()
@@ -129,7 +174,11 @@ public final class MemberDaemon implements AutoCloseable {
         .findFirst()
         .orElse(
             CompletableFuture.completedFuture(
-                new Client(new EmptyApplication(), new CompletableFuture<>())));
+                new Client(
+                    new EmptyApplication(),
+                    new CompletableFuture<>(),
+                    CompletableFuture.completedFuture(true),
+                    _ -> false)));
   }
 
   /** Returns when the member has terminated or has to leave. */
@@ -145,14 +194,38 @@ public final class MemberDaemon implements AutoCloseable {
     end.join();
   }
 
-  private void leaveGroup(Member member) {
+  private void leaveGroup(Member member, Client client) {
     if (member.whenTerminated().isDone() || !member.getStatus().hasMajority()) {
       return;
     }
-    try {
-      member.leave().orTimeout(leaveTimeout.toMillis(), MILLISECONDS).join();
-    } catch (CompletionException e) {
-      LOGGER.warn("Stopping without a graceful leave: {}", e.getCause());
+    CompletableFuture<Void> left = member.leave();
+    if (!waitWhileReading(member.whenTerminated(), client)) {
+      LOGGER.warn(
+          "Stopping without a graceful leave: leave-timeout of {} ms has passed",
+          leaveTimeout.toMillis());
+    } else if (left.isCompletedExceptionally()) {
+      LOGGER.warn("Stopping without a graceful leave: {}", left.exceptionNow().getMessage());
     }
+  }
+
+  /**
+   * Waits for {@code leaveTimeout}, and then for as long as the client reads, but at most for
+   * {@code leaveTimeout} after a stop request. Returns whether {@code future} has completed.
+   */
+  private boolean waitWhileReading(CompletableFuture<?> future, Client client) {
+    CompletableFuture<?> end = CompletableFuture.anyOf(future, stopTimedOut);
+    boolean hasEnded = waitFor(end, leaveTimeout);
+    while (!hasEnded && client.isReading().test(leaveTimeout)) {
+      hasEnded = waitFor(end, PROGRESS_CHECK_INTERVAL);
+    }
+    return future.isDone();
+  }
+
+  /** Returns whether {@code future} has completed within {@code timeout}. */
+  private static boolean waitFor(CompletableFuture<?> future, Duration timeout) {
+    var timer =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, timeout.toMillis(), MILLISECONDS);
+    CompletableFuture.anyOf(future, timer).join();
+    return future.isDone();
   }
 }

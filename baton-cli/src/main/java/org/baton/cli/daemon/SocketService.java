@@ -18,7 +18,9 @@ final class SocketService implements DaemonService {
   @Override
   public Optional<CompletableFuture<Client>> acceptClient() {
     session = server.acceptSession();
-    return Optional.of(session.thenApply(it -> new Client(it, it.whenInputEnded())));
+    return Optional.of(
+        session.thenApply(
+            it -> new Client(it, it.whenInputEnded(), it.whenOutputEnded(), it::isReading)));
   }
 
   @Override

@@ -1,9 +1,12 @@
 package org.example.orders;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -112,6 +115,10 @@ final class OrderGateway implements AutoCloseable {
     try {
       config = config.createRejoinConfig(member);
       startMember(Baton::join);
+    } catch (UncheckedIOException e) {
+      // A write that hangs keeps the data directory locked until it returns.
+      System.err.println("retrying the rejoin in 1 s: " + e.getMessage());
+      CompletableFuture.delayedExecutor(1, SECONDS).execute(() -> onTerminated(termination));
     } catch (RuntimeException e) {
       stopReason = "cannot rejoin: " + e.getMessage();
     }

@@ -1,0 +1,69 @@
+"""Tests how a real daemon passes from one client to the next."""
+
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import baton_client as baton
+from local_group import TIMEOUT_SECONDS, LocalGroup
+
+
+def receive_until(member, condition):
+    """Answer the snapshot requests, and return the first event that meets `condition`."""
+    while (event := member.receive_event(TIMEOUT_SECONDS)) is not None:
+        if isinstance(event, baton.SnapshotRequest):
+            member.send_snapshot(event.request_id, b"state")
+        if condition(event):
+            return event
+    raise TimeoutError(f"no event for {TIMEOUT_SECONDS} s")
+
+
+class DaemonTest(unittest.TestCase):
+    def setUp(self):
+        self.executor = self.enterContext(ThreadPoolExecutor())
+        self.group = self.enterContext(LocalGroup())
+        self.group.start_daemon("a", "--found", "--leave-timeout=3s")
+        self.member = self.join_member()
+
+    def join_member(self):
+        member = self.group.connect_member("a")
+        receive_until(member, lambda _: member.has_joined)
+        return member
+
+    def leave_with_backlog(self, message_count):
+        for _ in range(message_count):
+            self.member.send_message(bytes(100_000))
+        self.member.leave_group()
+
+    def assert_complete_leave(self, message_count, delay_seconds):
+        events = []
+        for event in self.member:
+            events.append(event)
+            time.sleep(delay_seconds if isinstance(event, baton.Message) else 0)
+        self.assertEqual(sum(isinstance(it, baton.Message) for it in events), message_count)
+        self.assertEqual(events[-1].cause, "LEFT")
+        self.assertEqual(self.member.get_pending_ids(), [])
+
+    def test_successor_waits_for_a_leaving_client_that_reads(self):
+        self.leave_with_backlog(60)
+        successor = self.executor.submit(self.join_member)
+        self.assert_complete_leave(60, delay_seconds=0.1)
+        self.assertTrue(successor.result(TIMEOUT_SECONDS).has_joined)
+
+    def test_leaving_client_without_a_successor_can_pause(self):
+        self.leave_with_backlog(20)
+        time.sleep(4)
+        self.assert_complete_leave(20, delay_seconds=0)
+
+    def test_daemon_retries_a_rejoin_until_its_credential_files_are_valid(self):
+        key_path = self.group.credentials / "member.key"
+        key = key_path.read_bytes()
+        key_path.write_bytes(b"")
+        self.leave_with_backlog(0)
+        self.assert_complete_leave(0, delay_seconds=0)
+
+        renewal = threading.Timer(1, key_path.write_bytes, [key])
+        renewal.start()
+        self.addCleanup(renewal.join)
+        self.assertNotEqual(self.join_member().peer.id, self.member.peer.id)
