@@ -35,7 +35,7 @@ final class TlsContexts {
   private final AtomicBoolean reloading = new AtomicBoolean();
   private volatile Contexts contexts;
 
-  private record Contexts(LoadedCredentials source, SslContext client, SslContext server) {}
+  record Contexts(LoadedCredentials source, SslContext client, SslContext server) {}
 
   TlsContexts(ReloadingCredentials credentials) {
     this.credentials = credentials;
@@ -44,7 +44,7 @@ final class TlsContexts {
 
   /** Accepts only files, at first and at each reload, with which the member trusts itself. */
   static TlsContexts createForMember(Credentials files, String group) {
-    return new TlsContexts(new ReloadingCredentials(files, Role.MEMBER, group));
+    return new TlsContexts(MemberCredentials.loadCredentials(files, group));
   }
 
   /** Makes later connections use the files' current content. Does not block. */
@@ -165,7 +165,7 @@ final class TlsContexts {
     return handler;
   }
 
-  private static Contexts buildContexts(LoadedCredentials source) {
+  static Contexts buildContexts(LoadedCredentials source) {
     SslContextBuilder client =
         SslContextBuilder.forClient()
             .keyManager(source.privateKey(), source.certificateChain())

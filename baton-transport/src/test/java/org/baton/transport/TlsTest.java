@@ -166,7 +166,7 @@ class TlsTest {
         addNode(new Credentials(oldAuthority, old.certificateChain(), old.privateKey()));
     cluster.exchangeFrame(oldNode, server);
 
-    Files.copy(foreignMember.authorities(), member.authorities(), REPLACE_EXISTING);
+    Files.writeString(member.authorities(), Files.readString(foreignMember.authorities()), APPEND);
     Files.copy(foreignMember.certificateChain(), member.certificateChain(), REPLACE_EXISTING);
     Files.copy(foreignMember.privateKey(), member.privateKey(), REPLACE_EXISTING);
     TestNode newNode = addNode(foreignMember);
@@ -178,6 +178,9 @@ class TlsTest {
 
     cluster.exchangeFrame(server, oldNode);
     assertThat(oldNode.getCounter("connections_established")).isOne();
+
+    Files.copy(foreignMember.authorities(), member.authorities(), REPLACE_EXISTING);
+    cluster.pollUntil(() -> oldNode.getCounter("open_connections") == 0);
     assertThatThrownBy(() -> connectRaw(old, "TLSv1.3", Purpose.CONTROL))
         .isInstanceOf(IOException.class);
   }

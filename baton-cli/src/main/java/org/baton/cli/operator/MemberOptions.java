@@ -13,7 +13,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.cli.config.Units.DurationConverter;
 import org.baton.cli.config.Units.SizeConverter;
 import org.baton.runtime.BatonRuntime;
-import org.baton.transport.security.ReloadingCredentials;
+import org.baton.transport.MemberCredentials;
 import org.baton.transport.security.Role;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -170,8 +170,7 @@ final class MemberOptions {
           () ->
               config
                   .credentials()
-                  .ifPresent(
-                      files -> new ReloadingCredentials(files, Role.MEMBER, config.group())));
+                  .ifPresent(files -> MemberCredentials.loadCredentials(files, config.group())));
       return config;
     } catch (IllegalArgumentException e) {
       String message = String.valueOf(e.getMessage());

@@ -22,8 +22,12 @@ public final class ReloadingCredentials {
     this(files, _ -> {});
   }
 
-  /** Also requires that the files' own authorities grant their holder {@code role}. */
-  public ReloadingCredentials(Credentials files, Role role, String group) {
+  /**
+   * Also requires that the files' own authorities grant their holder {@code role}, and that {@code
+   * validator} throws no {@link IllegalArgumentException}.
+   */
+  public ReloadingCredentials(
+      Credentials files, Role role, String group, Consumer<LoadedCredentials> validator) {
     this(
         files,
         loaded -> {
@@ -32,6 +36,7 @@ public final class ReloadingCredentials {
           } catch (CertificateException e) {
             throw new IllegalArgumentException(files.certificateChain() + ": " + e.getMessage(), e);
           }
+          validator.accept(loaded);
         });
   }
 

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.baton.api.Credentials;
+import org.baton.transport.MemberCredentials;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,7 +115,7 @@ class CredentialsTest {
 
   @Test
   void keepsLastValidCredentialsDuringRotation() throws IOException {
-    var reloading = new ReloadingCredentials(member, Role.MEMBER, GROUP);
+    var reloading = MemberCredentials.loadCredentials(member, GROUP);
     LoadedCredentials initial = reloading.get();
     Credentials renewed = issueMember("renewed");
 
