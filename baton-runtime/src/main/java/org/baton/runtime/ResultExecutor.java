@@ -2,10 +2,12 @@ package org.baton.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
+import java.util.LinkedList;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
 import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,11 +19,15 @@ import org.slf4j.Logger;
 final class ResultExecutor implements Executor {
   private static final Logger LOG = PlainTextLogger.getLogger(ResultExecutor.class);
   private static final long TIMEOUT_MILLIS = 1000;
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final Executor TIMER =
       CompletableFuture.delayedExecutor(TIMEOUT_MILLIS, MILLISECONDS, Runnable::run);
 
   private final ThreadFactory threads;
-  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+  @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
+  private final Queue<Runnable> tasks = new LinkedList<>();
+
   private volatile @Nullable Thread worker;
   private long startedTaskCount;
   private boolean checkScheduled;
@@ -54,14 +60,29 @@ final class ResultExecutor implements Executor {
 
   private void startWorker() {
     Thread thread = threads.newThread(this::runTasks);
-    worker = thread;
+    // If the start fails, the next task tries again. The thread first waits for this object's lock.
     thread.start();
+    worker = thread;
   }
 
-  /** No task throws, because a future catches the exceptions of its actions. */
   private void runTasks() {
     for (Runnable task = takeTask(); task != null; task = takeTask()) {
+      while (!tryRun(task)) {
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      }
+    }
+  }
+
+  /**
+   * A future catches the exceptions of its actions, so only a full heap fails a task. Tasks can be
+   * repeated.
+   */
+  private static boolean tryRun(Runnable task) {
+    try {
       task.run();
+      return true;
+    } catch (OutOfMemoryError _) {
+      return false;
     }
   }
 

@@ -255,21 +255,42 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public void close() {
     member.close();
-    try {
-      if (!watchdogThread.join(NETWORK_CLOSE_TIMEOUT)) {
-        LOG.warn("{} is still closing after {}", getSelf(), NETWORK_CLOSE_TIMEOUT);
-      } else if (platform.getCurrentThreadRole() != Platform.ThreadRole.DELIVERY
-          && !awaitCallbacks()) {
-        LOG.warn("{} is closed, but one of its callbacks is still running", getSelf());
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    if (!waitUninterruptibly(watchdogThread::join, NETWORK_CLOSE_TIMEOUT)) {
+      LOG.warn("{} is still closing after {}", getSelf(), NETWORK_CLOSE_TIMEOUT);
+    } else if (platform.getCurrentThreadRole() != Platform.ThreadRole.DELIVERY
+        && !awaitCallbacks()) {
+      LOG.warn("{} is closed, but one of its callbacks is still running", getSelf());
     }
   }
 
-  private boolean awaitCallbacks() throws InterruptedException {
+  private boolean awaitCallbacks() {
     CountDownLatch idle = new CountDownLatch(1);
     platform.getDeliveryExecutor().execute(idle::countDown);
-    return idle.await(CALLBACK_TIMEOUT.toNanos(), NANOSECONDS);
+    return waitUninterruptibly(
+        timeout -> idle.await(timeout.toNanos(), NANOSECONDS), CALLBACK_TIMEOUT);
+  }
+
+  private interface TimedWait {
+    /** Returns false after {@code timeout}. */
+    boolean waitFor(Duration timeout) throws InterruptedException;
+  }
+
+  /** Waits through interrupts, and then restores the thread's interrupt status. */
+  private static boolean waitUninterruptibly(TimedWait wait, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    boolean wasInterrupted = false;
+    try {
+      while (true) {
+        try {
+          return wait.waitFor(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+        } catch (InterruptedException _) {
+          wasInterrupted = true;
+        }
+      }
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 }

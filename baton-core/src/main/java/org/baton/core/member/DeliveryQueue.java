@@ -19,17 +19,13 @@ import org.baton.core.block.BlockReader;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.history.EntryBatch;
 import org.baton.core.restart.RecoveryPort;
-import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.SnapshotDelay;
 import org.baton.core.transfer.SnapshotPort;
 import org.baton.core.transfer.SnapshotPosition;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /** Runs every callback of the application, in order, on the delivery executor. Thread-safe. */
 final class DeliveryQueue implements SnapshotPort, RecoveryPort {
-  private static final Logger LOG = PlainTextLogger.getLogger(DeliveryQueue.class);
-
   /** What the member learns from the delivery thread. */
   interface Observer {
     /** The application is about to receive the first view that contains this member. */
@@ -65,11 +61,14 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   private volatile boolean restored;
   private volatile boolean stopped;
+  private @Nullable Termination stopCause;
+  private volatile @Nullable Termination reportedCause;
 
   // Confined to the delivery thread.
   private final BlockReader reader = new BlockReader();
   private long nextIndex = 1;
   private boolean joined;
+  private boolean hasDroppedCallback;
 
   DeliveryQueue(
       Peer self,
@@ -156,9 +155,21 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     wakeIfIdle();
   }
 
-  /** Suppresses every callback that has not started, except {@link Application#onTerminated}. */
-  void stop() {
+  /**
+   * Suppresses every callback that has not started, except {@link Application#onTerminated}. If
+   * that drops any, it receives {@code cause} instead of the one of {@link #finish}, which may
+   * promise that all ordered messages were delivered.
+   */
+  synchronized void stop(Termination cause) {
     stopped = true;
+    if (stopCause == null) {
+      stopCause = cause;
+    }
+  }
+
+  /** Returns the argument of {@link Application#onTerminated}, or null before that callback. */
+  @Nullable Termination getReportedCause() {
+    return reportedCause;
   }
 
   /**
@@ -170,12 +181,14 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     snapshotRequests.clear();
     finalStep =
         () -> {
+          Termination cause = selectCause(termination);
+          reportedCause = cause;
           try {
             reader.close();
             releaseBlocks.run();
           } finally {
             try {
-              application.onTerminated(termination);
+              application.onTerminated(cause);
             } finally {
               onFinished.run();
             }
@@ -184,33 +197,57 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     wakeIfIdle();
   }
 
+  private synchronized Termination selectCause(Termination requested) {
+    return hasDroppedCallback && stopCause != null ? stopCause : requested;
+  }
+
   private synchronized void wakeIfIdle() {
     if (!running) {
       running = true;
-      executor.execute(stepTask);
+      try {
+        executor.execute(stepTask);
+      } catch (OutOfMemoryError e) {
+        running = false;
+        throw e;
+      }
     }
   }
 
   /** One step per task lets the simulator pass virtual time between two slots. */
   private void runNextStep() {
-    snapshotDelay.setTakingSnapshot(false);
-    Step step = pollStep();
-    if (step == null) {
-      return;
+    while (runStep()) {
+      try {
+        executor.execute(stepTask);
+        return;
+      } catch (OutOfMemoryError _) {
+        // No task was queued, so this one continues.
+      }
     }
+  }
+
+  /** Returns false if there was no step. */
+  private boolean runStep() {
     try {
+      snapshotDelay.setTakingSnapshot(false);
+      Step step = pollStep();
+      if (step == null) {
+        return false;
+      }
       step.run();
     } catch (Throwable failure) {
       stopped = true;
-      LOG.error("{}: an application callback failed", self, failure);
+      hasDroppedCallback = true;
       observer.onCallbackFailed(failure);
     }
-    executor.execute(stepTask);
+    return true;
   }
 
   private synchronized @Nullable Step pollStep() {
     Step step = stopped ? null : pollCallbackStep();
     if (step == null && finalStep != null) {
+      hasDroppedCallback =
+          hasDroppedCallback
+              || (stopped && restored && (backlog.needsArchives() || backlog.takeSlot() != null));
       stopped = true;
       backlog.clear();
       step = finalStep;
@@ -253,15 +290,22 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   /** Detects the join, and lets {@link #stop} take effect in the middle of a slot. */
   private final class CallbackFilter implements Application {
+    private boolean dropIfStopped() {
+      boolean isDropped = stopped;
+      hasDroppedCallback |= isDropped;
+      return isDropped;
+    }
+
     @Override
     public void restore(long index, InputStream snapshot) throws IOException {
       nextIndex = index + 1;
       application.restore(index, snapshot);
+      consumedIndex.setOpaque(index);
     }
 
     @Override
     public void onMessage(Message message) {
-      if (!stopped) {
+      if (!dropIfStopped()) {
         if (message.index() != nextIndex) {
           throw new IllegalStateException(
               "the next message has index " + message.index() + ", not " + nextIndex);
@@ -274,7 +318,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
     @Override
     public void onView(View view) {
-      if (stopped) {
+      if (dropIfStopped()) {
         return;
       }
       if (joined || !view.members().contains(self)) {
@@ -289,21 +333,21 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
     @Override
     public void onRestart(Restart restart) {
-      if (!stopped) {
+      if (!dropIfStopped()) {
         application.onRestart(restart);
       }
     }
 
     @Override
     public void onSwap(SwapRecord swap) {
-      if (!stopped) {
+      if (!dropIfStopped()) {
         application.onSwap(swap);
       }
     }
 
     @Override
     public void onRoles(Roles roles) {
-      if (!stopped) {
+      if (!dropIfStopped()) {
         application.onRoles(roles);
       }
     }

@@ -9,21 +9,11 @@ import java.util.concurrent.TimeoutException;
  * A future that runs a guard on a thread that is about to wait for it, or for a stage that depends
  * on it. The guard prevents a deadlock, or throws.
  */
-final class GuardedFuture<T> extends CompletableFuture<T> {
+sealed class GuardedFuture<T> extends CompletableFuture<T> permits SharedFuture {
   private final Runnable guard;
 
   GuardedFuture(Runnable guard) {
     this.guard = guard;
-  }
-
-  /** Returns a future with the outcome of {@code source}. */
-  static <T> CompletableFuture<T> copyOf(CompletableFuture<T> source, Runnable guard) {
-    var copy = new GuardedFuture<T>(guard);
-    var _ =
-        source.handle(
-            (value, error) ->
-                error == null ? copy.complete(value) : copy.completeExceptionally(error));
-    return copy;
   }
 
   static IllegalStateException createDeadlockError(String methodName) {

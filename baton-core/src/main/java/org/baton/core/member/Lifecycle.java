@@ -1,6 +1,7 @@
 package org.baton.core.member;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -37,6 +38,11 @@ final class Lifecycle {
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private final CompletableFuture<Termination> callbacksEnded = new CompletableFuture<>();
   private final CompletableFuture<IllegalStateException> terminated = new CompletableFuture<>();
+  private final CompletableFuture<Void> joining = new CompletableFuture<>();
+  private final CompletableFuture<View> sharedJoined = forbidWaitInCallback(joined, "whenJoined");
+  private final CompletableFuture<Void> sharedLeft = forbidWaitInCallback(left, "leave");
+  private final CompletableFuture<Termination> sharedCallbacksEnded =
+      forbidWaitInCallback(callbacksEnded, "whenTerminated");
   private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
   private final ResumableSteps terminationSteps = new ResumableSteps();
   private volatile boolean hasDeliveredFirstView;
@@ -49,20 +55,25 @@ final class Lifecycle {
   }
 
   CompletableFuture<View> whenJoined() {
-    return hasDeliveredFirstView ? joined.copy() : forbidWaitInCallback(joined, "whenJoined");
+    return hasDeliveredFirstView ? joined.copy() : sharedJoined;
+  }
+
+  /** Completes before the callback of the first view. */
+  CompletableFuture<Void> whenJoining() {
+    return joining;
   }
 
   CompletableFuture<Void> whenLeft() {
-    return forbidWaitInCallback(left, "leave");
+    return sharedLeft;
   }
 
   CompletableFuture<Termination> whenCallbacksEnded() {
-    return forbidWaitInCallback(callbacksEnded, "whenTerminated");
+    return sharedCallbacksEnded;
   }
 
   private <T> CompletableFuture<T> forbidWaitInCallback(
       CompletableFuture<T> source, String methodName) {
-    return GuardedFuture.copyOf(
+    return new SharedFuture<>(
         source,
         () -> {
           if (platform.getCurrentThreadRole() == Platform.ThreadRole.DELIVERY
@@ -82,6 +93,11 @@ final class Lifecycle {
     return termination.get();
   }
 
+  void beginJoin() {
+    sendQueue.open();
+    joining.complete(null);
+  }
+
   void completeJoin(View view) {
     hasDeliveredFirstView = true;
     completeFuture(() -> joined.complete(view));
@@ -96,14 +112,24 @@ final class Lifecycle {
       LOG.error("{}: the protocol thread failed", self, failure);
       failWith(ThrowableCopy.describeChain(failure));
     } catch (OutOfMemoryError _) {
-      deliveryQueue.stop();
-      sendQueue.close();
-      termination.compareAndSet(null, HEAP_EXHAUSTION);
+      failWithoutAllocating();
     }
   }
 
+  /** The protocol thread notices the request in its next turn. */
+  private void failWithoutAllocating() {
+    deliveryQueue.stop(HEAP_EXHAUSTION);
+    sendQueue.close();
+    termination.compareAndSet(null, HEAP_EXHAUSTION);
+  }
+
   void onCallbackFailed(Throwable cause) {
-    failWith("an application callback threw " + ThrowableCopy.describeChain(cause));
+    try {
+      LOG.error("{}: an application callback failed", self, cause);
+      failWith("an application callback threw " + ThrowableCopy.describeChain(cause));
+    } catch (OutOfMemoryError _) {
+      failWithoutAllocating();
+    }
   }
 
   void failWith(String detail) {
@@ -111,12 +137,17 @@ final class Lifecycle {
   }
 
   void close() {
-    abort(new Termination(Termination.Cause.CLOSED, "close() was called"));
-    completeLeave();
+    var cause = new Termination(Termination.Cause.CLOSED, "close() was called");
+    abort(cause);
+    Termination requested = termination.get();
+    if (requested != null && requested.cause() == Termination.Cause.LEFT) {
+      // A callback that hangs must not keep this future incomplete.
+      completeLeave(Objects.requireNonNullElse(deliveryQueue.getReportedCause(), cause));
+    }
   }
 
   private void abort(Termination cause) {
-    deliveryQueue.stop();
+    deliveryQueue.stop(cause);
     requestTermination(cause);
   }
 
@@ -144,12 +175,12 @@ final class Lifecycle {
    */
   void terminate(
       Termination cause, Consumer<IllegalStateException> stopWork, Runnable releaseBlocks) {
-    IllegalStateException error =
-        new IllegalStateException(self + " terminated as " + cause.cause() + ": " + cause.detail());
+    IllegalStateException error = createError(cause);
     Runnable onCallbacksEnded =
         () -> {
-          completeLeave();
-          callbacksEnded.complete(cause);
+          Termination reported = Objects.requireNonNull(deliveryQueue.getReportedCause());
+          completeLeave(reported);
+          callbacksEnded.complete(reported);
         };
     terminationSteps.runRemaining(
         List.of(
@@ -177,11 +208,20 @@ final class Lifecycle {
     }
   }
 
-  private void completeLeave() {
-    Termination cause = termination.get();
-    if (cause != null && cause.cause() == Termination.Cause.LEFT && !left.isDone()) {
-      completeFuture(() -> left.complete(null));
+  private void completeLeave(Termination cause) {
+    if (left.isDone()) {
+      return;
     }
+    if (cause.cause() == Termination.Cause.LEFT) {
+      completeFuture(() -> left.complete(null));
+    } else {
+      completeFuture(() -> left.completeExceptionally(createError(cause)));
+    }
+  }
+
+  private IllegalStateException createError(Termination cause) {
+    return new IllegalStateException(
+        self + " terminated as " + cause.cause() + ": " + cause.detail());
   }
 
   void completeFuture(Runnable completion) {

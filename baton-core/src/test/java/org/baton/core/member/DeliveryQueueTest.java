@@ -179,7 +179,7 @@ class DeliveryQueueTest {
     DeliveryQueue queue = createQueue(true);
     onView =
         () -> {
-          queue.stop();
+          queue.stop(new Termination(Termination.Cause.CLOSED, "test"));
           finishQueue(queue);
           runTasks();
           events.add("returned");
@@ -218,5 +218,14 @@ class DeliveryQueueTest {
     runTasks();
 
     assertThat(events).containsExactly("released", "terminated", "finished");
+  }
+
+  @Test
+  void restoredApplicationHasConsumedTheIndexOfItsSnapshot() {
+    DeliveryQueue queue = createQueue(false);
+    queue.restore(new SnapshotPosition(5, 77), InputStream.nullInputStream());
+    runTasks();
+
+    assertThat(queue.getConsumedIndex()).isEqualTo(77);
   }
 }

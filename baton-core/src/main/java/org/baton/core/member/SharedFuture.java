@@ -1,0 +1,50 @@
+package org.baton.core.member;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * A future that many callers get, and that only its source completes. A copy for each caller would
+ * stay on the heap until then. The timeouts apply to a copy, which they return.
+ */
+final class SharedFuture<T> extends GuardedFuture<T> {
+  SharedFuture(CompletableFuture<T> source, Runnable guard) {
+    super(guard);
+    var _ =
+        source.handle(
+            (value, error) ->
+                error == null ? super.complete(value) : super.completeExceptionally(error));
+  }
+
+  @Override
+  public boolean complete(T value) {
+    return false;
+  }
+
+  @Override
+  public boolean completeExceptionally(Throwable error) {
+    return false;
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterruptIfRunning) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<T> completeAsync(Supplier<? extends T> supplier, Executor executor) {
+    return copy().completeAsync(supplier, executor);
+  }
+
+  @Override
+  public CompletableFuture<T> orTimeout(long timeout, TimeUnit unit) {
+    return copy().orTimeout(timeout, unit);
+  }
+
+  @Override
+  public CompletableFuture<T> completeOnTimeout(T value, long timeout, TimeUnit unit) {
+    return copy().completeOnTimeout(value, timeout, unit);
+  }
+}

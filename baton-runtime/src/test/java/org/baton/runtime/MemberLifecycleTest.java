@@ -1,0 +1,84 @@
+package org.baton.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.runtime.LocalGroup.TIMEOUT;
+import static org.baton.runtime.LocalGroup.blockUntil;
+import static org.baton.runtime.LocalGroup.sendMessages;
+import static org.baton.runtime.LocalGroup.waitUntil;
+
+import java.util.concurrent.CompletableFuture;
+import org.baton.api.Member;
+import org.baton.api.Message;
+import org.baton.api.Termination;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The threads and futures of a member, from its first callback to its last. */
+class MemberLifecycleTest extends GroupTestBase {
+  @ParameterizedTest
+  @EnumSource(names = {"CLOSED", "FAILED"})
+  void leaverThatDropsItsBacklogDoesNotEndAsLeft(Termination.Cause expectedCause) throws Exception {
+    var release = new CompletableFuture<Void>();
+    group.startMembers(2);
+    RecordingApplication leaver =
+        group.addMember(
+            new RecordingApplication() {
+              @Override
+              public void onMessage(Message message) {
+                blockUntil(release);
+              }
+            });
+    Member member = leaver.getMember();
+    sendMessages(member, 10, 10);
+    CompletableFuture<Void> left = member.leave();
+    waitUntil(() -> !hasThread("watchdog", member));
+
+    if (expectedCause == Termination.Cause.CLOSED) {
+      member.close();
+      release.complete(null);
+    } else {
+      release.completeExceptionally(new IllegalStateException("test"));
+    }
+
+    assertThat(leaver.termination.get().cause()).isEqualTo(expectedCause);
+    assertThat(member.whenTerminated().get()).isEqualTo(leaver.termination.get());
+    assertThat(left)
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining(expectedCause.name());
+  }
+
+  @Test
+  void pollingAFutureRetainsNothingAndNoCallerCompletesItForAnother() throws Exception {
+    Member member = group.startMembers(1).getFirst().getMember();
+    CompletableFuture<Termination> terminated = member.whenTerminated();
+
+    assertThat(member.whenTerminated()).isSameAs(terminated);
+    member.whenTerminated().cancel(true);
+    assertThat(member.whenTerminated().orTimeout(1, MILLISECONDS)).failsWithin(TIMEOUT);
+
+    assertThat(terminated).isNotDone();
+    member.close();
+    assertThat(terminated.get().cause()).isEqualTo(Termination.Cause.CLOSED);
+  }
+
+  @Test
+  void closeOnAnInterruptedThreadWaitsAndKeepsTheInterrupt() {
+    group.startMembers(1);
+    Member member = group.addPausableMember().getMember();
+    var _ = group.pauseMember(member).completeOnTimeout(null, 300, MILLISECONDS);
+
+    Thread.currentThread().interrupt();
+    member.close();
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(hasThread("watchdog", member)).isFalse();
+  }
+
+  private static boolean hasThread(String role, Member member) {
+    String name = "baton-" + role + "-" + member.getSelf();
+    return Thread.getAllStackTraces().keySet().stream().anyMatch(it -> it.getName().equals(name));
+  }
+}
