@@ -43,4 +43,6 @@ empty directory at a reused address still answers for that name: nothing tells i
   still needed a majority of all four disks.
 - `DirectoryIdentityTest`: five cases fail without the fix.
 - `IdentityFaults` adds clones, foreign old copies and swapped addresses to `simulate --archive`. It runs last, so
-  earlier seeds keep their schedules.
+  earlier seeds keep their schedules. Its first version chose any three members, and found nothing in 100 seeds
+  of the old code. It now chooses a bare minority of the archives and runs more often, and finds the bug in seeds 23, 35 and 80 of
+  `--members 3 --seeds 1..100`.

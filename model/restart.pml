@@ -18,6 +18,9 @@
  * If it is faulty, it is an old copy without an identity of its own, and counts for the other member
  * unless that member's disk takes part too.
  *
+ * With UNSYNCED_TAILS, a restart may also read ordered messages whose sync has failed. They are on no
+ * disk until it has copied them.
+ *
  * With FORCED, the last disk alone forces that generation, and crashes after any of its writes before
  * its first view is delivered. Other restarts have lower and higher generations.
  *
@@ -31,6 +34,9 @@
 #endif
 #ifndef ALIASES
 #define ALIASES 0
+#endif
+#ifndef ALL_SNAPSHOTS
+#define ALL_SNAPSHOTS 0 /* 1 bounds the states: no archive of a first view is late. */
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1
@@ -355,7 +361,8 @@ inline prepareView() {
   for (i : 0 .. DISK_COUNT - 1) {
     holders = holders | (disks[i].archives[_pid] != 0) << i
   }
-  isEnabled = isEstablished(_pid) || isMajority(holders, members);
+  isEnabled = isEstablished(_pid) ||
+    (ALL_SNAPSHOTS -> (members & ~holders) == 0 : isMajority(holders, members));
 #endif
   if
   :: isEnabled ->
@@ -448,6 +455,9 @@ active [GENERATION_COUNT] proctype runGeneration() {
     :: selectedDisks & FAULTY ->
       selectUpTo(faultyRecord, 3 * VIEW_COUNT - 1);
       selectUpTo(faultyLength, (contains(issuedRecords, faultyRecord) -> MESSAGES + 1 : 0))
+#ifdef UNSYNCED_TAILS
+    :: selectUpTo(faultyLength, MESSAGES + 1)
+#endif
     :: else
     fi;
     d_step { proposeRestart(); selectedDisks = 0; faultyRecord = 0; faultyLength = 0 }

@@ -9,7 +9,10 @@ public enum Refusal {
   BACKPRESSURE(-1),
   /** The payload exceeds {@link Member#MAX_MESSAGE_BYTES}. */
   TOO_LARGE(-2),
-  /** The member cannot reach a majority of its view. */
+  /**
+   * The member cannot reach a majority of its view, or a group with several archives has shrunk to
+   * this member.
+   */
   NO_MAJORITY(-3),
   /** The member has not finished joining. */
   NOT_JOINED(-4),

@@ -120,11 +120,15 @@ class DiagnosticsTest extends GroupTestBase {
           .isEqualTo(new Termination(Termination.Cause.EVICTED, departure.reason()));
       members.remove(evicted);
       assertThat(members.getFirst().getMember().multicast(new byte[1]).get())
-          .isInstanceOf(SendResult.Accepted.class);
+          .isInstanceOf(members.size() > 1 ? SendResult.Accepted.class : SendResult.Refused.class);
     }
     assertThatThrownBy(
             () -> client.evictMember(members.getFirst().getMember().getSelf(), "", TIMEOUT))
         .isInstanceOf(AdminClient.RefusedException.class);
+    members.add(group.addMember(new RecordingApplication()));
+    LocalGroup.waitForView(members);
+    assertThat(members.getFirst().getMember().multicast(new byte[1]).get())
+        .isInstanceOf(SendResult.Accepted.class);
     group.closeMembers();
   }
 

@@ -165,6 +165,8 @@ final class FinalAnswerTest {
             awaitCondition(cluster, () -> !leaver.isRunning(), TIMEOUT);
           }
 
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+
           assertThat(Collections.max(lags)).isZero();
         });
   }

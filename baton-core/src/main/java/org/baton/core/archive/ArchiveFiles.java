@@ -59,6 +59,10 @@ final class ArchiveFiles {
   private final Archive archive;
   private final ArchiveWriter writer;
   private final CompressionPolicy compression;
+  private final Generation generation;
+  private final EndMark.Writer endMarks;
+  private long markedIndex;
+  private volatile boolean marksEnd;
   private volatile @Nullable CountingOutputStream snapshotOutput;
   private volatile long usableBytes;
   private volatile boolean supersedesOthers;
@@ -67,6 +71,8 @@ final class ArchiveFiles {
   /** Creates an empty archive that starts at {@code start}. */
   ArchiveFiles(Disk directory, Generation generation, ArchivePosition start, LocalMember local)
       throws IOException {
+    this.generation = generation;
+    endMarks = new EndMark.Writer(directory);
     disk = new AuditedDisk(directory);
     catalog = new ArchiveCatalog(disk);
     archive = catalog.createArchive(generation, local);
@@ -98,6 +104,10 @@ final class ArchiveFiles {
       entries.forEach(PendingEntry::close);
     }
     ArchivePosition end = writer.sync();
+    if (marksEnd && end.lastIndex() > markedIndex) {
+      markedIndex = end.lastIndex();
+      endMarks.writeMark(new EndMark(generation, markedIndex));
+    }
     writer.endFullSegment();
     if (batch.retainedHashes().isPresent()) {
       catalog.deleteJarsExcept(batch.retainedHashes().get());
@@ -149,6 +159,11 @@ final class ArchiveFiles {
     supersedesOthers = true;
   }
 
+  /** Does not block. */
+  void setMarksEnd(boolean value) {
+    marksEnd = value;
+  }
+
   boolean isOnlyArchive() {
     return onlyArchive;
   }
@@ -191,7 +206,9 @@ final class ArchiveFiles {
   }
 
   ArchiveFiles close() throws IOException {
-    writer.close();
+    try (endMarks) {
+      writer.close();
+    }
     return this;
   }
 

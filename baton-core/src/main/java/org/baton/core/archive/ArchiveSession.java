@@ -123,6 +123,13 @@ final class ArchiveSession {
     }
   }
 
+  /** Makes each later sync write an {@link EndMark}. */
+  void setMarksEnd(boolean value) {
+    if (files != null) {
+      files.setMarksEnd(value);
+    }
+  }
+
   /** A snapshot can make only the entries up to {@code position} obsolete. */
   void setDurablePosition(ArchivePosition position) {
     durablePosition =

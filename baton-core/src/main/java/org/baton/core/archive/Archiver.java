@@ -112,6 +112,8 @@ final class Archiver {
     highestReportedSlot = Math.max(highestReportedSlot, synced.slotIndex());
     reserve.setRecordedMemberCount(gate.getState().membership().voters().size());
     requireNonNull(jars).addArrivedJars();
+    session.setMarksEnd(
+        durability.record().views().stream().anyMatch(it -> it.archiveMembers().size() == 1));
     session.setDurablePosition(gate.getArchivedPosition());
     snapshots.reconcile(session, gate, durability);
     session.startTasks();

@@ -33,6 +33,7 @@ import org.baton.core.state.Installation;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.SoleVoters;
 import org.baton.core.state.SwapHistory;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.state.ViewRecord;
@@ -233,7 +234,8 @@ final class V2Migration {
         mapList(old.views(), V2Migration::toDurableView),
         toPeers(old.departed()),
         List.of(),
-        Lineage.UNRECORDED);
+        Lineage.UNRECORDED,
+        SoleVoters.NONE);
   }
 
   /** The generation is unknown, because a record may have inherited the view. */

@@ -63,7 +63,8 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   private @Nullable Roster roster;
   private @Nullable View unannouncedView;
   private final Deque<ExecutedOutcome> undurableOutcomes = new ArrayDeque<>();
-  private OptionalLong provisionalSinceNanos = OptionalLong.empty();
+  private Stall.Cause refusalCause = Stall.Cause.FIRST_VIEW;
+  private OptionalLong refusingSinceNanos = OptionalLong.empty();
   private Optional<Activation> lastActivation = Optional.empty();
 
   public DiagnosticsModule(
@@ -100,9 +101,10 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     if (deployment != null) {
       recordSwaps(deployment, state.deployment());
     }
-    provisionalSinceNanos =
-        state.isProvisional()
-            ? OptionalLong.of(provisionalSinceNanos.orElse(clock.getNanos()))
+    refusalCause = state.isProvisional() ? Stall.Cause.FIRST_VIEW : Stall.Cause.SECOND_COPY;
+    refusingSinceNanos =
+        state.isProvisional() || state.lacksSecondCopy()
+            ? OptionalLong.of(refusingSinceNanos.orElse(clock.getNanos()))
             : OptionalLong.empty();
     roster = newRoster;
     deployment = state.deployment();
@@ -202,9 +204,9 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
   }
 
   private Optional<Stall> findStall(long maxSendWaitNanos) {
-    if (provisionalSinceNanos.isPresent()) {
-      long waitNanos = clock.getNanos() - provisionalSinceNanos.getAsLong();
-      return Optional.of(new Stall(Stall.Cause.FIRST_VIEW, NANOSECONDS.toMillis(waitNanos)));
+    if (refusingSinceNanos.isPresent()) {
+      long waitNanos = clock.getNanos() - refusingSinceNanos.getAsLong();
+      return Optional.of(new Stall(refusalCause, NANOSECONDS.toMillis(waitNanos)));
     }
     long durationMillis = NANOSECONDS.toMillis(acceptanceMonitor.getStallNanos(maxSendWaitNanos));
     if (durationMillis < Stall.MIN_DURATION_MILLIS) {

@@ -10,7 +10,9 @@ public record Stall(Cause cause, long durationMillis) {
     DURABILITY,
     THROTTLING,
     /** The generation has no view yet. This counts at once, because every send is refused. */
-    FIRST_VIEW
+    FIRST_VIEW,
+    /** The group has shrunk to one member. This counts at once too. */
+    SECOND_COPY
   }
 
   /** Returns a sentence that names no member or address. */
@@ -22,6 +24,8 @@ public record Stall(Cause cause, long durationMillis) {
           case ORDER -> "messages are not being ordered";
           case DURABILITY -> "too few archive members sync";
           case THROTTLING -> "senders are throttled";
+          case SECOND_COPY ->
+              "it has shrunk to one member, and needs a second one for the second copy";
           case FIRST_VIEW ->
               "its restart or founding waits for the members and snapshots of the first view";
         };

@@ -75,6 +75,10 @@ final class DurableOutput implements DurabilityGate.Output {
     status.getResolver().recordBarrier(sequence);
   }
 
+  void setLacksSecondCopy(boolean value) {
+    sendQueue.setLacksSecondCopy(value);
+  }
+
   void setArchiveMembers(List<ArchiveMember> members) {
     status.setArchiveMembers(members);
   }

@@ -69,6 +69,7 @@ final class SendQueue implements SendPort {
   private boolean opened;
   private boolean closed;
   private boolean hasMajority = true;
+  private boolean lacksSecondCopy;
 
   /** {@code wakeConsumer} runs when there is a run again after an empty {@link #pollRun}. */
   SendQueue(
@@ -180,7 +181,7 @@ final class SendQueue implements SendPort {
     if (!opened) {
       return Refusal.NOT_JOINED;
     }
-    if (!hasMajority) {
+    if (!hasMajority || lacksSecondCopy) {
       return Refusal.NO_MAJORITY;
     }
     // An action that waited for the queued results would wait for itself.
@@ -337,6 +338,11 @@ final class SendQueue implements SendPort {
   /** Refuses new sends. Earlier ones can still be taken and accepted. */
   synchronized void close() {
     closed = true;
+    notifyAll();
+  }
+
+  synchronized void setLacksSecondCopy(boolean value) {
+    lacksSecondCopy = value;
     notifyAll();
   }
 

@@ -213,6 +213,10 @@ final class StreamConsumer {
       roster = next.createMemberRoster(self);
       node = next.membership().findNode(nodeId).orElse(node);
     }
+    if (next.lacksSecondCopy() && state != null && !state.lacksSecondCopy()) {
+      LOG.warn("{} refuses sends until the group has a second member again", self);
+    }
+    output.setLacksSecondCopy(next.lacksSecondCopy());
     state = next;
     isArchiving = next.isArchiving(self.id());
     Map<Long, Long> senderSequences =

@@ -106,7 +106,8 @@ final class ArchiveReplay implements RecoveryPort.Replay {
                 .addGeneration(
                     history.getGeneration(),
                     new Generation(restart.generation(), founder.id()),
-                    restart.forced()));
+                    restart.forced()),
+            restart.forced() ? fenced.soleVoters().allowSingleCopy() : fenced.soleVoters());
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);

@@ -246,7 +246,8 @@ final class Candidacy {
             views,
             highest.departed(),
             highest.formerArchiveMembers(),
-            highest.lineage());
+            highest.lineage(),
+            highest.soleVoters());
     return new Proposal(record, history, Map.of());
   }
 

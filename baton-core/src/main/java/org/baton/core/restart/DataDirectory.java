@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.baton.api.Artifact;
 import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.ArchivedSlot;
+import org.baton.core.archive.EndMark;
 import org.baton.core.archive.SnapshotHeader;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -55,7 +56,9 @@ final class DataDirectory {
     for (Archive archive : archives) {
       tryRead(() -> extents.add(inspectArchive(archive)));
     }
-    return new Inventory(extents, jarHashes.stream().filter(this::verifyJar).toList());
+    List<EndMark> endMarks = new ArrayList<>();
+    tryRead(() -> EndMark.read(disk).ifPresent(endMarks::add));
+    return new Inventory(extents, jarHashes.stream().filter(this::verifyJar).toList(), endMarks);
   }
 
   /** Treats an I/O error as damage, because a failing disk must still answer for its member. */

@@ -2,11 +2,12 @@ package org.baton.core.restart;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.baton.core.archive.EndMark;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.state.Generation;
 
 /** What a data directory holds intact. */
-record Inventory(List<Extent> extents, List<String> jarHashes) {
+record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> endMarks) {
   static final Inventory EMPTY = new Inventory(List.of(), List.of());
 
   /**
@@ -28,6 +29,10 @@ record Inventory(List<Extent> extents, List<String> jarHashes) {
     boolean continuesFrom(ArchivePosition position) {
       return !start.isAfter(position) && end.isAfter(position);
     }
+  }
+
+  Inventory(List<Extent> extents, List<String> jarHashes) {
+    this(extents, jarHashes, List.of());
   }
 
   List<Extent> listExtents(Generation generation) {
@@ -55,12 +60,14 @@ record Inventory(List<Extent> extents, List<String> jarHashes) {
   }
 
   Inventory remove(List<Extent> deleted) {
-    return new Inventory(extents.stream().filter(it -> !deleted.contains(it)).toList(), jarHashes);
+    return new Inventory(
+        extents.stream().filter(it -> !deleted.contains(it)).toList(), jarHashes, endMarks);
   }
 
   Inventory merge(Inventory other) {
     return new Inventory(
         Stream.concat(extents.stream(), other.extents.stream()).toList(),
-        Stream.concat(jarHashes.stream(), other.jarHashes.stream()).toList());
+        Stream.concat(jarHashes.stream(), other.jarHashes.stream()).toList(),
+        Stream.concat(endMarks.stream(), other.endMarks.stream()).toList());
   }
 }

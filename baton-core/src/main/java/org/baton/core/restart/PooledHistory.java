@@ -16,6 +16,13 @@ record PooledHistory(Generation generation, ArchivePosition end, List<Source> so
 
   record Offer(Peer member, StoredFile file) {}
 
+  /** Tells whether an archive has synced messages after {@code end}, and lost them since. */
+  boolean endsBeforeMark() {
+    return sources.stream()
+        .flatMap(it -> it.inventory().endMarks().stream())
+        .anyMatch(it -> it.generation().equals(generation) && it.lastIndex() > end.lastIndex());
+  }
+
   Stream<Extent> selectExtents() {
     return sources.stream().flatMap(it -> it.inventory().listExtents(generation).stream());
   }

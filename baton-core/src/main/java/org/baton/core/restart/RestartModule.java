@@ -80,6 +80,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private boolean readFailed;
   private boolean replaying;
   private boolean entered;
+  private boolean isCoordinator;
   private int roundCount;
 
   public RestartModule(
@@ -165,6 +166,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onState(GroupState state, Roster roster) {
     durability = state.durability().orElse(null);
+    isCoordinator = roster.getCoordinators().contains(self);
     if (!entered && durability != null) {
       withdraw("it has joined a running group");
       copier.close();
@@ -237,6 +239,9 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     table.addStatus(self, createStatus(), clock.getNanos());
     candidate = table.findCandidate().map(StatusTable.Entry::member);
     boolean isCandidate = table.findActive().isEmpty() && candidate.equals(Optional.of(self));
+    if (isCoordinator && durability != null) {
+      announceGroup(durability.record());
+    }
     switch (getPhase()) {
       case WAITING -> runWaiting(table, isCandidate);
       case STALLED -> runStalled(table, isCandidate);
@@ -362,6 +367,18 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     }
   }
 
+  /** An old copy from a view of one member would otherwise restart beside this group. */
+  private void announceGroup(ViewRecord record) {
+    List<Peer> destinations =
+        record.listAbsentSoleVoterAddresses().stream()
+            .filter(it -> !it.equals(self.address()))
+            .map(SeedAddresses::createDestination)
+            .toList();
+    if (!destinations.isEmpty()) {
+      channel.send(destinations, new RestartMessage.Announcement(createStatus()));
+    }
+  }
+
   /** An answer proves that this directory was copied from that of a running member. */
   private void inquireFormerIdentities(ViewRecord record) {
     List<Long> formerIds = archive.getDiskStatus().formerIds();
@@ -427,6 +444,11 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       case RestartMessage.Proposal proposal -> {
         if (getPhase() == Phase.WAITING) {
           candidacy.acceptProposal(proposal);
+        }
+      }
+      case RestartMessage.Announcement(RestartStatus status) -> {
+        if (table != null && getPhase() == Phase.WAITING) {
+          addStatus(table, source, status);
         }
       }
       case RestartMessage.Stop _ -> {

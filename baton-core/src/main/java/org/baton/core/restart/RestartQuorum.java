@@ -35,7 +35,8 @@ record RestartQuorum(
         .or(this::findDivergence)
         .or(this::findMissingVoters)
         .or(this::findMissingArchives)
-        .or(this::findMissingHistory);
+        .or(this::findMissingHistory)
+        .or(this::findMissingSecondMember);
   }
 
   /** Prefers the candidate's unmet requirement, because only that member asks everyone. */
@@ -129,6 +130,14 @@ record RestartQuorum(
     return Optional.empty();
   }
 
+  private Optional<String> findMissingSecondMember() {
+    return table.getRecord().soleVoters().needsSecondCopy()
+            && table.listMembers(hasAnswered).size() < 2
+        ? Optional.of(
+            "the group needs a second member for the second copy; start one, or force the restart to continue with one copy")
+        : Optional.empty();
+  }
+
   private Optional<String> findMissingArchives() {
     return listArchiveViews().stream()
         .map(this::countArchives)
@@ -156,6 +165,7 @@ record RestartQuorum(
     boolean hasGap = history.selectExtents().anyMatch(it -> it.start().isAfter(history.end()));
     long lastIndex = history.end().lastIndex();
     return (hasGap && mayFillGap)
+            || history.endsBeforeMark()
             || listArchiveViews().stream().anyMatch(view -> view.minIndex() > lastIndex)
         ? Optional.of(
             "entries after index " + lastIndex + " are missing" + describeMissing(holders))

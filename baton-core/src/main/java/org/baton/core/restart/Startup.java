@@ -16,6 +16,7 @@ import org.baton.core.node.OwnNode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Lineage;
+import org.baton.core.state.SoleVoters;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -186,7 +187,8 @@ public final class Startup {
               List.of(),
               List.of(),
               List.of(),
-              Lineage.createFirst(self.id()));
+              Lineage.createFirst(self.id()),
+              SoleVoters.NONE);
       Durability durability =
           Durability.createProvisional(local.config().archiveMembers(), Optional.empty(), record);
       start =

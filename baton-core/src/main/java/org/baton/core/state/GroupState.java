@@ -59,6 +59,11 @@ public record GroupState(
     return durability.filter(it -> it.collectArchivingIds().contains(memberId)).isPresent();
   }
 
+  /** See {@link ViewRecord#lacksSecondCopy}. */
+  public boolean lacksSecondCopy() {
+    return durability.isPresent() && durability.get().record().lacksSecondCopy();
+  }
+
   /** See {@link Durability}. */
   public boolean isProvisional() {
     return durability.isPresent() && !durability.get().established();

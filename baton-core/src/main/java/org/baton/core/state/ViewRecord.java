@@ -25,7 +25,8 @@ public record ViewRecord(
     List<DurableView> views,
     List<Peer> departed,
     List<Peer> formerArchiveMembers,
-    Lineage lineage) {
+    Lineage lineage,
+    SoleVoters soleVoters) {
   private static final int MAX_FORMER_ARCHIVE_COUNT = 32;
   private static final int MAX_DEPARTED_COUNT = 256;
 
@@ -48,6 +49,24 @@ public record ViewRecord(
   public boolean hasArchiveMajorities(Set<Long> memberIds) {
     return views.stream()
         .allMatch(view -> DurableView.hasMajority(view.archiveMembers(), memberIds));
+  }
+
+  /** Tells whether the group has shrunk to one voter, or is about to, and so refuses sends. */
+  public boolean lacksSecondCopy() {
+    return soleVoters.needsSecondCopy()
+        && views.stream().anyMatch(view -> isOwnView(view) && view.voters().size() == 1);
+  }
+
+  /** A record of release 0.2.0 knows only the founder, and only among its departures. */
+  public Set<String> listAbsentSoleVoterAddresses() {
+    Set<String> addresses = new LinkedHashSet<>(soleVoters.addresses());
+    departed.stream().filter(it -> it.id() == groupId).forEach(it -> addresses.add(it.address()));
+    listVoters().forEach(it -> addresses.remove(it.address()));
+    return addresses;
+  }
+
+  private boolean isOwnView(DurableView view) {
+    return view.generation() == version.generation();
   }
 
   public boolean hasVoter(long memberId) {
@@ -94,6 +113,11 @@ public record ViewRecord(
         List.copyOf(newViews),
         selectDeparted(membership.departures()),
         former.stream().skip(Math.max(former.size() - MAX_FORMER_ARCHIVE_COUNT, 0)).toList(),
-        lineage);
+        lineage,
+        newViews.stream()
+            .findFirst()
+            .filter(this::isOwnView)
+            .map(soleVoters::addCommittedView)
+            .orElse(soleVoters));
   }
 }

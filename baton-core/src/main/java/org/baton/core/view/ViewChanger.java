@@ -139,6 +139,7 @@ final class ViewChanger {
     }
     List<List<Long>> formerIds = policy.listFormerIdentities(membership.voters());
     if (policy.canAdopt(nomineeIds)
+        && (membership.voters().size() > 1 || !durability.record().soleVoters().needsSecondCopy())
         && durability.getBaseViews().stream()
             .allMatch(view -> DurableView.hasDirectoryMajority(view.voters(), formerIds))) {
       var noChange = new Command.ChangeView(change.epoch(), List.of(), List.of(), List.of());

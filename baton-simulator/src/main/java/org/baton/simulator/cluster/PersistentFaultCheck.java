@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
+import org.baton.api.View;
 import org.baton.checker.Invariant;
 
 /**
@@ -80,7 +81,12 @@ public final class PersistentFaultCheck {
         .filter(view -> view.id() >= viewId && !view.members().isEmpty())
         .allMatch(
             view ->
-                2 * view.members().stream().filter(peers::contains).count()
-                    > view.members().size());
+                2 * view.members().stream().filter(peers::contains).count() > view.members().size()
+                    && !mayLackSecondCopy(view));
+  }
+
+  private boolean mayLackSecondCopy(View view) {
+    return view.members().size() == 1
+        && cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent();
   }
 }

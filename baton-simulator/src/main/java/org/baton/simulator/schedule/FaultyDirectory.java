@@ -1,8 +1,13 @@
 package org.baton.simulator.schedule;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import org.baton.api.Peer;
+import org.baton.core.archive.MemberRecord;
+import org.baton.core.state.ViewRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.DirectoryFaults;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -44,6 +49,9 @@ final class FaultyDirectory {
 
   /** The owner must not be running. */
   void injectDamage() {
+    if (isSoleVoter()) {
+      return;
+    }
     SimulatedMember owner = getOwner();
     switch (random.choose(List.of(Damage.values()))) {
       case EMPTY -> directories.emptyDirectory(owner);
@@ -76,8 +84,34 @@ final class FaultyDirectory {
         .ifPresent(name -> directories.truncateFile(getOwner(), name, drawOffset(name)));
   }
 
+  /** Without the only directory of a view, a restart must wait for an operator. */
+  private boolean isSoleVoter() {
+    return cluster.getMembers().stream()
+        .flatMap(member -> readRecord(member).stream())
+        .reduce((first, second) -> second.version().isAfter(first.version()) ? second : first)
+        .stream()
+        .flatMap(record -> record.views().stream())
+        .anyMatch(
+            view ->
+                view.voters().stream()
+                    .map(Peer::address)
+                    .toList()
+                    .equals(List.of(getOwner().getSelf().address())));
+  }
+
+  private Optional<ViewRecord> readRecord(SimulatedMember member) {
+    try {
+      return MemberRecord.read(directories.getFiles(member)).map(MemberRecord::view);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
   /** Chooses one file that is not empty, all that have its extension, or all. */
   private List<String> chooseFiles() {
+    if (isSoleVoter()) {
+      return List.of();
+    }
     SimulatedDisk files = directories.getFiles(getOwner());
     List<String> names =
         files.listFiles().stream().filter(name -> files.getSize(name) > 0).toList();

@@ -1,0 +1,34 @@
+package org.baton.core.state;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a group remembers about views of one member. Such a view restarts from one directory, which
+ * cannot tell whether it is an old copy.
+ *
+ * @param addresses where the voters of the first and of the latest such views ran
+ * @param needsSecondCopy the group has had several archives since its founding or its last forced
+ *     restart, so a sole voter takes no sends
+ */
+public record SoleVoters(List<String> addresses, boolean needsSecondCopy) {
+  public static final SoleVoters NONE = new SoleVoters(List.of(), false);
+
+  private static final int MAX_ADDRESS_COUNT = 32;
+
+  /** Returns the state after a forced restart, by which an operator accepts a single copy. */
+  public SoleVoters allowSingleCopy() {
+    return new SoleVoters(addresses, false);
+  }
+
+  SoleVoters addCommittedView(DurableView view) {
+    List<String> next = new ArrayList<>(addresses);
+    if (view.voters().size() == 1 && !next.contains(view.voters().getFirst().address())) {
+      next.add(view.voters().getFirst().address());
+    }
+    if (next.size() > MAX_ADDRESS_COUNT) {
+      next.remove(1);
+    }
+    return new SoleVoters(List.copyOf(next), needsSecondCopy || view.archiveMembers().size() > 1);
+  }
+}

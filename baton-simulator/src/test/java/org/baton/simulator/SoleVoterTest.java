@@ -1,0 +1,254 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.FOREVER;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.assertNoGroupForms;
+import static org.baton.simulator.RestartScripts.getPendingRestart;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import org.baton.api.Peer;
+import org.baton.api.Refusal;
+import org.baton.core.diagnostics.Stall;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.simulator.schedule.RandomRun;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A view of one member depends on one data directory. */
+final class SoleVoterTest {
+  private static final Duration TRAFFIC_TIME = Duration.ofSeconds(1);
+  private static final ClusterSettings ONE_FOUNDER = RestartScripts.createSettings(1);
+
+  @Test
+  void oldCopyFromTheViewOfTheLastLeaverLosesNothing() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          SimulatedMember last = shrinkToOneMember(cluster);
+          SimulatedDisk backup = cluster.getDirectories().copyDirectory(last);
+          cluster.runFor(TRAFFIC_TIME);
+          leave(cluster, last);
+          cluster.getDirectories().restoreDirectory(last, backup);
+
+          SimulatedMember first = restart(cluster, members).getFirst();
+
+          awaitCondition(cluster, first::isActive, TIMEOUT);
+          assertThat(first.getStatus().archive().restart().orElseThrow().recoveredIndex())
+              .isEqualTo(last.getApplication().getLastIndex());
+        });
+  }
+
+  @Test
+  void shrunkGroupRefusesSendsUntilASecondMemberJoins() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember last = shrinkToOneMember(cluster);
+          assertThat(last.send(new byte[16])).isEqualTo(Refusal.NO_MAJORITY.code());
+          assertThat(cluster.await(last.collectDiagnostics()).stall())
+              .map(Stall::cause)
+              .contains(Stall.Cause.SECOND_COPY);
+
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+
+          assertThat(last.send(new byte[16])).isPositive();
+        });
+  }
+
+  @Test
+  void shrunkGroupContinuesWithOneCopyOnceThatIsForced() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember last = shrinkToOneMember(cluster);
+          leave(cluster, last);
+          SimulatedMember waiting = cluster.getFaults().restartAsFounder(last, List.of());
+          assertNoGroupForms(cluster, List.of(waiting));
+          assertThat(getPendingRestart(waiting).unmetRequirement()).contains("second copy");
+
+          cluster.await(waiting.forceRestart());
+          losePower(cluster, List.of(waiting));
+          SimulatedMember restarted = cluster.getFaults().restartAsFounder(waiting, List.of());
+
+          awaitCondition(cluster, restarted::isActive, TIMEOUT);
+          assertThat(restarted.send(new byte[16])).isPositive();
+        });
+  }
+
+  @Test
+  void restartWaitsIfTheOnlyArchiveIsTruncated() {
+    Scripts.assertPasses(
+        1,
+        ONE_FOUNDER,
+        cluster -> {
+          cluster.runFor(TRAFFIC_TIME);
+          SimulatedMember founder = cluster.getMembers().getFirst();
+          losePower(cluster, List.of(founder));
+          SimulatedDisk intact = cluster.getDirectories().copyDirectory(founder);
+          intact.listFiles().stream()
+              .filter(name -> name.endsWith(".segment"))
+              .forEach(
+                  name ->
+                      cluster
+                          .getDirectories()
+                          .truncateFile(founder, name, intact.getSize(name) / 2));
+
+          List<SimulatedMember> waiting = restart(cluster, List.of(founder));
+
+          assertNoGroupForms(cluster, waiting);
+          assertThat(getPendingRestart(waiting.getFirst()).unmetRequirement())
+              .contains("are missing");
+          losePower(cluster, waiting);
+          cluster.getDirectories().restoreDirectory(founder, intact);
+          awaitCondition(cluster, restart(cluster, waiting).getFirst()::isActive, TIMEOUT);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldCopyOfAFounderWithoutSeedsJoinsTheRunningGroup(boolean restartsGroup) {
+    Scripts.assertPasses(
+        1,
+        ONE_FOUNDER,
+        cluster -> {
+          SimulatedMember founder = replaceAndRestoreFounder(cluster);
+          if (restartsGroup) {
+            List<SimulatedMember> others = cluster.listRunning();
+            losePower(cluster, others);
+            restart(cluster, others);
+            awaitCondition(cluster, () -> cluster.listActive().size() == 2, TIMEOUT);
+          }
+          cluster.runFor(Duration.ofSeconds(15));
+
+          SimulatedMember restored = cluster.getFaults().restartAsFounder(founder, List.of());
+
+          awaitCondition(cluster, restored::isActive, TIMEOUT);
+          assertThat(restored.getApplication().getView().members()).hasSize(3);
+        });
+  }
+
+  @Test
+  void forcedRestartWithoutTheLastLeaversDirectoryLosesNothing() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember last = restartWithEmptiedLastLeaver(cluster);
+          assertNoGroupForms(cluster, cluster.listRunning());
+          Peer candidate =
+              getPendingRestart(cluster.getMembers().getLast()).longestArchive().orElseThrow();
+          SimulatedMember founder =
+              cluster.listRunning().stream()
+                  .filter(it -> it.getSelf().equals(candidate))
+                  .findAny()
+                  .orElseThrow();
+
+          assertThat(cluster.await(founder.forceRestart()).recoveredIndex())
+              .isEqualTo(last.getApplication().getLastIndex());
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L13: the emptied directory may have known of later members",
+      withExceptions = AssertionError.class)
+  void groupRestartsByItselfWithoutTheLastLeaversDirectory() {
+    runScript(
+        3,
+        cluster -> {
+          restartWithEmptiedLastLeaver(cluster);
+          awaitCondition(cluster, () -> !cluster.listActive().isEmpty(), TIMEOUT);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L14: the copy equals the directory of a group that never grew",
+      withExceptions = AssertionError.class)
+  void unreachableOldCopyOfAFounderWithoutSeedsFormsNoSecondGroup() {
+    Scripts.assertPasses(
+        1,
+        ONE_FOUNDER,
+        cluster -> {
+          SimulatedMember founder = replaceAndRestoreFounder(cluster);
+          cluster.getFaults().partition(List.of(founder), false, FOREVER);
+
+          assertNoGroupForms(
+              cluster, List.of(cluster.getFaults().restartAsFounder(founder, List.of())));
+          cluster.getFaults().liftAll();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L13: the copy equals the directory after an earlier power loss",
+      withExceptions = AssertionError.class)
+  void restartWaitsIfTheOnlyArchiveIsAnOldCopy() {
+    Scripts.assertPasses(
+        1,
+        ONE_FOUNDER,
+        cluster -> {
+          SimulatedMember founder = cluster.getMembers().getFirst();
+          SimulatedDisk backup = cluster.getDirectories().copyDirectory(founder);
+          cluster.runFor(TRAFFIC_TIME);
+          losePower(cluster, List.of(founder));
+          cluster.getDirectories().restoreDirectory(founder, backup);
+
+          SimulatedMember restored = cluster.getFaults().restart(founder);
+
+          assertNoGroupForms(cluster, List.of(restored));
+          cluster.await(restored.forceRestart());
+        });
+  }
+
+  /**
+   * In 9012, a voter lost its record after the ballot. In the others, the last view had one voter.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {9012, 14161, 20598})
+  void archiveSeedPasses(long seed) {
+    assertThat(RandomRun.runWithArchive(seed, 0, null).violations()).isEmpty();
+  }
+
+  private static SimulatedMember shrinkToOneMember(Cluster cluster) {
+    cluster.listRunning().stream().skip(1).forEach(member -> leave(cluster, member));
+    return cluster.listRunning().getFirst();
+  }
+
+  private static void leave(Cluster cluster, SimulatedMember member) {
+    cluster.getFaults().leave(member);
+    awaitCondition(cluster, () -> !member.isRunning(), TIMEOUT);
+    cluster.runFor(Duration.ofMillis(200));
+  }
+
+  /** Restores the founder's directory to the time when it was alone. */
+  private static SimulatedMember replaceAndRestoreFounder(Cluster cluster) {
+    SimulatedMember founder = cluster.getMembers().getFirst();
+    SimulatedDisk backup = cluster.getDirectories().copyDirectory(founder);
+    cluster.getFaults().join();
+    cluster.getFaults().join();
+    RestartScripts.awaitFullArchive(cluster);
+    leave(cluster, founder);
+    cluster.getDirectories().restoreDirectory(founder, backup);
+    return founder;
+  }
+
+  private static SimulatedMember restartWithEmptiedLastLeaver(Cluster cluster) {
+    SimulatedMember last = shrinkToOneMember(cluster);
+    leave(cluster, last);
+    cluster.getDirectories().emptyDirectory(last);
+    restart(cluster, List.copyOf(cluster.getMembers()));
+    return last;
+  }
+}

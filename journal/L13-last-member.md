@@ -1,0 +1,49 @@
+# L13: the last member to leave had the only copy
+
+**Found by** a model-run test of the restart on real processes, and by the seeds 14161 and 20598 of `simulate --archive`.
+
+An orderly shutdown ends in a view of one member, which kept accepting messages. With its segment truncated, or its
+directory restored from a copy of that time, an unforced restart lost 67 and 69 delivered messages, and reused their
+indexes. With its directory emptied, the restart waited for good.
+
+## Cause
+
+A restart tolerates one faulty directory only through the others. A view of one has no others, and a segment that was
+cut off looks like one that ended there.
+
+## Fix
+
+| Part | Covers | Cost |
+| --- | --- | --- |
+| A group that has had two archives refuses sends from the preparation of a view of one until a second voter is in the view. Its restart needs a second member too, unless it is forced | An old copy of that view. A forced restart without the directory loses nothing | A group of two takes no sends while one member is away |
+| A leaver syncs its record and its archive before it ends ([L9](L9-leaver-misses-messages.md)) | The messages up to the removal | One sync in each leave |
+| The only archive appends its last index to the file `end` after each sync, and before it reports that sync | A truncated or deleted segment, also of a lone founder or with `archiveMembers` of 1 | Two syncs for each batch, only while there is one archive |
+
+Rejected on paper:
+
+- Queueing the sends instead of refusing them. The last member's `leave` waits for its sends, so every shutdown would hang.
+- A seal that the last member writes when it leaves, and a forced restart without one. Every crash of a shrunk group would need an operator.
+- An end mark in a file's name, or in the member record. Both rename a file for each batch, under the feet of any program that copies the directory.
+
+## What no member can tell apart
+
+In each pair, all running members have the same disks and get the same messages, so they must act alike.
+
+**An emptied last directory.** B has left a view of A and B. In the first run, A stops, and its disk is lost. In the
+second, A admits C, of which B never hears; they accept messages, A's disk is lost, and C is late. A restart by
+B and the empty A is right in the first run, and reuses indexes in the second. So it waits. Only B's consent to each later
+view would help, and B has left. Both seeds are this case: their traces end with the only voter's directory emptied. The
+random schedule assumed two voters, and now leaves the only voter's directory alone. A script covers the wait and the force.
+
+**An old copy of the only archive.** In the first run, the member loses power at index 100. In the second, its directory
+is copied at index 100, it accepts up to 200, and the copy is restored, end mark included. The first run must restart.
+This remains for a lone founder, for `archiveMembers` of 1, after a force, and for sends that the last member had queued
+before the view of one was prepared and that were ordered after its commit. The last of these could be closed by delaying the commit until that queue is empty, which I did not try.
+
+**Two faulty archives of three.** In the first run, all lose power at index 100. In the second, C's disk stalls at 100, A and B accept
+up to 200, and both are restored to 100. Only a sync on all three for each message would differ, and then one stalled disk stops the group.
+Two *truncated* archives could be told apart by end marks on all archives. That would double the syncs of every group, for a fault beyond the promised one.
+
+## Tests
+
+`SoleVoterTest`. It also runs both seeds, and seed 9012, whose voter once lost its record after the ballot.
