@@ -53,6 +53,18 @@ class RestartSetupTest {
   }
 
   @Test
+  void restartNeedsOneAddressFamilyOfASeed() {
+    Member founder = found(createBuilder("m0").build(), STATELESS);
+    founder.leave().join();
+    String seed =
+        founder.getSelf().address().replace("127.0.0.1", LoopbackResolverProvider.DUAL_STACK_NAME);
+    MemberConfig config =
+        createBuilder("m0").seeds(List.of(seed)).build().createRejoinConfig(founder);
+
+    assertThat(join(config, STATELESS).whenJoined()).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
   void replacementAtANewAddressIsHeardThroughAnySeed() {
     Member founder = found(createBuilder("m0").build(), STATELESS);
     Member second = join(createBuilder("m1", founder).build(), STATELESS);

@@ -179,7 +179,14 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
 
   private void sendRedirect(Peer joiner, Membership current) {
     List<Peer> voters = current.voters().reversed().stream().limit(MAX_REDIRECT_VOTERS).toList();
-    channel.send(joiner, new AdmissionMessage.Redirect(current.roles().leader(), voters));
+    boolean isFounding =
+        requireNonNull(epochStart)
+            .state()
+            .durability()
+            .filter(it -> !it.established() && it.restart().isEmpty())
+            .isPresent();
+    channel.send(
+        joiner, new AdmissionMessage.Redirect(current.roles().leader(), voters, isFounding));
   }
 
   /** Only the creator of a node needs this. The other members enter from their node's log. */

@@ -15,8 +15,12 @@ sealed interface AdmissionMessage {
   record Apply(String address, boolean hasState, Optional<Long> groupId, NodeChoice choice)
       implements AdmissionMessage {}
 
-  /** {@code voters} are further members to ask, in case the leader and the seeds depart. */
-  record Redirect(Peer leader, List<Peer> voters) implements AdmissionMessage {}
+  /**
+   * {@code voters} are further members to ask, in case the leader and the seeds depart.
+   *
+   * @param isFounding the group has no view yet, so a crash may undo it
+   */
+  record Redirect(Peer leader, List<Peer> voters, boolean isFounding) implements AdmissionMessage {}
 
   /** A group exists, running or on disk, but the sender is not a member of it yet. */
   record Defer() implements AdmissionMessage {}

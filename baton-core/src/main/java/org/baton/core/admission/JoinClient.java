@@ -46,6 +46,10 @@ public final class JoinClient {
   private final FoundingAcceptor acceptor;
   private final SequencedSet<String> untriedAddresses = new LinkedHashSet<>();
   private final Set<String> skippedAddresses = new HashSet<>();
+
+  /** Where a group without a view has answered. Only its own founder may found it again. */
+  private final Set<String> founderAddresses = new HashSet<>();
+
   private final Map<String, String> refusalsByAddress = new LinkedHashMap<>();
   private Optional<Long> groupId = Optional.empty();
   private AdmissionMessage.@Nullable Redirect redirect;
@@ -163,7 +167,10 @@ public final class JoinClient {
         }
       }
       case AdmissionMessage.Redirect next -> {
-        recordAnswer();
+        recordAnswer(!next.isFounding());
+        if (next.isFounding()) {
+          founderAddresses.add(next.leader().address());
+        }
         if (redirect == null || !redirect.leader().equals(next.leader())) {
           // The new leader may belong to a generation that restarted at a lower epoch.
           selectionEpoch = 0;
@@ -177,7 +184,7 @@ public final class JoinClient {
           node.selectNode(nodeId);
         }
       }
-      case AdmissionMessage.Defer _ -> recordAnswer();
+      case AdmissionMessage.Defer _ -> recordAnswer(true);
       case AdmissionMessage.OtherGroup(String address) ->
           recordRefusal(
               address,
@@ -301,7 +308,9 @@ public final class JoinClient {
   }
 
   private void answerFounder(Peer source, AdmissionMessage.FoundingRequest request) {
-    if (hasUsedDirectory || knowsOfGroup) {
+    if (hasUsedDirectory
+        || knowsOfGroup
+        || !founderAddresses.stream().allMatch(source.address()::equals)) {
       channel.send(source, new AdmissionMessage.Defer());
     } else if (applying) {
       // A record in memory ends with the timeout, in case its founder has crashed.
@@ -309,7 +318,7 @@ public final class JoinClient {
         lastAnswerNanos = clock.getNanos();
       }
       if (request.founder().isPresent() && !source.equals(self)) {
-        redirect = new AdmissionMessage.Redirect(source, List.of());
+        redirect = new AdmissionMessage.Redirect(source, List.of(), true);
       }
       acceptor.answerFounder(source, request);
     }
@@ -322,9 +331,9 @@ public final class JoinClient {
     founder = null;
   }
 
-  private void recordAnswer() {
+  private void recordAnswer(boolean showsGroup) {
     lastAnswerNanos = clock.getNanos();
-    knowsOfGroup = true;
+    knowsOfGroup |= showsGroup;
     founder = null;
   }
 

@@ -1,10 +1,14 @@
 package org.baton.core.admission;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.system.LocalMember;
@@ -41,6 +45,28 @@ public final class SeedAddresses {
   List<String> listAddresses(String seed) {
     List<String> ownAddresses = getResolved(ownAddress);
     return getResolved(seed).stream().filter(it -> !ownAddresses.contains(it)).toList();
+  }
+
+  /**
+   * Returns the addresses that are {@code isSilent}, except those of a seed whose larger address
+   * family has answered. A machine with an IPv4 and an IPv6 address may listen on only one.
+   */
+  public List<String> listAwaitedAddresses(Predicate<String> isSilent) {
+    Set<String> awaited = new LinkedHashSet<>();
+    for (String seed : seeds) {
+      List<String> silent = listAddresses(seed).stream().filter(isSilent).toList();
+      List<String> resolved = getResolved(seed);
+      if (resolved.stream()
+          .collect(Collectors.groupingBy(address -> address.startsWith("[")))
+          .values()
+          .stream()
+          .noneMatch(
+              family ->
+                  2 * family.size() >= resolved.size() && Collections.disjoint(family, silent))) {
+        awaited.addAll(silent);
+      }
+    }
+    return List.copyOf(awaited);
   }
 
   /** Returns the seeds that have had no lookup yet, or whose latest lookup failed. */

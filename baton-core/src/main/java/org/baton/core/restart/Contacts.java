@@ -86,7 +86,9 @@ final class Contacts {
 
   /** Includes the seeds whose names do not resolve. */
   List<String> listSilentSeeds(StatusTable table) {
-    return Stream.concat(seeds.listUnresolved().stream(), listSilentAddresses(table).stream())
+    return Stream.concat(
+            seeds.listUnresolved().stream(),
+            seeds.listAwaitedAddresses(listSilentAddresses(table)::contains).stream())
         .toList();
   }
 

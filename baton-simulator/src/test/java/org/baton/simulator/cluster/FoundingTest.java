@@ -112,6 +112,23 @@ final class FoundingTest {
     }
   }
 
+  @Test
+  void founderThatStoppedAfterAnsweringItsSeedsFoundsAgain() {
+    assertFormsOneGroup(
+        1,
+        3,
+        cluster -> {
+          List<String> seeds = listAddresses(0, 3);
+          SimulatedMember founder = startMembers(cluster, seeds, 1).getFirst();
+          cluster.getFaults().failSnapshots(founder, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.getFaults().crash(founder, false);
+          cluster.runFor(Duration.ofMillis(1));
+
+          Scripts.awaitCondition(cluster, cluster.startMember(0, seeds, true)::isActive, TIMEOUT);
+        });
+  }
+
   private static void assertFormsOneGroup(long seed, int memberCount, Consumer<Cluster> startup) {
     Outcome outcome = new Simulation(seed, createSettings(memberCount), null).run(startup, _ -> {});
     assertThat(outcome.violations()).as("violations with seed %d", seed).isEmpty();
