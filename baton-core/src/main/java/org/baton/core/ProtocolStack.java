@@ -28,7 +28,9 @@ public final class ProtocolStack {
             FixedModule.CLOCK,
             context -> new ClockModule(context, local.platform(), local.config().batchInterval()));
     transport =
-        install(FixedModule.TRANSPORT, context -> new TransportModule(context, local, network));
+        install(
+            FixedModule.TRANSPORT,
+            context -> new TransportModule(context, local, network, services::hasModule));
   }
 
   /** Adds a fixed module before the start. */

@@ -44,6 +44,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   private static final int MAX_ROUTE_RANKS = 8192;
 
+  /** Only a route with a cycle sends a block to every node this often. */
+  private static final int MAX_COPIES_PER_NODE = 32;
+
   /** A smaller run compresses better, and costs fewer frames, in a block with others. */
   private static final int MIN_COMPRESSED_RUN_BYTES = SealedRun.MAX_BYTES / 2;
 
@@ -64,12 +67,14 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Counters.Counter duplicateBlocks;
   private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
   private final Set<Lane> lanesWithUnorderedBlocks = new LinkedHashSet<>();
+  private final Set<Peer> routeDestinations = new LinkedHashSet<>();
   private BlockLog blockLog = _ -> {};
 
   /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
   private Set<Long> adoptedWriterIds = Set.of();
 
   private boolean isLeaf;
+  private int maxNodeCount;
   private long receivedCount;
   private long pushedCount;
   private long storedBytes;
@@ -118,6 +123,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       return;
     }
     batch.setWriter(writerPeer);
+    routeDestinations.add(writerPeer);
     if (writerPeer.equals(self) && !blockLog.hasSpace()) {
       return;
     }
@@ -145,6 +151,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     }
     Lane.Entry entry = findEntry(id);
     if (entry != null) {
+      entry.forwardedCount += destinations.size();
+      if (entry.forwardedCount > MAX_COPIES_PER_NODE * maxNodeCount) {
+        throw new ContractViolation("it forwarded one block " + entry.forwardedCount + " times");
+      }
+      routeDestinations.addAll(destinations);
       var push = new BlockFrame.Push(listener.moduleId(), listener.index(), route);
       entry.recordRoute(push);
       sendBlock(destinations, push, entry);
@@ -177,6 +188,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   @Override
   public void enterEpoch(Roster roster, Map<Long, Long> lanePositions) {
+    maxNodeCount = Math.max(maxNodeCount, roster.getMembers().size());
+    routeDestinations.removeIf(peer -> roster.getRank(peer.id()) < 0);
     for (Lane lane : List.copyOf(lanes.values())) {
       if (!roster.isVoter(lane.getWriterId())) {
         closeLane(lane, lane.getOrderedPosition());
@@ -280,6 +293,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       throw new IllegalStateException(id + " is not held");
     }
     return entry.block;
+  }
+
+  @Override
+  public List<Peer> listRouteDestinations() {
+    return List.copyOf(routeDestinations);
   }
 
   @Override

@@ -22,6 +22,9 @@ final class Lane implements RepairableLane {
     /** The header with the highest attempt that was received or sent. */
     BlockFrame.@Nullable Push latest;
 
+    /** The copies that multicast modules have sent. */
+    int forwardedCount;
+
     Entry(Block block, long storedNanos) {
       this.block = block;
       this.copies = new SentCopies(block.getByteCount());

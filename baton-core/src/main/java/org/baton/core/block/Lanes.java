@@ -50,6 +50,9 @@ public interface Lanes {
   /** Returns a block that is held and not released. */
   Block getBlock(BlockId id);
 
+  /** Returns the nodes to which multicast modules have sent runs or blocks. */
+  List<Peer> listRouteDestinations();
+
   Statistics getStatistics();
 
   /**

@@ -9,4 +9,7 @@ public interface Outbox {
 
   /** Tells whether the latest runs were ordered only after they bypassed the multicast module. */
   boolean dependsOnBypass();
+
+  /** A fault of the network explains the bypasses so far. */
+  void forgetBypasses();
 }

@@ -105,6 +105,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     return consecutiveBypassCount > 1;
   }
 
+  @Override
+  public void forgetBypasses() {
+    consecutiveBypassCount = 0;
+  }
+
   /** Takes ownership of a follower's run. */
   public void addRun(SealedRun run) {
     unsentRuns.add(run);

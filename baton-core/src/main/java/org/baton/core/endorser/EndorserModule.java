@@ -59,6 +59,7 @@ public final class EndorserModule
   private final Replacement replacement;
   private final OfferedBlocks blocks;
   private final OrderingTimeout timeout;
+  private final RoundTripHistory roundTrips = new RoundTripHistory();
   private final RoundTripProbe probe;
   private final Timer deadlineTimer;
   private final Counters.Counter missedDeadlines;
@@ -75,6 +76,12 @@ public final class EndorserModule
   /** The misses that slow voters have excused since the module last ordered a run in time. */
   private int excusedMissCount;
 
+  /**
+   * The excused misses of this probing period at which no voter was slower than usual, less the
+   * others.
+   */
+  private int steadyMissCount;
+
   /** A run that was offered earlier counts as waiting since this time. */
   private long minWaitStartNanos;
 
@@ -86,7 +93,7 @@ public final class EndorserModule
     this.replacement = context.require(Replacement.SERVICE);
     this.blocks = new OfferedBlocks(context);
     this.timeout = new OrderingTimeout(local.config().batchInterval());
-    this.probe = new RoundTripProbe(context);
+    this.probe = new RoundTripProbe(context, roundTrips);
     this.deadlineTimer = new Timer(context, this::checkDeadline);
     this.missedDeadlines = local.counters().register("ordering_deadlines_missed");
     context.subscribe(Agreement.SERVICE, this);
@@ -100,6 +107,7 @@ public final class EndorserModule
     installation = state.deployment().getInstallation(ModuleKind.TOTAL_ORDER);
     if (installation.installationId() > instanceId) {
       excusedMissCount = 0;
+      steadyMissCount = 0;
     }
     if (installation.instanceId() != instanceId) {
       // A restart on request extends no deadline, or a module could postpone it indefinitely.
@@ -177,6 +185,10 @@ public final class EndorserModule
     }
     List<EndorsedRuns> runs = blocks.takeOutput();
     if (!runs.isEmpty()) {
+      if (excusedMissCount > 0) {
+        // These are round trips with which the module can meet the deadline.
+        probe.measureRoundTrips(requireNonNull(roster));
+      }
       excusedMissCount = 0;
       log.submitRuns(proposingRound, runs);
     }
@@ -205,6 +217,10 @@ public final class EndorserModule
 
   private void onDeadlineMissed(Round round, long waitStartNanos) {
     missedDeadlines.increment();
+    if (clock.getNanos() >= probingEndNanos) {
+      steadyMissCount = 0;
+      roundTrips.clear();
+    }
     probingEndNanos = clock.getNanos() + PROBING_PERIOD_NANOS;
     if (instanceState != InstanceState.MISSED_DEADLINE && isUnexplained(waitStartNanos)) {
       reportMiss(waitStartNanos);
@@ -219,8 +235,17 @@ public final class EndorserModule
     Installation order = requireNonNull(installation);
     if (probe.hasSucceededSince(waitStartNanos)) {
       log.submit(new Command.ReportMissedDeadline(instanceId));
-    } else if (++excusedMissCount > MAX_EXCUSED_MISSES && order.hasFallback()) {
-      String reason = "it missed the ordering deadline " + excusedMissCount + " times in a row";
+      return;
+    }
+    excusedMissCount++;
+    steadyMissCount =
+        Math.max(steadyMissCount + (roundTrips.pollSlowdown(clock.getNanos()) ? -1 : 1), 0);
+    if (Math.max(excusedMissCount, steadyMissCount) > MAX_EXCUSED_MISSES && order.hasFallback()) {
+      String reason =
+          "it missed the ordering deadline "
+              + (excusedMissCount > MAX_EXCUSED_MISSES
+                  ? excusedMissCount + " times in a row"
+                  : steadyMissCount + " times although no member was slower than usual");
       log.submit(new Command.ReportFault(ModuleKind.TOTAL_ORDER, order.installationId(), reason));
     }
   }

@@ -36,9 +36,11 @@ final class RoundTripProbe {
   private final Channel<Message> channel;
   private final Set<Peer> awaitedVoters = new HashSet<>();
   private final Map<Long, Long> writtenPositions = new HashMap<>();
+  private final RoundTripHistory history;
   private long startNanos = Long.MIN_VALUE / 2;
 
-  RoundTripProbe(ModuleContext context) {
+  RoundTripProbe(ModuleContext context, RoundTripHistory history) {
+    this.history = history;
     this.clock = context.require(Clock.SERVICE);
     this.lanes = context.require(Lanes.SERVICE);
     this.channel =
@@ -49,12 +51,18 @@ final class RoundTripProbe {
   void startUnlessStartedSince(long sinceNanos, Roster roster) {
     if (startNanos < sinceNanos) {
       startNanos = clock.getNanos();
-      List<Peer> voters = roster.getVoters().stream().filter(roster::isEligible).toList();
       writtenPositions.clear();
       awaitedVoters.clear();
-      awaitedVoters.addAll(voters);
-      channel.send(voters, new Request(startNanos));
+      awaitedVoters.addAll(measureRoundTrips(roster));
     }
+  }
+
+  /** Adds a round trip to each eligible voter to the history, and returns those voters. */
+  List<Peer> measureRoundTrips(Roster roster) {
+    List<Peer> voters = roster.getVoters().stream().filter(roster::isEligible).toList();
+    history.recordRequest(voters, clock.getNanos());
+    channel.send(voters, new Request(clock.getNanos()));
+    return voters;
   }
 
   boolean hasSucceededSince(long sinceNanos) {
@@ -72,6 +80,7 @@ final class RoundTripProbe {
           channel.send(
               source, new Reply(request.startNanos(), lanes.getStatistics().writtenPosition()));
       case Reply reply -> {
+        history.recordReply(source, reply.startNanos(), clock.getNanos());
         if (reply.startNanos() == startNanos
             && clock.getNanos() - startNanos <= MAX_ROUND_TRIP_NANOS) {
           awaitedVoters.remove(source);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.baton.api.ModuleKind;
+import org.baton.core.health.LinkChecks;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
 import org.baton.core.liveness.PeerLiveness;
@@ -32,6 +33,7 @@ final class ModuleAudit {
   private final Replacement replacement;
   private final PeerLiveness liveness;
   private final Statuses reports;
+  private final LinkChecks linkChecks;
   private final RepeatedCommand report;
   private final Map<ModuleKind, Long> failingNanos = new EnumMap<>(ModuleKind.class);
   private final Map<ModuleKind, Long> auditedInstallationIds = new EnumMap<>(ModuleKind.class);
@@ -41,6 +43,7 @@ final class ModuleAudit {
     this.replacement = context.require(Replacement.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.reports = context.require(Statuses.SERVICE);
+    this.linkChecks = context.require(LinkChecks.SERVICE);
     this.report = new RepeatedCommand(context);
   }
 
@@ -61,9 +64,15 @@ final class ModuleAudit {
         accusesMostMembers(statuses, voterCount),
         "it suspects most members, although they respond",
         liveNanos);
+    boolean dependsOnRepair =
+        2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount;
+    Installation multicast = deployment.getInstallation(ModuleKind.RELIABLE_MULTICAST);
+    if (dependsOnRepair && multicast.hasFallback()) {
+      linkChecks.startCheck();
+    }
     audit(
-        deployment.getInstallation(ModuleKind.RELIABLE_MULTICAST),
-        2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount,
+        multicast,
+        dependsOnRepair && linkChecks.areLinksWorking(),
         "most members send or receive only by repair",
         liveNanos);
   }

@@ -1,8 +1,12 @@
 package org.baton.core.failover;
 
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,6 +20,7 @@ import org.baton.core.state.Deployment;
 import org.baton.core.state.Installation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.WallClock;
 
 /**
  * The leader's response to the module faults that members report. Faults on one host cost its
@@ -23,10 +28,19 @@ import org.baton.spi.Roster;
  * it back.
  */
 final class ModuleFaultPolicy {
+  private static final long FAILURE_EXPIRY_MICROS = HOURS.toMicros(1);
+
+  /** While a module is stopped, its record is renewed this often. */
+  private static final long RENEWAL_INTERVAL_MICROS = MINUTES.toMicros(1);
+
+  private final WallClock wallClock;
+  private final RepeatedCommand failureRecord;
   private final Statuses statuses;
   private final RepeatedCommand report;
 
   ModuleFaultPolicy(ModuleContext context) {
+    this.wallClock = context.require(WallClock.SERVICE);
+    this.failureRecord = new RepeatedCommand(context);
     this.statuses = context.require(Statuses.SERVICE);
     this.report = new RepeatedCommand(context);
   }
@@ -34,7 +48,15 @@ final class ModuleFaultPolicy {
   void reportFaultyInstallations(Deployment deployment, Roster roster) {
     for (Installation installation : deployment.installations()) {
       SequencedMap<Peer, ModuleFault> faults = collectFaults(installation, roster);
-      if (!faults.isEmpty() && installation.hasFallback() && !isLocal(faults.keySet(), roster)) {
+      if (faults.isEmpty() || !installation.hasFallback()) {
+        continue;
+      }
+      Set<Peer> failedNodes = new LinkedHashSet<>(faults.keySet());
+      findRecentFailure(installation, FAILURE_EXPIRY_MICROS)
+          .ifPresent(failure -> failedNodes.add(failure.node()));
+      if (isLocal(failedNodes, roster)) {
+        recordFailure(installation, faults);
+      } else {
         report.submit(
             new Command.ReportFault(
                 installation.spec().kind(),
@@ -42,6 +64,23 @@ final class ModuleFaultPolicy {
                 faults.firstEntry().getValue().reason()));
       }
     }
+  }
+
+  private void recordFailure(Installation installation, SequencedMap<Peer, ModuleFault> faults) {
+    boolean isStopped = faults.values().stream().anyMatch(ModuleFault::stopped);
+    if (installation.lastFailure().isEmpty()
+        || (isStopped && findRecentFailure(installation, RENEWAL_INTERVAL_MICROS).isEmpty())) {
+      var failure =
+          new Installation.LocalFailure(faults.firstEntry().getKey(), wallClock.getEpochMicros());
+      failureRecord.submit(new Command.RecordLocalFailure(installation.installationId(), failure));
+    }
+  }
+
+  private Optional<Installation.LocalFailure> findRecentFailure(
+      Installation installation, long maxAgeMicros) {
+    return installation
+        .lastFailure()
+        .filter(failure -> wallClock.getEpochMicros() - failure.epochMicros() < maxAgeMicros);
   }
 
   /** Returns the voters on which a module is stopped, unless too few others could take roles. */

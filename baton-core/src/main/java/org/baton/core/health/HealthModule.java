@@ -31,6 +31,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   private final StatusReporter reporter;
   private final SuspicionVerifier verifier;
   private final HealthInspector inspector;
+  private final LinkChecker linkChecker;
   private @Nullable Roster roster;
   private Set<Long> voterIds = Set.of();
 
@@ -44,6 +45,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.reporter = new StatusReporter(context, channel, local.config().retentionBytes());
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
+    this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
     context.subscribe(Group.SERVICE, this);
   }
 
@@ -59,6 +61,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       roster = newRoster;
       statuses.updateMembers(state.membership(), newRoster);
       verifier.clear();
+      linkChecker.updateRoster(newRoster);
       voterIds =
           isCoordinator(newRoster) ? DurableView.collectIds(state.membership().voters()) : Set.of();
     }

@@ -105,6 +105,12 @@ final class StatusReporter implements FailureDetector.Events {
     suspectIds.remove(node.id());
   }
 
+  /** A fault of the network explains them. */
+  void forgetMulticastFailures() {
+    multicastGauge.reset();
+    outbox.forgetBypasses();
+  }
+
   boolean suspects(long nodeId) {
     return suspectIds.contains(nodeId);
   }

@@ -193,7 +193,7 @@ final class InstalledModule implements FixedModuleContext {
     }
     HandlerGuard.Execution started = stack.getGuard().begin(this);
     execution = started;
-    budget.beginHandler(stack.getNanos(), stack.hasDeferredCalls());
+    budget.beginHandler(stack.getNanos(), stack.getRunIndex(), stack.hasDeferredCalls());
     Throwable thrown = call.invoke(target);
     Throwable failure = thrown == null ? null : copyFailure(thrown);
     stack.getGuard().end(started);

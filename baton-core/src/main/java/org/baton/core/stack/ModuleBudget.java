@@ -16,6 +16,7 @@ final class ModuleBudget {
   private final HandlerTimeBudget.Account account;
   private long windowStartNanos;
   private long windowCost;
+  private long lastRunIndex;
   private @Nullable ContractViolation violation;
 
   ModuleBudget(HandlerTimeBudget sharedTime, HandlerTimeBudget.Account account) {
@@ -23,13 +24,21 @@ final class ModuleBudget {
     this.account = account;
   }
 
-  /** The backlog of a suspension is no flood, so each of its handlers has a window of its own. */
-  void beginHandler(long nowNanos, boolean hasBacklog) {
+  /**
+   * A window lasts at least until the stack's queue has been empty, because calls that cause
+   * further calls would otherwise keep a slow thread for good. The backlog of a suspension is no
+   * flood, so each of its handlers has a window of its own.
+   *
+   * @param runIndex see {@link ServiceStack#getRunIndex}
+   */
+  void beginHandler(long nowNanos, long runIndex, boolean hasBacklog) {
     sharedTime.recordOtherTime(nowNanos);
-    if (hasBacklog || Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS) {
+    if (hasBacklog
+        || (runIndex != lastRunIndex && Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS)) {
       windowStartNanos = nowNanos;
       windowCost = 0;
     }
+    lastRunIndex = runIndex;
   }
 
   void endHandler(long nowNanos) {
@@ -52,7 +61,9 @@ final class ModuleBudget {
     if (windowCost > MAX_COST_PER_WINDOW) {
       violation =
           new ContractViolation(
-              "it made the equivalent of " + MAX_COST_PER_WINDOW + " calls in 100 ms");
+              "it made the equivalent of "
+                  + MAX_COST_PER_WINDOW
+                  + " calls in 100 ms, or without a break");
       throw violation;
     }
   }

@@ -47,6 +47,7 @@ public final class ServiceStack {
   private final HandlerTimeBudget handlerTimeBudget;
   private final LongSupplier clock;
   private long malformedMessageCount;
+  private long runIndex;
 
   /** {@code clock} returns nanoseconds, and measures what supervised modules consume. */
   public ServiceStack(LongSupplier clock) {
@@ -159,6 +160,7 @@ public final class ServiceStack {
 
   /** Runs queued calls, and the calls that they make, until the queue is empty. */
   public void runPending() {
+    runIndex++;
     containAbandonedModule();
     if (handlerTimeBudget.isSuspended()) {
       handlerTimeBudget.recordOtherTime(getNanos());
@@ -316,6 +318,11 @@ public final class ServiceStack {
   Optional<Route> findRoute(Service<?, ?, ?> service) {
     return Optional.ofNullable(routes.get(service.name()))
         .filter(route -> route.getService().equals(service));
+  }
+
+  /** Returns a number that changes with each {@link #runPending}. */
+  long getRunIndex() {
+    return runIndex;
   }
 
   boolean hasDeferredCalls() {

@@ -153,6 +153,10 @@ public sealed interface Command {
   /** Replaces an instance on all members, because it has failed on one. */
   record RestartModule(ModuleKind kind, long instanceId) implements Command {}
 
+  /** An installation has failed on one host, which is no reason for a rollback yet. */
+  record RecordLocalFailure(long installationId, Installation.LocalFailure failure)
+      implements Command {}
+
   /** An installation is faulty for the whole group, which therefore installs its fallback. */
   record ReportFault(ModuleKind kind, long installationId, String reason) implements Command {}
 

@@ -68,11 +68,15 @@ final class DeploymentEditor {
 
   /** Gives a module a new instance. */
   void restart(ModuleKind kind) {
-    Installation current = getInstallation(kind);
-    installations.put(
-        kind,
-        new Installation(
-            current.spec(), current.fallback(), current.installationId(), ++lastModuleId));
+    installations.put(kind, getInstallation(kind).withInstance(++lastModuleId));
+  }
+
+  void recordFailure(Command.RecordLocalFailure command) {
+    installations.replaceAll(
+        (_, it) ->
+            it.installationId() == command.installationId()
+                ? it.withFailure(command.failure())
+                : it);
   }
 
   void restartModule(Command.RestartModule request) {

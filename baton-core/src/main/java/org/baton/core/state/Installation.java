@@ -1,6 +1,8 @@
 package org.baton.core.state;
 
+import java.util.Optional;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
 
 /**
  * The module that provides one swappable service.
@@ -8,9 +10,33 @@ import org.baton.api.ModuleSpec;
  * @param fallback what replaces {@code spec} if it fails
  * @param installationId identifies this installation of {@code spec}; the id of its first instance
  * @param instanceId the id of the current instance, which changes with the roster
+ * @param lastFailure the last failure that was local to one host
  */
 public record Installation(
-    ModuleSpec spec, ModuleSpec fallback, long installationId, long instanceId) {
+    ModuleSpec spec,
+    ModuleSpec fallback,
+    long installationId,
+    long instanceId,
+    Optional<LocalFailure> lastFailure) {
+  /**
+   * A failure that the group remembers, because the process that saw it may end or lose its term.
+   *
+   * @param node the node on which the module failed
+   * @param epochMicros the leader's wall clock when it learned of the failure
+   */
+  public record LocalFailure(Peer node, long epochMicros) {}
+
+  public Installation(ModuleSpec spec, ModuleSpec fallback, long installationId, long instanceId) {
+    this(spec, fallback, installationId, instanceId, Optional.empty());
+  }
+
+  Installation withInstance(long newInstanceId) {
+    return new Installation(spec, fallback, installationId, newInstanceId, lastFailure);
+  }
+
+  Installation withFailure(LocalFailure failure) {
+    return new Installation(spec, fallback, installationId, instanceId, Optional.of(failure));
+  }
 
   /** Tells whether a rollback would install different code or parameters. */
   public boolean hasFallback() {

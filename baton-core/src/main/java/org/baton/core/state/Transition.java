@@ -65,6 +65,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.ApproveSwap approval -> editor.approveSwap(approval, current.membership());
         case Command.AbortSwap abort -> editor.abortSwap(abort);
         case Command.RestartModule request -> editor.restartModule(request);
+        case Command.RecordLocalFailure failure -> editor.recordFailure(failure);
         case Command.ReportFault fault -> editor.rollBack(fault);
       }
     }

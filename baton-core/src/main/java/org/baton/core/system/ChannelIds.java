@@ -17,6 +17,9 @@ public final class ChannelIds {
   public static final int RESTART = 13;
   public static final int RELAY = 14;
   public static final int ROUND_TRIP_PROBE = 15;
+  public static final int MODULE_WINDOWS = 20;
+  public static final int LINK_CHECKS = 21;
+  public static final int LINK_PROBES = 22;
   public static final int HEARTBEATS = 30;
   public static final int RELAYED_BUNDLES = 31;
   public static final int RELAYED_LOG = 32;

@@ -7,8 +7,10 @@ import io.netty.util.collection.LongObjectHashMap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
+import org.baton.core.state.Deployment;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
@@ -41,16 +43,20 @@ public final class TransportModule implements ProtocolModule, Transport {
   private final ModuleContext context;
   private final Peer self;
   private final Network network;
+  private final ModuleFrames moduleFrames;
   private final Clock clock;
   private final Events events;
   private final Timer expiryTimer;
   private final LongObjectHashMap<Contact> contacts = new LongObjectHashMap<>();
   private final Counters.Counter malformedFrames;
 
-  public TransportModule(ModuleContext context, LocalMember local, Network network) {
+  /** {@code isInstalled} tells whether the instance with a module id still exists. */
+  public TransportModule(
+      ModuleContext context, LocalMember local, Network network, LongPredicate isInstalled) {
     this.context = context;
     this.self = local.self();
     this.network = network;
+    this.moduleFrames = new ModuleFrames(context, network, isInstalled);
     this.clock = context.require(Clock.SERVICE);
     this.events = context.getNotifier(Transport.SERVICE);
     this.expiryTimer = new Timer(context, this::expireContacts);
@@ -74,6 +80,8 @@ public final class TransportModule implements ProtocolModule, Transport {
     for (Peer destination : destinations) {
       if (destination.equals(self)) {
         context.getReplier(Transport.SERVICE, listener).onMessage(self, message);
+      } else if (listener.moduleId() > Deployment.LAST_FIXED_MODULE_ID) {
+        moduleFrames.sendFrame(listener.moduleId(), destination, frame);
       } else {
         network.send(destination, Network.Priority.CONTROL, frame, null);
       }

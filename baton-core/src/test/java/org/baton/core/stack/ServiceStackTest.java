@@ -71,7 +71,8 @@ class ServiceStackTest {
     }
   }
 
-  private final ServiceStack stack = new ServiceStack(() -> 0);
+  private long nowNanos;
+  private final ServiceStack stack = new ServiceStack(() -> nowNanos);
   private final List<Throwable> faults = new ArrayList<>();
   private final List<Integer> sunkValues = new ArrayList<>();
   private long lastModuleId;
@@ -309,6 +310,25 @@ class ServiceStackTest {
 
     assertThat(faults).singleElement().asString().contains("calls in 100 ms");
     assertThat(sunkValues).isEmpty();
+  }
+
+  /** The time passes in a fixed module, so the supervised one causes no stall. */
+  @Test
+  void endlessChainOfCallsIsAFloodAtAnySpeed() {
+    Client client = install(Client::new);
+    launchEcho(_ -> {});
+    client.replyAction =
+        value -> {
+          nowNanos += 10_000;
+          if (value < 500_000) {
+            client.send(value + 1);
+          }
+        };
+
+    client.send(0);
+    stack.runPending();
+
+    assertThat(faults).singleElement().asString().contains("without a break");
   }
 
   @Test

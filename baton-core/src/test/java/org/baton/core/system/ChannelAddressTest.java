@@ -120,7 +120,8 @@ class ChannelAddressTest {
     TransportModule transport =
         stack.install(
             FixedModule.TRANSPORT.getIdentity(),
-            context -> new TransportModule(context, local, local.platform().getNetwork()));
+            context ->
+                new TransportModule(context, local, local.platform().getNetwork(), _ -> true));
     installModule(FixedModule.LOG, constructor);
     stack.start();
     stack.runPending();

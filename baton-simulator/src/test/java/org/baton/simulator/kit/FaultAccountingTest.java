@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.baton.api.Artifact;
+import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.simulator.Scripts;
@@ -95,6 +96,79 @@ final class FaultAccountingTest {
           installUntilOnset(cluster, faulty, 2);
           Scripts.awaitCondition(
               cluster, () -> getModules(cluster).equals(founding), ROLLBACK_TIMEOUT);
+        });
+  }
+
+  @Test
+  void faultCountsAfterATakeoverOnItsHost() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(3),
+        cluster -> {
+          List<ModuleSpec> founding = getModules(cluster);
+          installThrowingModule(cluster, "sequencer");
+          List<SimulatedMember> delegates = cluster.listDelegates();
+          isFaulty = node -> node.host().equals(delegates.get(1).getSelf().host());
+          cluster.runFor(Duration.ofMillis(500));
+          isFaulty = _ -> false;
+          cluster.runFor(Duration.ofSeconds(3));
+          cluster.getFaults().pause(delegates.get(1), Duration.ofMillis(300));
+          cluster.runFor(Duration.ofSeconds(3));
+          assertThat(cluster.sumCounter("takeovers")).isOne();
+          assertThat(getModules(cluster)).isNotEqualTo(founding);
+
+          isFaulty = node -> node.host().equals(delegates.get(2).getSelf().host());
+
+          Scripts.awaitCondition(
+              cluster, () -> getModules(cluster).equals(founding), ROLLBACK_TIMEOUT);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"direct, false", "direct, true", "mesh, false", "mesh, true", "grid, false"})
+  void cutLinkRollsBackNoMulticastModule(String name, boolean isOneWay) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(3).withHostCount(3),
+        cluster -> {
+          ModuleSpec module = ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, name);
+          Scripts.swap(cluster, module);
+          List<SimulatedMember> coordinators = cluster.listCoordinators();
+
+          for (int cutMillis = 1500; cutMillis < 7000; cutMillis += 900) {
+            cluster
+                .getFaults()
+                .breakLink(
+                    coordinators.get(1),
+                    coordinators.get(2),
+                    isOneWay,
+                    Duration.ofMillis(cutMillis));
+            cluster.runFor(Duration.ofSeconds(10));
+          }
+
+          assertThat(getModules(cluster)).contains(module);
+        });
+  }
+
+  @Test
+  void orderModuleThatStopsInEachInstanceIsRolledBackBesideADistantVoter() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(3).withHostCount(3),
+        cluster -> {
+          List<ModuleSpec> founding = getModules(cluster);
+          cluster
+              .getFaults()
+              .delay(
+                  cluster.listCoordinators().getLast(),
+                  Duration.ofMillis(40),
+                  Duration.ofMinutes(1));
+          installUntilOnset(cluster, FaultyModule.STOPS_ORDERING, 1);
+
+          Scripts.awaitCondition(
+              cluster, () -> getModules(cluster).equals(founding), Duration.ofSeconds(45));
+          assertThat(Scripts.getLeader(cluster).getStatus().swaps().getLast().reason())
+              .contains("slower than usual");
         });
   }
 

@@ -71,6 +71,18 @@ enum FaultyModule implements ModuleFactory {
       return replaceCall(context, onset, "onAgreed", _ -> List.of());
     }
   },
+  /** Each instance orders for its first 400 ms. */
+  STOPS_ORDERING(ModuleKind.TOTAL_ORDER, "sequencer") {
+    @Override
+    ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
+      return replaceCall(
+          context,
+          onset,
+          "onAgreed",
+          call ->
+              onset.getInstanceAgeNanos() < MILLISECONDS.toNanos(400) ? List.of(call) : List.of());
+    }
+  },
   ORDERS_NOTHING_AND_RESTARTS(ModuleKind.TOTAL_ORDER, "multi-paxos") {
     @Override
     ModuleContext plantFault(ModuleContext context, Roster roster, Onset onset) {
@@ -169,6 +181,7 @@ enum FaultyModule implements ModuleFactory {
     private final Timer timer;
     private final long timeNanos;
     private Runnable action = () -> {};
+    private long startNanos;
 
     Onset(ModuleContext context, long timeNanos) {
       this.clock = context.require(Clock.SERVICE);
@@ -180,7 +193,12 @@ enum FaultyModule implements ModuleFactory {
       action = newAction;
     }
 
+    long getInstanceAgeNanos() {
+      return clock.getNanos() - startNanos;
+    }
+
     void start() {
+      startNanos = clock.getNanos();
       timer.schedule(timeNanos - clock.getNanos());
     }
 

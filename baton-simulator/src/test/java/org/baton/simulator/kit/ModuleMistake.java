@@ -41,6 +41,11 @@ enum ModuleMistake {
           }),
   RECURSES_THROUGH_SERVICES("StackOverflowError", ModuleMistake::declareRecursion),
   CALLS_FROM_OWN_THREAD("outside its handlers", ModuleMistake::declareThread),
+  ECHOES_TO_PEERS(
+      "faster than its peers|calls in 100 ms",
+      (context, roster) -> declareEcho(context, listOthers(roster))),
+  ECHOES_TO_ITSELF(
+      "without a break", (context, roster) -> declareEcho(context, List.of(roster.getSelf()))),
   PASSES_NULL("is null", (context, _) -> declareSend(context, null)),
   PASSES_NULL_ELEMENT(
       "NullPointerException",
@@ -76,7 +81,7 @@ enum ModuleMistake {
     this.declaration = declaration;
   }
 
-  /** Returns a part of the reason in the swap history. */
+  /** Returns a pattern for a part of the reason in the swap history. */
   String getExpectedReason() {
     return expectedReason;
   }
@@ -96,6 +101,23 @@ enum ModuleMistake {
           clock.schedule(Long.MAX_VALUE, alarm);
           run();
         }
+      }
+    };
+  }
+
+  static List<Peer> listOthers(Roster roster) {
+    return roster.getMembers().stream().filter(it -> !it.equals(roster.getSelf())).toList();
+  }
+
+  private static Runnable declareEcho(ModuleContext context, List<Peer> destinations) {
+    return new Runnable() {
+      private final Transport transport = context.require(Transport.SERVICE);
+      private final Listener<Transport.Receiver> listener =
+          context.listen(Transport.SERVICE, (_, _) -> run());
+
+      @Override
+      public void run() {
+        transport.send(destinations, listener, new byte[2000]);
       }
     };
   }

@@ -20,6 +20,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.platform.NetworkConditions;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
@@ -97,6 +98,63 @@ final class ModuleMistakeTest {
   }
 
   @Test
+  void routeWithACycleFailsOnlyItsModule() {
+    assertContained(
+        "direct",
+        (context, roster) ->
+            new Runnable() {
+              private final BlockStore store = context.require(BlockStore.SERVICE);
+              private final Listener<BlockStore.Relay> relay =
+                  context.listen(
+                      BlockStore.SERVICE, (block, attempt, _) -> forwardBlock(block, attempt + 1));
+              private long sequence;
+
+              @Override
+              public void run() {
+                while (store.contains(new BlockId(roster.getSelf().id(), sequence + 1))) {
+                  forwardBlock(new BlockId(roster.getSelf().id(), ++sequence), 1);
+                }
+              }
+
+              private void forwardBlock(BlockId block, int attempt) {
+                store.forward(
+                    block,
+                    ModuleMistake.listOthers(roster),
+                    new BlockRoute(attempt, 0, attempt, BlockRoute.RoleRanks.of(roster)),
+                    relay);
+              }
+            },
+        "forwarded one block");
+  }
+
+  /** On these links, the echo stays far below the limit on a module's calls. */
+  @Test
+  void echoOnSlowLinksDelaysNoProbe() {
+    var factory =
+        new Factory(
+            "sequencer", ModuleMistake.ECHOES_TO_PEERS::declareHandler, new AtomicBoolean());
+    runGroup(
+        cluster -> {
+          List<ModuleSpec> original = getStatus(cluster).modules();
+          factory.requestSwap(cluster, SwapRequest.Mode.SWAP);
+          NetworkConditions clean = NetworkConditions.CLEAN;
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(
+                  new NetworkConditions(
+                      clean.delayNanos(), clean.jitterNanos(), 10_000_000, 0, 0, 0, true));
+          factory.isEnabled().set(true);
+
+          Scripts.awaitCondition(
+              cluster, () -> getStatus(cluster).modules().equals(original), Duration.ofSeconds(10));
+          assertThat(getStatus(cluster).swaps().getLast().reason())
+              .contains("faster than its peers");
+          assertThat(cluster.sumCounter("ordering_deadlines_missed")).isLessThanOrEqualTo(1);
+        });
+  }
+
+  @Test
   void interruptStatusDoesNotOutlastItsHandler() {
     List<Boolean> interruptStatuses = new ArrayList<>();
     runGroup(
@@ -124,7 +182,7 @@ final class ModuleMistakeTest {
           List<ModuleSpec> original = getStatus(cluster).modules();
           SwapRecord dryRun = factory.requestSwap(cluster, SwapRequest.Mode.DRY_RUN);
           assertThat(dryRun.state()).isEqualTo(SwapRecord.State.ABORTED);
-          assertThat(dryRun.reason()).contains(expectedReason);
+          assertThat(dryRun.reason()).containsPattern(expectedReason);
 
           factory.isEnabled().set(false);
           assertThat(factory.requestSwap(cluster, SwapRequest.Mode.SWAP).state())
@@ -133,7 +191,7 @@ final class ModuleMistakeTest {
           factory.isEnabled().set(true);
           Scripts.awaitCondition(
               cluster, () -> getStatus(cluster).modules().equals(original), Duration.ofSeconds(10));
-          assertThat(getStatus(cluster).swaps().getLast().reason()).contains(expectedReason);
+          assertThat(getStatus(cluster).swaps().getLast().reason()).containsPattern(expectedReason);
         });
   }
 
