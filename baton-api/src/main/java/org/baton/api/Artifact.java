@@ -1,5 +1,7 @@
 package org.baton.api;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -28,6 +30,15 @@ public final class Artifact {
 
   public byte[] copyBytes() {
     return bytes.clone();
+  }
+
+  public int getByteCount() {
+    return bytes.length;
+  }
+
+  /** Reads the bytes without a copy. */
+  public InputStream openStream() {
+    return new ByteArrayInputStream(bytes);
   }
 
   /** Returns the hexadecimal SHA-256 of the bytes. */

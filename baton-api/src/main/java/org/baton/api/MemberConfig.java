@@ -1,5 +1,7 @@
 package org.baton.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +73,12 @@ public record MemberConfig(
     modules = List.copyOf(modules);
     require(!group.isBlank(), "group is blank");
     require(!name.isBlank(), "name is blank");
+    Stream.of(group, name, host, advertisedAddress, modules.toString())
+        .forEach(
+            text ->
+                require(
+                    UTF_8.newEncoder().canEncode(text),
+                    "'" + text + "' has an unpaired surrogate"));
     requireAddress("bindAddress", bindAddress);
     requireAddress("advertisedAddress", advertisedAddress);
     seeds.forEach(seed -> requireAddress("seed", seed));

@@ -1,5 +1,7 @@
 package org.baton.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +14,10 @@ import java.util.TreeMap;
 public record ModuleSpec(
     ModuleKind kind, String name, Map<String, String> parameters, String artifactHash) {
   public ModuleSpec {
+    requireNonNull(kind, "kind");
+    requireNonNull(name, "name");
+    requireNonNull(artifactHash, "artifactHash");
+    parameters.forEach((key, value) -> requireNonNull(value, () -> "parameter " + key));
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
   }
 

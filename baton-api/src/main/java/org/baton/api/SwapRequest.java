@@ -1,5 +1,7 @@
 package org.baton.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.UUID;
 
@@ -29,6 +31,11 @@ public record SwapRequest(
   }
 
   public SwapRequest {
+    if (requireNonNull(id, "id").isEmpty()) {
+      throw new IllegalArgumentException("id is empty");
+    }
+    requireNonNull(mode, "mode");
+    requireNonNull(authorization, "authorization");
     modules = List.copyOf(modules);
     artifacts = List.copyOf(artifacts);
     if (modules.isEmpty() != (mode == Mode.ROLLBACK)) {

@@ -20,6 +20,7 @@ import org.baton.cli.operator.HistoryCommand;
 import org.baton.cli.operator.MemberCommand;
 import org.baton.cli.operator.RollbackCommand;
 import org.baton.cli.operator.SendCommand;
+import org.baton.cli.operator.SignJarsCommand;
 import org.baton.cli.operator.StackCommand;
 import org.baton.cli.operator.StatusCommand;
 import org.baton.cli.operator.SwapCommand;
@@ -53,6 +54,7 @@ public final class BatonCommand {
           ClusterCommand.class,
           SwapCommand.class,
           RollbackCommand.class,
+          SignJarsCommand.class,
           HistoryCommand.class,
           StatusCommand.class,
           StackCommand.class,

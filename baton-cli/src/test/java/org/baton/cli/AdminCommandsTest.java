@@ -76,6 +76,9 @@ class AdminCommandsTest extends AdminTestBase {
     assertModulesEverywhere(List.of(module));
     assertThat(joiner.multicast(new byte[1]).get()).isInstanceOf(SendResult.Accepted.class);
     assertThat(run("history").output()).containsPattern("completed +operator +" + module);
+
+    run("swap", "multi-paxos").assertExitCode(0);
+    assertThat(run("sign-jars").assertExitCode(0).output()).contains("validated: " + module);
   }
 
   /** Only the second version reads {@code hop_count}, so the outcomes show which code ran. */

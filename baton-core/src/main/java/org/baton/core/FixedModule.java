@@ -35,6 +35,7 @@ public enum FixedModule {
   LIVENESS(25),
   HEALTH(26),
   FAILOVER(27),
+  MODULE_FRAMES(30),
   REMOVAL(28),
   DELEGATE_ANNOUNCER(31),
   HISTORY(32);

@@ -28,15 +28,17 @@ public final class ProtocolStack {
             FixedModule.CLOCK,
             context -> new ClockModule(context, local.platform(), local.config().batchInterval()));
     transport =
-        install(
-            FixedModule.TRANSPORT,
-            context -> new TransportModule(context, local, network, services::hasModule));
+        install(FixedModule.TRANSPORT, context -> new TransportModule(context, local, network));
   }
 
   /** Adds a fixed module before the start. */
   public <M extends ProtocolModule> M install(
       FixedModule module, Function<FixedModuleContext, M> constructor) {
     return services.install(module.getIdentity(), constructor);
+  }
+
+  public TransportModule getTransport() {
+    return transport;
   }
 
   public ServiceStack getServices() {

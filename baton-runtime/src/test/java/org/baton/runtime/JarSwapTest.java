@@ -2,6 +2,7 @@ package org.baton.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.runtime.LocalGroup.assertSameDeliveries;
 import static org.baton.runtime.LocalGroup.sendMessages;
 import static org.baton.runtime.LocalGroup.waitUntil;
@@ -129,7 +130,7 @@ public class JarSwapTest extends GroupTestBase {
   }
 
   @Test
-  void joinerAcceptsAJarThatWasSignedUnderAReplacedAuthority(@TempDir Path directory)
+  void joinerRunsAJarOfAReplacedAuthorityOnlyOnceItIsSignedAgain(@TempDir Path directory)
       throws Exception {
     Path oldDirectory = directory.resolve("old");
     Path newDirectory = directory.resolve("new");
@@ -152,14 +153,29 @@ public class JarSwapTest extends GroupTestBase {
 
     Files.writeString(newOperator.authorities(), newAuthority);
     completeSwap(member, newOperator.sign(LocalGroup.NAME, SwapRequest.rollback()));
+    int loaderCount = LOADERS.size();
+    Member refusing = group.startMember(new RecordingApplication(), "127.0.0.1:0");
+    assertThatThrownBy(refusing.whenJoined()::join)
+        .hasMessageContainingAll("not signed by an operator", "baton sign-jars");
+    assertThat(LOADERS).hasSize(loaderCount);
+
+    completeSwap(
+        member,
+        SwapRecord.State.VALIDATED,
+        newOperator.sign(LocalGroup.NAME, SwapRequest.of(spec).asDryRun()));
 
     Member joiner = group.addMember(new RecordingApplication()).getMember();
     assertThat(joiner.getStatus().modules()).contains(spec);
   }
 
   private static void completeSwap(Member member, SwapRequest request) {
+    completeSwap(member, SwapRecord.State.COMPLETED, request);
+  }
+
+  private static void completeSwap(
+      Member member, SwapRecord.State expectedState, SwapRequest request) {
     SwapRecord swap = member.swap(request).join();
-    assertThat(swap.state()).as(swap.reason()).isEqualTo(SwapRecord.State.COMPLETED);
+    assertThat(swap.state()).as(swap.reason()).isEqualTo(expectedState);
   }
 
   /** Incompressible padding makes the jar large enough for a spool file. */

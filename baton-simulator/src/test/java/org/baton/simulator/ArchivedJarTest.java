@@ -18,13 +18,14 @@ import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A swap is completed only once a majority of the archives has its jar. */
 final class ArchivedJarTest {
   /**
-   * Two of three archive members get no jar for 3 s. With {@code hangsDisk}, one of the two gets it
-   * but cannot write, so the leader commits without the other, whose archive is then needed.
+   * Two of three archive members cannot store the jar for 3 s. They do not get it, or with {@code
+   * hangsDisk}, one of them cannot write it.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -69,6 +70,29 @@ final class ArchivedJarTest {
               .hasSizeGreaterThanOrEqualTo(2);
           RestartScripts.restartAll(cluster);
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SWAP, ABORTED", "DRY_RUN, VALIDATED"})
+  void jarThatDoesNotFitOnTheDisksStopsNoArchive(
+      SwapRequest.Mode mode, SwapRecord.State expectedState) {
+    RestartScripts.runScript(
+        3,
+        cluster -> {
+          Artifact jar =
+              cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories(), 4 << 20);
+          cluster
+              .getMembers()
+              .forEach(it -> cluster.getFaults().fillDisk(it, 3 << 20, RestartScripts.FOREVER));
+          List<ModuleSpec> modules = List.of(jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer"));
+
+          SwapRecord swap =
+              cluster.await(
+                  Scripts.getLeader(cluster).swap(cluster.createSwap(mode, modules, jar)));
+
+          assertThat(swap.state()).as(swap.reason()).isEqualTo(expectedState);
+          assertThat(cluster.sumCounter("archive_failures")).isZero();
         });
   }
 

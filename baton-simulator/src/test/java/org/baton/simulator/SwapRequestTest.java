@@ -1,9 +1,12 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.baton.api.Artifact;
@@ -124,6 +127,33 @@ final class SwapRequestTest {
           assertThat(rollback.state()).as(rollback.reason()).isEqualTo(State.COMPLETED);
           assertThat(getModules(cluster)).contains(predecessor);
         });
+  }
+
+  @Test
+  void requestWithAnUnpairedSurrogateIsRejected() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          String text = "release-" + Character.MIN_HIGH_SURROGATE;
+          for (SwapRequest request :
+              List.of(
+                  REQUEST.withId(text),
+                  SwapRequest.of(FIRST.withParameters(Map.of("lanes", text))).withId("CHG-2"))) {
+            SwapRecord outcome = cluster.await(Scripts.getLeader(cluster).swap(request));
+
+            assertThat(outcome.state()).isEqualTo(State.REJECTED);
+            assertThat(outcome.reason()).contains("unpaired surrogate");
+          }
+        });
+  }
+
+  @Test
+  void requestThatTheLogCannotCarryFailsInItsConstructor() {
+    assertThatThrownBy(() -> REQUEST.withId("")).hasMessage("id is empty");
+    assertThatThrownBy(() -> REQUEST.withId(null)).hasMessage("id");
+    assertThatThrownBy(() -> ModuleSpec.of(FIRST.kind(), null)).hasMessage("name");
+    assertThatThrownBy(() -> FIRST.withParameters(Collections.singletonMap("lanes", null)))
+        .hasMessage("parameter lanes");
   }
 
   @Test

@@ -37,7 +37,9 @@ abstract class ReplacementCommand extends AdminCommand {
 
   private @Nullable SwapProgress lastProgress;
 
-  abstract SwapRequest createRequest(AdminClient client) throws IOException, UnavailableException;
+  /** Returns the requests, which run in order until one fails. */
+  abstract List<SwapRequest> createRequests(AdminClient client)
+      throws IOException, UnavailableException;
 
   @Override
   final int run(AdminClient client, MemberReport report)
@@ -49,7 +51,17 @@ abstract class ReplacementCommand extends AdminCommand {
     if (!checkMajority(report, "nothing was submitted")) {
       return EXIT_FAILED;
     }
-    SwapRequest request = signRequest(createRequest(client));
+    for (SwapRequest request : createRequests(client)) {
+      int exitCode = submitRequest(client, report, signRequest(request));
+      if (exitCode != ExitCode.OK) {
+        return exitCode;
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private int submitRequest(AdminClient client, MemberReport report, SwapRequest request)
+      throws IOException, InterruptedException {
     console.printProgress("submitting request " + request.id() + " to " + report.member());
     SwapRecord outcome;
     try {

@@ -1,5 +1,6 @@
 package org.baton.cli.operator;
 
+import java.util.List;
 import org.baton.api.SwapRequest;
 import org.baton.runtime.admin.AdminClient;
 import picocli.CommandLine.Command;
@@ -10,7 +11,7 @@ import picocli.CommandLine.Command;
     description = "Reinstall the modules that the last completed swap replaced.")
 public final class RollbackCommand extends ReplacementCommand {
   @Override
-  SwapRequest createRequest(AdminClient client) {
-    return SwapRequest.rollback();
+  List<SwapRequest> createRequests(AdminClient client) {
+    return List.of(SwapRequest.rollback());
   }
 }

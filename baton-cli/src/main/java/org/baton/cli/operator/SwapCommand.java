@@ -56,10 +56,11 @@ public final class SwapCommand extends ReplacementCommand {
   private boolean dryRun;
 
   @Override
-  SwapRequest createRequest(AdminClient client) throws IOException, UnavailableException {
+  List<SwapRequest> createRequests(AdminClient client) throws IOException, UnavailableException {
     if (jarFile != null && builtInNames.isEmpty()) {
       Artifact jar = readJar(jarFile);
-      return assembleRequest(selectJarModules(jar, jarFile), jar.getHash()).withArtifacts(jar);
+      return List.of(
+          assembleRequest(selectJarModules(jar, jarFile), jar.getHash()).withArtifacts(jar));
     }
     if (jarFile != null || !jarModuleNames.isEmpty()) {
       throw new IllegalArgumentException(
@@ -70,7 +71,8 @@ public final class SwapCommand extends ReplacementCommand {
       throw new IllegalArgumentException(
           "expected --jar FILE or a built-in module: " + ModuleNames.describe(builtIns));
     }
-    return assembleRequest(ModuleNames.select(builtInNames, builtIns, "the class path"), "");
+    return List.of(
+        assembleRequest(ModuleNames.select(builtInNames, builtIns, "the class path"), ""));
   }
 
   private SwapRequest assembleRequest(List<ModuleDescription> modules, String artifactHash) {

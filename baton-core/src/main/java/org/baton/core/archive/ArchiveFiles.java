@@ -5,7 +5,6 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.baton.api.Artifact;
 import org.baton.api.Snapshot;
@@ -17,27 +16,25 @@ import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
 import org.baton.core.system.LocalMember;
-import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /**
  * The blocking side of one archive that is being written. One thread at a time commits batches,
  * while another may write a snapshot, and a third may audit the files.
  */
 final class ArchiveFiles {
-  private static final Logger LOG = PlainTextLogger.getLogger(ArchiveFiles.class);
+
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
 
   /**
    * What one sync makes durable.
    *
-   * @param jars reads the jars to add, which are durable before the entries that name them
+   * @param jars the jars to add, which are durable before the entries that name them
    * @param entries taken as a whole, by the commit or by the end of the session
    * @param retainedHashes if present, all other jars are deleted afterwards
    */
   record Batch(
-      List<Callable<Artifact>> jars,
+      List<JarWrite> jars,
       AtomicReference<List<PendingEntry>> entries,
       Optional<Set<String>> retainedHashes) {
     /** The caller closes the result. */
@@ -88,11 +85,8 @@ final class ArchiveFiles {
   }
 
   Commit commit(Batch batch) throws IOException {
-    for (Callable<Artifact> source : batch.jars()) {
-      Optional<Artifact> jar = readJar(source);
-      if (jar.isPresent()) {
-        catalog.writeJar(jar.get());
-      }
+    for (JarWrite jar : batch.jars()) {
+      jar.writeTo(this::writeJar);
     }
     long earlierBytes = disk.getSegmentBytes();
     List<PendingEntry> entries = batch.takeEntries();
@@ -212,14 +206,16 @@ final class ArchiveFiles {
     return this;
   }
 
-  /** The group may have dropped the jar since it was queued. */
-  private static Optional<Artifact> readJar(Callable<Artifact> source) {
-    try {
-      return Optional.of(source.call());
-    } catch (Exception e) {
-      LOG.info("a jar is not archived: {}", e.toString());
-      return Optional.empty();
+  private void writeJar(Artifact jar, long spareBytes) throws IOException {
+    long requiredBytes = jar.getByteCount() + spareBytes;
+    freeSpace(requiredBytes);
+    long freeBytes = disk.getUsableBytes();
+    if (freeBytes < requiredBytes) {
+      throw new IOException(
+          "the jar needs %d free bytes in the data directory, which has %d"
+              .formatted(requiredBytes, freeBytes));
     }
+    catalog.writeJar(jar);
   }
 
   /** Also ignores {@code close}, which would discard the snapshot before its commit. */

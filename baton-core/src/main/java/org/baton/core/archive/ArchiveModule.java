@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.api.Termination;
 import org.baton.core.node.OwnNode;
+import org.baton.core.replacement.SwapPreparation;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
@@ -68,6 +69,11 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   /** Releases the blocks that wait for the disk. Called when the member terminates. */
   public void close() {
     archiver.closeSession();
+  }
+
+  /** A member that archives approves a swap only once its archive has the jars. */
+  public SwapPreparation restrictPreparation(SwapPreparation preparation) {
+    return archiver.restrictPreparation(preparation);
   }
 
   public RecordKeeper getRecords() {

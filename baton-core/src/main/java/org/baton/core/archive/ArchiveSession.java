@@ -6,10 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
-import org.baton.api.Artifact;
+import org.baton.api.Member;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.block.Block;
 import org.baton.core.platform.Disk;
@@ -43,7 +42,7 @@ final class ArchiveSession {
   private final DiskQueue snapshotQueue;
   private final DiskQueue auditQueue;
   private final ArrayDeque<QueuedEntry> entries = new ArrayDeque<>();
-  private final List<Callable<Artifact>> jars = new ArrayList<>();
+  private final List<JarWrite> jars = new ArrayList<>();
   private @Nullable Set<String> retainedHashes;
 
   private @Nullable ArchiveFiles files;
@@ -102,13 +101,14 @@ final class ArchiveSession {
     bytesUntilSnapshot -= entry.sumBlocks(Block::getUncompressedByteCount);
   }
 
-  void addJar(Callable<Artifact> source) {
-    jars.add(source);
+  void addJar(JarWrite write) {
+    jars.add(write);
     unsyncedJarCount++;
   }
 
-  boolean hasUnsyncedJars() {
-    return unsyncedJarCount > 0;
+  /** Returns the free space that the next snapshot and the largest message need. */
+  long getSpareBytes() {
+    return reserve.getRequiredBytes(Member.MAX_MESSAGE_BYTES);
   }
 
   /** Deletes the other jars, once no archive on the disk ends in a state that needs them. */

@@ -1,16 +1,19 @@
 package org.baton.core.archive;
 
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.api.SwapRequest;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.replacement.SwapPreparation;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.PendingSwap;
 import org.baton.core.transfer.JarLibrary;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class ArchivedJars {
   private final JarLibrary library;
   private final ArchiveSession session;
-  private final Set<String> missingHashes = new LinkedHashSet<>();
+  private final Map<String, JarWrite> writes = new HashMap<>();
   private Set<String> retainedHashes = Set.of();
-  private List<ModuleSpec> activeModules = List.of();
+  private Deployment deployment;
   private ArchivePosition lastPosition;
 
   /** The position before the first slot that needs a jar that is not synced, or null. */
@@ -37,8 +40,8 @@ final class ArchivedJars {
     this.library = library;
     this.session = session;
     this.lastPosition = start;
-    retainJars(state.deployment());
-    hasInitialJars = maxPosition == null;
+    this.deployment = state.deployment();
+    retainJars(deployment);
   }
 
   /** Called before the session gets {@code entry}. */
@@ -51,18 +54,16 @@ final class ArchivedJars {
 
   /** Passes the session the jars that have arrived. It writes them before any later entry. */
   void addArrivedJars() {
-    for (String hash : List.copyOf(missingHashes)) {
-      Optional<Callable<Artifact>> source = library.findJar(hash);
-      if (source.isPresent()) {
-        missingHashes.remove(hash);
-        session.addJar(source.get());
+    for (String hash : retainedHashes) {
+      if (!writes.containsKey(hash)) {
+        library.findJar(hash).ifPresent(source -> startWrite(hash, source));
       }
     }
-    if (activeModules.stream().map(ModuleSpec::artifactHash).anyMatch(missingHashes::contains)) {
-      maxPosition = Objects.requireNonNullElse(maxPosition, lastPosition);
-    } else if (!session.hasUnsyncedJars()) {
+    if (listUnsyncedHashes(deployment.getModules()).isEmpty()) {
       maxPosition = null;
       hasInitialJars = true;
+    } else if (maxPosition == null) {
+      maxPosition = lastPosition;
     }
   }
 
@@ -76,13 +77,55 @@ final class ArchivedJars {
     return hasInitialJars;
   }
 
-  private void retainJars(Deployment deployment) {
-    Set<String> hashes = deployment.getRetainedJarHashes();
-    hashes.stream().filter(hash -> !retainedHashes.contains(hash)).forEach(missingHashes::add);
-    missingHashes.retainAll(hashes);
-    retainedHashes = hashes;
-    activeModules = deployment.getModules();
-    session.retainJars(hashes);
+  /** Makes a member's approval of the pending swap depend on the writes of its jars. */
+  SwapPreparation restrictPreparation(SwapPreparation preparation, Peer self) {
+    List<String> hashes =
+        listUnsyncedHashes(deployment.pendingSwap().map(PendingSwap::modules).orElse(List.of()));
+    if (preparation.result() != SwapPreparation.Result.PREPARED || hashes.isEmpty()) {
+      return preparation;
+    }
+    for (String hash : hashes) {
+      JarWrite write = writes.get(hash);
+      if (write != null && write.getFailure() != null) {
+        return new SwapPreparation(
+            preparation.swapId(),
+            SwapPreparation.Result.REFUSED,
+            "cannot archive the jar on " + self + ": " + write.getFailure());
+      }
+    }
+    return new SwapPreparation(preparation.swapId(), SwapPreparation.Result.ARCHIVING, "");
+  }
+
+  private List<String> listUnsyncedHashes(List<ModuleSpec> modules) {
+    return modules.stream()
+        .map(ModuleSpec::artifactHash)
+        .filter(retainedHashes::contains)
+        .filter(hash -> !writes.containsKey(hash) || !writes.get(hash).isSynced())
+        .toList();
+  }
+
+  private void startWrite(String hash, Callable<Artifact> source) {
+    var write =
+        new JarWrite(
+            source, deployment.getAcceptedJarHashes().contains(hash), session.getSpareBytes());
+    writes.put(hash, write);
+    session.addJar(write);
+  }
+
+  /** A failed write is repeated when a swap starts or ends. */
+  private void retainJars(Deployment latest) {
+    if (!latest.history().equals(deployment.history())) {
+      writes.values().removeIf(write -> write.getFailure() != null);
+    }
+    deployment = latest;
+    boolean isDryRun =
+        latest
+            .pendingSwap()
+            .filter(swap -> swap.proposal().mode() == SwapRequest.Mode.DRY_RUN)
+            .isPresent();
+    retainedHashes = isDryRun ? latest.getAcceptedJarHashes() : latest.getRetainedJarHashes();
+    writes.keySet().retainAll(retainedHashes);
+    session.retainJars(retainedHashes);
     addArrivedJars();
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.concurrent.Executor;
 import org.baton.api.ArchiveMember.State;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.replacement.SwapPreparation;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Generation;
 import org.baton.core.system.Counters;
@@ -72,6 +73,13 @@ final class Archiver {
     this.backlogLimitBytes =
         Math.clamp(
             local.config().retentionBytes() / 8, MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES);
+  }
+
+  /** See {@link ArchivedJars#restrictPreparation}. */
+  SwapPreparation restrictPreparation(SwapPreparation preparation) {
+    return session == null
+        ? preparation
+        : requireNonNull(jars).restrictPreparation(preparation, local.self());
   }
 
   /** Does nothing unless this member archives. */

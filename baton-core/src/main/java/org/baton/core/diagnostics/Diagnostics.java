@@ -15,6 +15,7 @@ import org.baton.core.stack.ModuleBindings;
  * @param members the voters, then the learners
  * @param swap the swap in progress, or one that has just completed
  * @param events what this member has recently logged about the group, oldest first
+ * @param jarModules the modules from jars that run, or that a rollback would install
  */
 public record Diagnostics(
     Optional<Peer> observer,
@@ -23,7 +24,8 @@ public record Diagnostics(
     Optional<Swap> swap,
     List<ModuleBindings> modules,
     List<GroupEvent> events,
-    Optional<Stall> stall) {
+    Optional<Stall> stall,
+    List<ModuleSpec> jarModules) {
   /** Whose health is fetched from a coordinator. Only {@code GROUP} lists the other members. */
   public enum Coverage {
     NONE,

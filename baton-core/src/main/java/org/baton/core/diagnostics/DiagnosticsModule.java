@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.View;
@@ -200,7 +201,10 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
         Optional.ofNullable(swap),
         describeModules.get(),
         eventLog.listEvents(),
-        findStall(health.map(GroupHealth::maxSendWaitNanos).orElse(0L)));
+        findStall(health.map(GroupHealth::maxSendWaitNanos).orElse(0L)),
+        deployment == null
+            ? List.of()
+            : deployment.getAcceptedModules().stream().filter(ModuleSpec::hasArtifact).toList());
   }
 
   private Optional<Stall> findStall(long maxSendWaitNanos) {

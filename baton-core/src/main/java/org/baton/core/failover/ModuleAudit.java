@@ -72,9 +72,9 @@ final class ModuleAudit {
     }
     audit(
         multicast,
-        dependsOnRepair && linkChecks.areLinksWorking(),
+        dependsOnRepair,
         "most members send or receive only by repair",
-        liveNanos);
+        linkChecks.areLinksWorking() ? liveNanos : 0);
   }
 
   private boolean accusesMostMembers(List<Status> statuses, int voterCount) {

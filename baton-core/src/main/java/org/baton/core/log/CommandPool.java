@@ -40,8 +40,10 @@ final class CommandPool {
       }
     }
     if (byteCount < MAX_BYTES) {
-      Entry entry = new Entry(clock.getNanos() + EXPIRY_NANOS, CODEC.encode(merged).length);
-      entries.put(merged, entry);
+      byte[] bytes = CODEC.encode(merged);
+      Entry entry = new Entry(clock.getNanos() + EXPIRY_NANOS, bytes.length);
+      // The proposer must execute what the others decode. UTF-8 changes an unpaired surrogate.
+      entries.put(CODEC.decode(bytes), entry);
       byteCount += entry.byteCount();
     }
   }

@@ -187,7 +187,7 @@ final class StackDriver implements Network.Receiver {
             modules.preparer().hasLoadedModules(),
             leaving,
             modules.archive().getDiskStatus(),
-            modules.preparer().getPreparation(),
+            modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
             modules.removal().getSettledEpoch());
     if (!latest.equals(details)) {
       details = latest;

@@ -31,6 +31,7 @@ import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.Node;
 import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.system.ModuleFrames;
 import org.baton.core.view.ViewModule;
 
 /**
@@ -68,6 +69,12 @@ public final class NodeStack {
     for (ModuleKind kind : ModuleKind.values()) {
       services.declareSwappable(SwappableServices.getService(kind));
     }
+    stack
+        .getTransport()
+        .setModuleFrames(
+            stack.install(
+                FixedModule.MODULE_FRAMES,
+                context -> new ModuleFrames(context, network, services::hasModule)));
     // The first subscriber, so that the others find the members of each new state.
     members =
         stack.install(

@@ -11,6 +11,12 @@ public record SwapPreparation(String swapId, Result result, String reason) {
     REFUSED,
 
     /** Only the member's wall clock refuses the signature, and the other clocks may overrule it. */
-    EXPIRED
+    EXPIRED,
+    /** The modules are loaded, and the member's archive has yet to sync their jars. */
+    ARCHIVING
+  }
+
+  boolean isLoaded() {
+    return result == Result.PREPARED || result == Result.ARCHIVING;
   }
 }

@@ -61,7 +61,14 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
 
   /** The outcome goes to {@link #drainFinishedSwaps}. */
   public void requestSwap(SwapProposal proposal) {
-    int byteCount = PROPOSAL_CODEC.encode(proposal).length;
+    byte[] bytes = PROPOSAL_CODEC.encode(proposal);
+    if (!PROPOSAL_CODEC.decode(bytes).equals(proposal)) {
+      finishedSwaps.add(
+          proposal.createRejection(
+              0, "the id, a module name or a parameter has an unpaired surrogate"));
+      return;
+    }
+    int byteCount = bytes.length;
     if (byteCount > MAX_PROPOSAL_BYTES) {
       String reason = "the request has " + byteCount + " bytes; the limit is " + MAX_PROPOSAL_BYTES;
       finishedSwaps.add(proposal.createRejection(0, reason));

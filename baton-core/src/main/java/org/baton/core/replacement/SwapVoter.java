@@ -90,9 +90,7 @@ final class SwapVoter {
     List<Long> voterIds = membership.findNode(self.id()).orElseThrow().voterIds();
     Set<Long> preparedIds = collectPreparedIds(voterIds);
     Map<ModuleSpec, ModuleFactory> factories =
-        findPreparation(members.getDelegateReport())
-                .filter(it -> it.result() == SwapPreparation.Result.PREPARED)
-                .isPresent()
+        findPreparation(members.getDelegateReport()).filter(SwapPreparation::isLoaded).isPresent()
             ? load(swap)
             : Map.of();
     boolean prepared = factories.size() == swap.modules().size();
@@ -179,7 +177,7 @@ final class SwapVoter {
                 if (preparation.result() == SwapPreparation.Result.PREPARED) {
                   preparedIds.add(voterId);
                 } else if (preparation.result() == SwapPreparation.Result.REFUSED
-                    || hasTimedOut()) {
+                    || (hasTimedOut() && !preparation.isLoaded())) {
                   refuse(preparation.reason());
                 }
               });

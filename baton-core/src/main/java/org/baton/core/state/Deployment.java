@@ -19,9 +19,8 @@ import org.baton.api.SwapRequest;
  * @param installations one per {@link ModuleKind}, in its order
  * @param foundingModules the last resort when a module and its predecessor have both failed
  * @param rollbackModules what the last swap replaced, unless it has been rolled back
- * @param jarProposals the last completed request for each retained jar, oldest first. Its
- *     authorization is the operator's signature on the jar, which each member verifies unless it
- *     joined later
+ * @param jarProposals the last request for each accepted jar that the voters have verified, oldest
+ *     first. Its authorization is the operator's signature on the jar, which each member verifies
  * @param missCount the ordering deadlines that the order module has recently missed
  * @param missExpiry the checkpoints left until {@code missCount} returns to 0
  */
@@ -77,30 +76,36 @@ public record Deployment(
 
   /** Returns the modules that run, or that the group may have to start without a new upload. */
   public Set<ModuleSpec> getRetainedModules() {
-    Set<ModuleSpec> retained = new LinkedHashSet<>(getModules());
-    installations.forEach(installation -> retained.add(installation.fallback()));
-    retained.addAll(foundingModules);
-    retained.addAll(rollbackModules);
+    Set<ModuleSpec> retained = getAcceptedModules();
     pendingSwap.ifPresent(swap -> retained.addAll(swap.modules()));
     return retained;
   }
 
+  /** Returns the retained modules, except for those that only the pending swap names. */
+  public Set<ModuleSpec> getAcceptedModules() {
+    Set<ModuleSpec> accepted = new LinkedHashSet<>(getModules());
+    installations.forEach(installation -> accepted.add(installation.fallback()));
+    accepted.addAll(foundingModules);
+    accepted.addAll(rollbackModules);
+    return accepted;
+  }
+
   public Set<String> getRetainedJarHashes() {
-    Set<String> hashes = new LinkedHashSet<>();
-    getRetainedModules().stream()
-        .filter(ModuleSpec::hasArtifact)
-        .forEach(spec -> hashes.add(spec.artifactHash()));
-    return hashes;
+    return collectJarHashes(getRetainedModules());
   }
 
-  /** Returns the hashes of the retained jars that a completed swap has installed. */
   public Set<String> getAcceptedJarHashes() {
-    return jarProposals.stream()
-        .flatMap(it -> it.listJarHashes().stream())
-        .collect(Collectors.toSet());
+    return collectJarHashes(getAcceptedModules());
   }
 
-  /** Returns the completed and the pending request that name the jar with this hash. */
+  private static Set<String> collectJarHashes(Set<ModuleSpec> modules) {
+    return modules.stream()
+        .filter(ModuleSpec::hasArtifact)
+        .map(ModuleSpec::artifactHash)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Returns the verified and the pending request that name the jar with this hash. */
   public List<SwapRequest> listJarRequests(String hash) {
     return Stream.concat(jarProposals.stream(), pendingSwap.map(PendingSwap::proposal).stream())
         .filter(proposal -> proposal.listJarHashes().contains(hash))

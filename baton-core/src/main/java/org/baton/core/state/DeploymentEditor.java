@@ -145,6 +145,9 @@ final class DeploymentEditor {
     }
     if (!pending.isInTrial()) {
       swap = new PendingSwap(pending.proposal(), pending.modules(), List.of(), reserveTrialIds());
+      // The voters have verified this signature, so it renews that of each accepted jar that it
+      // names.
+      updateJarProposals(pending.proposal());
       return;
     }
     swap = null;
@@ -186,10 +189,10 @@ final class DeploymentEditor {
     rollbackModules = rollbackModules.stream().filter(m -> m.kind() != module.kind()).toList();
   }
 
-  private void updateJarProposals(SwapProposal completed) {
-    Set<String> remainingHashes = build().getRetainedJarHashes();
+  private void updateJarProposals(SwapProposal verified) {
+    Set<String> remainingHashes = build().getAcceptedJarHashes();
     List<SwapProposal> candidates = new ArrayList<>(jarProposals);
-    candidates.add(completed);
+    candidates.add(verified);
     List<SwapProposal> retained = new ArrayList<>();
     for (SwapProposal candidate : candidates.reversed()) {
       if (remainingHashes.removeAll(candidate.listJarHashes())) {

@@ -9,6 +9,7 @@ import org.baton.core.platform.Network;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Timer;
 
@@ -21,14 +22,14 @@ import org.baton.spi.service.Timer;
  * module whose backlog outlasts much progress of its peers has failed. A peer that stops answering
  * makes no progress, so it only causes losses.
  */
-final class ModuleFrames {
+public final class ModuleFrames implements ProtocolModule {
   /** A frame costs 1, and 1 more for this many bytes. */
   private static final int BYTES_PER_COST = 256;
 
   private static final int MIN_WINDOW_COST = 32;
   private static final int MAX_WINDOW_COST = 512;
   private static final int TOTAL_WINDOW_COST = 1 << 14;
-  private static final int MAX_WAITING_COST = 1 << 16;
+  private static final int MAX_WAITING_COST = 1 << 15;
 
   /** Twice the largest backlog, so that a correct module can drain one after a peer's pause. */
   private static final int MAX_DELAYED_COST = 2 * MAX_WAITING_COST;
@@ -61,7 +62,7 @@ final class ModuleFrames {
   private final Map<Long, Sender> senders = new LinkedHashMap<>();
 
   /** {@code isInstalled} tells whether the instance with a module id still exists. */
-  ModuleFrames(ModuleContext context, Network network, LongPredicate isInstalled) {
+  public ModuleFrames(ModuleContext context, Network network, LongPredicate isInstalled) {
     this.network = network;
     this.isInstalled = isInstalled;
     this.channel =

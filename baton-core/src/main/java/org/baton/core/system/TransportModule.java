@@ -7,7 +7,6 @@ import io.netty.util.collection.LongObjectHashMap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.state.Deployment;
@@ -18,6 +17,7 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 import org.baton.spi.service.Transport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries replies to listeners on other members. A frame is, with big-endian integers:
@@ -43,26 +43,28 @@ public final class TransportModule implements ProtocolModule, Transport {
   private final ModuleContext context;
   private final Peer self;
   private final Network network;
-  private final ModuleFrames moduleFrames;
   private final Clock clock;
   private final Events events;
   private final Timer expiryTimer;
   private final LongObjectHashMap<Contact> contacts = new LongObjectHashMap<>();
   private final Counters.Counter malformedFrames;
+  private @Nullable ModuleFrames moduleFrames;
 
-  /** {@code isInstalled} tells whether the instance with a module id still exists. */
-  public TransportModule(
-      ModuleContext context, LocalMember local, Network network, LongPredicate isInstalled) {
+  public TransportModule(ModuleContext context, LocalMember local, Network network) {
     this.context = context;
     this.self = local.self();
     this.network = network;
-    this.moduleFrames = new ModuleFrames(context, network, isInstalled);
     this.clock = context.require(Clock.SERVICE);
     this.events = context.getNotifier(Transport.SERVICE);
     this.expiryTimer = new Timer(context, this::expireContacts);
     this.malformedFrames = local.counters().register("malformed_envelopes");
     context.provide(Transport.SERVICE, this);
     context.provide(BulkTransport.SERVICE, this::sendBulk);
+  }
+
+  /** Called before the start of a stack that has swappable modules. */
+  public void setModuleFrames(ModuleFrames frames) {
+    moduleFrames = frames;
   }
 
   @Override
@@ -80,7 +82,7 @@ public final class TransportModule implements ProtocolModule, Transport {
     for (Peer destination : destinations) {
       if (destination.equals(self)) {
         context.getReplier(Transport.SERVICE, listener).onMessage(self, message);
-      } else if (listener.moduleId() > Deployment.LAST_FIXED_MODULE_ID) {
+      } else if (moduleFrames != null && listener.moduleId() > Deployment.LAST_FIXED_MODULE_ID) {
         moduleFrames.sendFrame(listener.moduleId(), destination, frame);
       } else {
         network.send(destination, Network.Priority.CONTROL, frame, null);

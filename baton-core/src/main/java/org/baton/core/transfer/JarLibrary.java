@@ -3,7 +3,6 @@ package org.baton.core.transfer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.core.text.ThrowableCopy;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
@@ -35,9 +35,12 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /** Loads module factories in the background, and caches them while the group retains them. */
 public final class JarLibrary implements ProtocolModule {
+  private static final Logger LOG = PlainTextLogger.getLogger(JarLibrary.class);
+
   /** A module's code, which does not depend on its parameters. */
   private record CodeKey(ModuleKind kind, String name, String hash) {
     static CodeKey of(ModuleSpec spec) {
@@ -63,11 +66,6 @@ public final class JarLibrary implements ProtocolModule {
   private final JarStore jars;
   private final Map<CodeKey, Code> codes = new LinkedHashMap<>();
   private final Map<String, List<ModuleSpec>> pinnedModules = new TreeMap<>();
-
-  /**
-   * The jars that the group accepted before this member joined, perhaps under another authority.
-   */
-  private final Set<String> inheritedJarHashes = new HashSet<>();
 
   private Set<ModuleSpec> retainedModules = new LinkedHashSet<>();
   private @Nullable Deployment deployment;
@@ -186,11 +184,11 @@ public final class JarLibrary implements ProtocolModule {
     code.loading = true;
     String hash = code.spec.artifactHash();
     List<SwapRequest> requests = deployment == null ? List.of() : deployment.listJarRequests(hash);
-    boolean needsSignature = jar != null && !inheritedJarHashes.contains(hash);
+
     runInBackground(
         () -> {
           ModuleLoader loader = platform.getModuleLoader();
-          if (needsSignature) {
+          if (jar != null) {
             loader.verifyJar(hash, requests);
           }
           return loader.load(code.spec, jar == null ? null : readJar(hash, jar));
@@ -225,6 +223,7 @@ public final class JarLibrary implements ProtocolModule {
   /** A failure is not cached, because the jar or the class may be present at the next attempt. */
   private void failLoading(Code code, String reason) {
     if (codes.remove(CodeKey.of(code.spec), code)) {
+      LOG.warn("cannot load {}: {}", code.spec, reason);
       code.waiters.forEach(waiter -> waiter.results().onLoadFailed(waiter.spec(), reason));
     }
   }
@@ -269,11 +268,8 @@ public final class JarLibrary implements ProtocolModule {
     /** Every member holds every retained jar, so that a rollback survives any minority's crash. */
     @Override
     public void onState(GroupState state, Roster roster) {
-      if (deployment == null) {
-        inheritedJarHashes.addAll(state.deployment().getAcceptedJarHashes());
-      }
+
       deployment = state.deployment();
-      inheritedJarHashes.retainAll(deployment.getAcceptedJarHashes());
       retainedModules = deployment.getRetainedModules();
       jars.setGroup(roster, deployment.pendingSwap());
       dropUnusedCode();

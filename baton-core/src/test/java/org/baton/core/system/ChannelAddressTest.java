@@ -120,8 +120,7 @@ class ChannelAddressTest {
     TransportModule transport =
         stack.install(
             FixedModule.TRANSPORT.getIdentity(),
-            context ->
-                new TransportModule(context, local, local.platform().getNetwork(), _ -> true));
+            context -> new TransportModule(context, local, local.platform().getNetwork()));
     installModule(FixedModule.LOG, constructor);
     stack.start();
     stack.runPending();

@@ -129,7 +129,9 @@ final class RequestSignature {
         }
       }
     }
-    throw new Refused("the jar is not signed by an operator: " + cause);
+    throw new Refused(
+        "the jar is not signed by an operator (after a change of the authority, run 'baton sign-jars'): "
+            + cause);
   }
 
   private static List<X509Certificate> decodeChain(byte[] encoded) throws CertificateException {

@@ -49,7 +49,8 @@ class AdminProtocolTest {
           Optional.empty(),
           List.of(),
           List.of(),
-          Optional.empty());
+          Optional.empty(),
+          List.of());
   private static final SwapRequest REQUEST = SwapRequest.rollback();
 
   private final List<Thread> pollers = new ArrayList<>();

@@ -52,7 +52,11 @@ public final class ModuleCatalog implements ModuleLoader {
 
   /** Returns a new jar that contains {@code factories}. */
   public Artifact createJar(List<ModuleFactory> factories) {
-    Artifact jar = new Artifact(random.nextBytes((int) random.nextLogUniform(1 << 10, 300 << 10)));
+    return createJar(factories, (int) random.nextLogUniform(1 << 10, 300 << 10));
+  }
+
+  public Artifact createJar(List<ModuleFactory> factories, int byteCount) {
+    Artifact jar = new Artifact(random.nextBytes(byteCount));
     factoriesByHash.put(jar.getHash(), factories);
     return jar;
   }

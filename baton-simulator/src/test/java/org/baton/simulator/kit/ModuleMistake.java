@@ -21,6 +21,12 @@ enum ModuleMistake {
           () -> {
             throw new AssertionError("planted error");
           }),
+  MESSAGE_HAS_UNPAIRED_SURROGATE(
+      "planted",
+      (_, _) ->
+          () -> {
+            throw new IllegalStateException("planted " + Character.MIN_HIGH_SURROGATE);
+          }),
   MESSAGE_THROWS(
       "UnprintableException",
       (_, _) ->
@@ -41,9 +47,7 @@ enum ModuleMistake {
           }),
   RECURSES_THROUGH_SERVICES("StackOverflowError", ModuleMistake::declareRecursion),
   CALLS_FROM_OWN_THREAD("outside its handlers", ModuleMistake::declareThread),
-  ECHOES_TO_PEERS(
-      "faster than its peers|calls in 100 ms",
-      (context, roster) -> declareEcho(context, listOthers(roster))),
+
   ECHOES_TO_ITSELF(
       "without a break", (context, roster) -> declareEcho(context, List.of(roster.getSelf()))),
   PASSES_NULL("is null", (context, _) -> declareSend(context, null)),
@@ -81,7 +85,7 @@ enum ModuleMistake {
     this.declaration = declaration;
   }
 
-  /** Returns a pattern for a part of the reason in the swap history. */
+  /** Returns a part of the reason in the swap history. */
   String getExpectedReason() {
     return expectedReason;
   }
@@ -109,7 +113,7 @@ enum ModuleMistake {
     return roster.getMembers().stream().filter(it -> !it.equals(roster.getSelf())).toList();
   }
 
-  private static Runnable declareEcho(ModuleContext context, List<Peer> destinations) {
+  static Runnable declareEcho(ModuleContext context, List<Peer> destinations) {
     return new Runnable() {
       private final Transport transport = context.require(Transport.SERVICE);
       private final Listener<Transport.Receiver> listener =

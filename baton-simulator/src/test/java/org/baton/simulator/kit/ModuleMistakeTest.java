@@ -33,6 +33,7 @@ import org.baton.spi.service.BlockStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each mistake fails only its module, whatever the module's kind, in a dry run and when active. */
@@ -128,15 +129,18 @@ final class ModuleMistakeTest {
   }
 
   /** On these links, the echo stays far below the limit on a module's calls. */
-  @Test
-  void echoOnSlowLinksDelaysNoProbe() {
+  @ParameterizedTest
+  @FieldSource("BUILT_IN_NAMES")
+  void echoOnSlowLinksHarmsNoDryRunAndIsRolledBack(String builtInName) {
     var factory =
         new Factory(
-            "sequencer", ModuleMistake.ECHOES_TO_PEERS::declareHandler, new AtomicBoolean());
+            builtInName,
+            (context, roster) ->
+                ModuleMistake.declareEcho(context, ModuleMistake.listOthers(roster)),
+            new AtomicBoolean(true));
     runGroup(
         cluster -> {
           List<ModuleSpec> original = getStatus(cluster).modules();
-          factory.requestSwap(cluster, SwapRequest.Mode.SWAP);
           NetworkConditions clean = NetworkConditions.CLEAN;
           cluster
               .getWorld()
@@ -144,13 +148,20 @@ final class ModuleMistakeTest {
               .setConditions(
                   new NetworkConditions(
                       clean.delayNanos(), clean.jitterNanos(), 10_000_000, 0, 0, 0, true));
+          factory.requestSwap(cluster, SwapRequest.Mode.DRY_RUN);
+          assertThat(cluster.sumCounter("recoveries_opened")).isZero();
+
+          factory.isEnabled().set(false);
+          factory.requestSwap(cluster, SwapRequest.Mode.SWAP);
           factory.isEnabled().set(true);
 
           Scripts.awaitCondition(
               cluster, () -> getStatus(cluster).modules().equals(original), Duration.ofSeconds(10));
           assertThat(getStatus(cluster).swaps().getLast().reason())
               .contains("faster than its peers");
-          assertThat(cluster.sumCounter("ordering_deadlines_missed")).isLessThanOrEqualTo(1);
+          assertThat(cluster.getMembers())
+              .map(it -> Duration.ofNanos(it.getApplication().takeMaxLatencyNanos()))
+              .allMatch(simulatedLatency -> simulatedLatency.toMillis() < 500);
         });
   }
 
@@ -182,7 +193,7 @@ final class ModuleMistakeTest {
           List<ModuleSpec> original = getStatus(cluster).modules();
           SwapRecord dryRun = factory.requestSwap(cluster, SwapRequest.Mode.DRY_RUN);
           assertThat(dryRun.state()).isEqualTo(SwapRecord.State.ABORTED);
-          assertThat(dryRun.reason()).containsPattern(expectedReason);
+          assertThat(dryRun.reason()).contains(expectedReason);
 
           factory.isEnabled().set(false);
           assertThat(factory.requestSwap(cluster, SwapRequest.Mode.SWAP).state())
@@ -191,7 +202,7 @@ final class ModuleMistakeTest {
           factory.isEnabled().set(true);
           Scripts.awaitCondition(
               cluster, () -> getStatus(cluster).modules().equals(original), Duration.ofSeconds(10));
-          assertThat(getStatus(cluster).swaps().getLast().reason()).containsPattern(expectedReason);
+          assertThat(getStatus(cluster).swaps().getLast().reason()).contains(expectedReason);
         });
   }
 
@@ -208,7 +219,10 @@ final class ModuleMistakeTest {
                 script.andThen(
                     cluster -> {
                       cluster.runFor(Duration.ofSeconds(1));
-                      assertThat(cluster.listActive()).hasSize(memberCount);
+                      assertThat(cluster.listActive())
+                          .hasSize(memberCount)
+                          .map(it -> it.getStatus().swaps())
+                          .containsOnly(getStatus(cluster).swaps());
                     })));
     assertThat(outcome.violations()).isEmpty();
     assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);

@@ -1,0 +1,60 @@
+package org.baton.core.archive;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.baton.api.Artifact;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to write a jar to an archive. The disk thread runs it, and any thread reads its
+ * result.
+ */
+final class JarWrite {
+  @FunctionalInterface
+  interface Writer {
+    /** Throws unless {@code spareBytes} remain free beside the jar. */
+    void writeJar(Artifact jar, long spareBytes) throws IOException;
+  }
+
+  private final Callable<Artifact> source;
+  private final boolean isAccepted;
+  private final long spareBytes;
+  private volatile boolean isSynced;
+  private volatile @Nullable String failure;
+
+  /** {@code isAccepted} is false for the jar of a pending swap, which the archive may refuse. */
+  JarWrite(Callable<Artifact> source, boolean isAccepted, long spareBytes) {
+    this.source = source;
+    this.isAccepted = isAccepted;
+    this.spareBytes = spareBytes;
+  }
+
+  /** Throws if the disk cannot take an accepted jar. */
+  void writeTo(Writer writer) throws IOException {
+    Artifact jar;
+    try {
+      jar = source.call();
+    } catch (Exception e) {
+      // The group may have dropped the jar since it was queued.
+      failure = e.toString();
+      return;
+    }
+    try {
+      writer.writeJar(jar, isAccepted ? 0 : spareBytes);
+      isSynced = true;
+    } catch (IOException e) {
+      failure = String.valueOf(e.getMessage());
+      if (isAccepted) {
+        throw e;
+      }
+    }
+  }
+
+  boolean isSynced() {
+    return isSynced;
+  }
+
+  @Nullable String getFailure() {
+    return failure;
+  }
+}
