@@ -14,7 +14,7 @@ from contextlib import suppress
 from enum import IntEnum
 from typing import NamedTuple, Self
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAX_MESSAGE_BYTES = 1 << 20
 
 _HEADER = struct.Struct(">IB")
@@ -35,6 +35,9 @@ class _FrameType(IntEnum):
     SNAPSHOT_CHUNK = 5
     SNAPSHOT_END = 6
     SNAPSHOT_FAILED = 7
+    SNAPSHOT_STARTED = 8
+    SNAPSHOT_CAPTURED = 9
+    RESTORED = 10
     ERROR = 64
     WELCOME = 65
     MESSAGE = 66
@@ -292,6 +295,8 @@ class Member:
         self._unanswered_count = 0
         self._deferred_requests: deque[tuple[_FrameType, bytes]] = deque()
         self._restore_chunks: list[bytes] = []
+        self._snapshot_request: SnapshotRequest | None = None
+        self._acknowledgement: tuple[_FrameType, bytes] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -307,8 +312,13 @@ class Member:
                 return
 
     def receive_event(self, timeout: float | None = None) -> Event | None:
-        """Return the next event, or None after `timeout` seconds without a frame."""
-        while frame := self._connection.read_frame(timeout):
+        """Return the next event, or None after `timeout` seconds without a frame.
+
+        The call tells the daemon that a preceding Restore or SnapshotRequest has been handled.
+        """
+        if self._acknowledgement is not None:
+            self._send_acknowledgement(*self._acknowledgement)
+        while self._snapshot_request is None and (frame := self._connection.read_frame(timeout)):
             frame_type, body = frame
             event: Event | None = None
             if frame_type == _FrameType.MESSAGE:
@@ -316,6 +326,9 @@ class Member:
                 event = Message(index, sender_id, sequence, body[_MESSAGE_FIELDS.size :])
             elif frame_type == _FrameType.RESTORE_CHUNK:
                 self._restore_chunks.append(body)
+            elif frame_type == _FrameType.SNAPSHOT_REQUEST:
+                self._snapshot_request = SnapshotRequest(*_U64.unpack(body))
+                self._connection.queue_frame(_FrameType.SNAPSHOT_STARTED, body)
             else:
                 event = self._decode_event(frame_type, _FieldReader(body))
             if event is not None:
@@ -323,7 +336,13 @@ class Member:
                 self._connection.is_updating = False
                 return event
             self._connection.end_update()
-        return None
+        if (event := self._snapshot_request) is not None:
+            self._connection.flush()
+            self._connection.begin_update()
+            self._snapshot_request = None
+            self._acknowledgement = _FrameType.SNAPSHOT_CAPTURED, _U64.pack(event.request_id)
+            self._connection.is_updating = False
+        return event
 
     def has_capacity(self, payload_bytes: int) -> bool:
         """Tell whether a send of `payload_bytes` fits into the send buffer."""
@@ -408,6 +427,13 @@ class Member:
             raise _decode_error(frame_type, _FieldReader(body))
         return _FieldReader(body)
 
+    def _send_acknowledgement(self, frame_type: _FrameType, body: bytes) -> None:
+        self._connection.begin_update()
+        self._connection.queue_frame(frame_type, body)
+        self._acknowledgement = None
+        self._connection.end_update()
+        self._connection.flush()
+
     def _send_request(self, frame_type: _FrameType, body: bytes) -> None:
         self._connection.begin_update()
         self._deferred_requests.append((frame_type, body))
@@ -440,10 +466,9 @@ class Member:
                 return Resolved(message_id, fields.read_string())
             case _FrameType.STATUS:
                 return Status(fields.read_bool(), fields.read_u64(), fields.read_u64())
-            case _FrameType.SNAPSHOT_REQUEST:
-                return SnapshotRequest(fields.read_u64())
             case _FrameType.RESTORE_END:
                 chunks, self._restore_chunks = self._restore_chunks, []
+                self._acknowledgement = _FrameType.RESTORED, b""
                 return Restore(fields.read_u64(), b"".join(chunks))
             case _FrameType.RESTART:
                 return Restart(fields.read_u64(), fields.read_u64(), fields.read_bool())

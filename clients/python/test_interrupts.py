@@ -140,6 +140,31 @@ class InterruptTest(unittest.TestCase):
                 self.assertEqual(member.receive_event(0), baton.Message(1, 7, 1, b""))
         self.assertGreater(line_count, 5)
 
+    def test_next_receive_acknowledges_a_restore_and_a_capture(self):
+        member, daemon = self.connect_member()
+        daemon.setblocking(False)
+        request_id = (3).to_bytes(8)
+        daemon.sendall(encode_frame(FrameType.RESTORE_END, bytes(8)))
+        daemon.sendall(encode_frame(FrameType.SNAPSHOT_REQUEST, request_id))
+
+        self.assertEqual(member.receive_event(), baton.Restore(0, b""))
+        self.assertEqual(read_frames(daemon), [])
+        self.assertEqual(member.receive_event(), baton.SnapshotRequest(3))
+        expected = [(FrameType.RESTORED, b""), (FrameType.SNAPSHOT_STARTED, request_id)]
+        self.assertEqual(read_frames(daemon), expected)
+        self.assertIsNone(member.receive_event(0))
+        self.assertEqual(read_frames(daemon), [(FrameType.SNAPSHOT_CAPTURED, request_id)])
+
+    def test_interrupt_at_any_line_of_a_receive_skips_no_snapshot_request(self):
+        for line_count in itertools.count():
+            member, daemon = self.connect_member()
+            daemon.sendall(encode_frame(FrameType.SNAPSHOT_REQUEST, (3).to_bytes(8)))
+            if not interrupt_at_line(line_count, member.receive_event):
+                break
+            with suppress(baton.BatonError):
+                self.assertEqual(member.receive_event(0), baton.SnapshotRequest(3))
+        self.assertGreater(line_count, 5)
+
     def test_default_timeout_does_not_apply(self):
         self.addCleanup(socket.setdefaulttimeout, None)
         socket.setdefaulttimeout(0.2)

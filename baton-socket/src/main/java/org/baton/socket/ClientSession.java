@@ -23,7 +23,9 @@ import org.slf4j.Logger;
  * One connection, as the application of exactly one incarnation of a member. The client must be
  * that member's only sender, because it assigns the sequence numbers.
  *
- * <p>A slow client blocks the callbacks, so the group treats it like any slow application.
+ * <p>A slow client blocks the callbacks, so the group treats it like any slow application. {@link
+ * #takeSnapshot} and {@link #restore} last as long as the client's own work, because the group
+ * excuses only the time in those callbacks.
  */
 public final class ClientSession implements Application {
   private static final Logger LOG = PlainTextLogger.getLogger(ClientSession.class);
@@ -33,6 +35,7 @@ public final class ClientSession implements Application {
 
   private final SocketChannel channel;
   private final boolean hasState;
+  private final boolean reportsProgress;
   private final int sendBufferBytes;
   private final FrameWriter output = new FrameWriter();
   private final SnapshotRequests snapshots = new SnapshotRequests(output);
@@ -45,9 +48,11 @@ public final class ClientSession implements Application {
   /** Callbacks can run before {@link #attach}. They wait for this, so that WELCOME goes first. */
   private final CompletableFuture<Member> attachedMember = new CompletableFuture<>();
 
-  ClientSession(SocketChannel channel, boolean hasState, int sendBufferBytes) {
+  ClientSession(
+      SocketChannel channel, boolean hasState, boolean reportsProgress, int sendBufferBytes) {
     this.channel = channel;
     this.hasState = hasState;
+    this.reportsProgress = reportsProgress;
     this.sendBufferBytes = sendBufferBytes;
   }
 
@@ -77,6 +82,11 @@ public final class ClientSession implements Application {
   public boolean isReading(Duration timeout) {
     return (output.isWriting() && !hasSuccessor)
         || System.nanoTime() - output.getLastWriteNanos() < timeout.toNanos();
+  }
+
+  /** Lets the reader pass unread snapshot chunks, so that it notices a disconnect behind them. */
+  void readAhead() {
+    snapshots.enlargePipes();
   }
 
   /** Records that the next client waits for the end of this session. */
@@ -111,7 +121,11 @@ public final class ClientSession implements Application {
   @Override
   public Snapshot takeSnapshot() {
     attachedMember.join();
-    return snapshots.requestSnapshot();
+    SnapshotPipe pipe = snapshots.requestSnapshot();
+    if (reportsProgress) {
+      pipe.awaitCapture();
+    }
+    return pipe;
   }
 
   @Override
@@ -122,7 +136,11 @@ public final class ClientSession implements Application {
       var frame = new FrameBuilder(FrameType.RESTORE_CHUNK);
       getOutput().addEvent(frame.putBytes(ByteBuffer.wrap(chunk)));
     }
+    CompletableFuture<?> restored = snapshots.expectRestored();
     getOutput().addEvent(new FrameBuilder(FrameType.RESTORE_END).putLong(index));
+    if (reportsProgress) {
+      CompletableFuture.anyOf(restored, inputEnded).join();
+    }
   }
 
   @Override

@@ -2,7 +2,7 @@ package org.baton.socket;
 
 import java.net.ProtocolException;
 
-/** The frame types of protocol version 1. A client sends the codes below 64. */
+/** The frame types of the protocol. A client sends the codes below 64. */
 enum FrameType {
   HELLO(1),
   SEND(2),
@@ -11,6 +11,9 @@ enum FrameType {
   SNAPSHOT_CHUNK(5),
   SNAPSHOT_END(6),
   SNAPSHOT_FAILED(7),
+  SNAPSHOT_STARTED(8),
+  SNAPSHOT_CAPTURED(9),
+  RESTORED(10),
 
   ERROR(64),
   WELCOME(65),

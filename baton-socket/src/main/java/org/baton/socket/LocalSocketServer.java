@@ -26,7 +26,10 @@ import org.slf4j.Logger;
 
 /** Authenticates clients on a Unix domain socket, and admits one at a time. */
 public final class LocalSocketServer implements AutoCloseable {
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
+
+  /** A client of this version does not report when it takes or restores a snapshot. */
+  static final int MIN_PROTOCOL_VERSION = 1;
 
   private static final Logger LOG = PlainTextLogger.getLogger(LocalSocketServer.class);
   private static final int HELLO_TIMEOUT_SECONDS = 5;
@@ -109,7 +112,7 @@ public final class LocalSocketServer implements AutoCloseable {
     boolean admitted = false;
     try {
       authenticateUser(channel);
-      var session = new ClientSession(channel, readHello(channel), config.sendBufferBytes());
+      ClientSession session = readHello(channel);
       requireNoClient();
       CompletableFuture<ClientSession> request = acceptRequests.take();
       closeCurrentSession();
@@ -132,18 +135,19 @@ public final class LocalSocketServer implements AutoCloseable {
     }
   }
 
-  /** Returns whether the client has state. */
-  private boolean readHello(SocketChannel channel) throws HandshakeException, InterruptedException {
+  private ClientSession readHello(SocketChannel channel)
+      throws HandshakeException, InterruptedException {
     try {
       Frame hello = readFirstFrame(channel);
       if (hello == null || hello.type() != FrameType.HELLO) {
         throw new ProtocolException("the connection did not start with HELLO");
       }
       int version = hello.getInt();
-      if (version != PROTOCOL_VERSION) {
+      if (version < MIN_PROTOCOL_VERSION || version > PROTOCOL_VERSION) {
         throw new HandshakeException(
             ErrorCode.UNSUPPORTED_VERSION,
-            "HELLO has protocol version " + version + ", expected " + PROTOCOL_VERSION);
+            "HELLO has protocol version %d, expected %d to %d"
+                .formatted(version, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION));
       }
       if (!hello.getString().equals(config.group())) {
         throw new HandshakeException(
@@ -151,7 +155,8 @@ public final class LocalSocketServer implements AutoCloseable {
       }
       boolean hasState = hello.getBoolean();
       hello.requireEnd();
-      return hasState;
+      return new ClientSession(
+          channel, hasState, version > MIN_PROTOCOL_VERSION, config.sendBufferBytes());
     } catch (ProtocolException e) {
       throw new HandshakeException(ErrorCode.PROTOCOL_VIOLATION, e.getMessage());
     }
@@ -177,6 +182,7 @@ public final class LocalSocketServer implements AutoCloseable {
     ClientSession session = currentSession;
     try {
       if (session != null) {
+        session.readAhead();
         session.whenInputEnded().get(BUSY_TIMEOUT_SECONDS, SECONDS);
         session.markSuccessorWaiting();
       }

@@ -33,6 +33,9 @@ final class RequestHandler {
       case SNAPSHOT_CHUNK -> snapshots.onChunk(frame);
       case SNAPSHOT_END -> snapshots.onEnd(frame);
       case SNAPSHOT_FAILED -> snapshots.onFailed(frame);
+      case SNAPSHOT_STARTED -> snapshots.onProgress(frame, SnapshotPipe::markStarted);
+      case SNAPSHOT_CAPTURED -> snapshots.onProgress(frame, SnapshotPipe::markCaptured);
+      case RESTORED -> snapshots.onRestored(frame);
       default -> throw new ProtocolException(frame.type() + " is not a request");
     }
   }

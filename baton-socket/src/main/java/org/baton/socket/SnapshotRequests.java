@@ -3,8 +3,12 @@ package org.baton.socket;
 import java.net.ProtocolException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
-/** The snapshots that a client has been asked for and has not finished. Thread-safe. */
+/**
+ * The snapshots that a client has been asked to take or restore, and has not finished. Thread-safe.
+ */
 final class SnapshotRequests {
   private static final int MAX_PENDING_REQUESTS = 256;
   private static final String DISCONNECTED = "the client has disconnected";
@@ -13,6 +17,7 @@ final class SnapshotRequests {
   private final Map<Long, SnapshotPipe> pipes = new HashMap<>();
   private long lastRequestId;
   private boolean closed;
+  private CompletableFuture<Boolean> restored = CompletableFuture.completedFuture(true);
 
   SnapshotRequests(FrameWriter output) {
     this.output = output;
@@ -23,6 +28,34 @@ final class SnapshotRequests {
     var pipe = new SnapshotPipe();
     output.addEvent(new FrameBuilder(FrameType.SNAPSHOT_REQUEST).putLong(addPipe(pipe)));
     return pipe;
+  }
+
+  /** Returns a future that the client's {@link FrameType#RESTORED} completes. */
+  synchronized CompletableFuture<?> expectRestored() {
+    restored = new CompletableFuture<>();
+    return restored;
+  }
+
+  synchronized void onRestored(Frame frame) throws ProtocolException {
+    frame.requireEnd();
+    if (!restored.complete(true)) {
+      throw new ProtocolException("RESTORED answers no RESTORE_END");
+    }
+  }
+
+  /** The frame may follow the end of its snapshot. */
+  synchronized void onProgress(Frame frame, Consumer<SnapshotPipe> update)
+      throws ProtocolException {
+    long requestId = frame.getLong();
+    frame.requireEnd();
+    boolean hasEnded = requestId > 0 && requestId <= lastRequestId && !pipes.containsKey(requestId);
+    if (!hasEnded) {
+      update.accept(getPipe(requestId));
+    }
+  }
+
+  synchronized void enlargePipes() {
+    pipes.values().forEach(SnapshotPipe::enlargeCapacity);
   }
 
   void onChunk(Frame frame) throws ProtocolException {

@@ -85,9 +85,29 @@ class LocalSocketServerTest extends SocketTestBase {
     assertThat(server.acceptSession()).succeedsWithin(Duration.ofSeconds(30));
   }
 
+  @Test
+  void admitsAClientAfterADisconnectBehindUnreadChunks() throws IOException {
+    startFounderSession();
+    var _ = session.takeSnapshot();
+    long requestId = client.skipTo(FrameType.SNAPSHOT_REQUEST).getLong();
+    var frames =
+        new FrameBuilder(FrameType.SNAPSHOT_CHUNK)
+            .putLong(requestId)
+            .putBytes(ByteBuffer.allocate(1 << 20));
+    for (int i = 0; i < 100; i++) {
+      frames.startFrame(FrameType.SNAPSHOT_CHUNK).putLong(requestId).putInt(i);
+    }
+    client.writeFrames(frames);
+    client.close();
+
+    connectClient();
+
+    assertThat(server.acceptSession()).succeedsWithin(Duration.ofSeconds(30));
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "00000004 01 00000002, UNSUPPORTED_VERSION, protocol version 2",
+    "00000004 01 00000003, UNSUPPORTED_VERSION, protocol version 3",
     "0000000a 01 00000001 00000001 78 01, WRONG_GROUP, group 'test'",
     "00000008 01 00000001 ffffffff, PROTOCOL_VIOLATION, needs 4294967295",
     "00000000 04, PROTOCOL_VIOLATION, did not start with HELLO",
@@ -111,6 +131,8 @@ class LocalSocketServerTest extends SocketTestBase {
     "00000008 02 0000000000000002, 'SEND has sequence 2, expected 1'",
     "00000001 04 00, GET_STATUS has 1 bytes after its last field",
     "00000008 06 0000000000000007, snapshot request 7 is not pending",
+    "00000008 09 0000000000000007, snapshot request 7 is not pending",
+    "00000000 0a, RESTORED answers no RESTORE_END",
     "0000000a 02 0000000000000001 78, the stream ended inside the body of SEND",
     "0000, the stream ended inside a frame header"
   })

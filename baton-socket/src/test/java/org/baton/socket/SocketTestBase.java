@@ -24,6 +24,7 @@ abstract class SocketTestBase {
   TestClient client;
   ClientSession session;
   Member member;
+  int protocolVersion = LocalSocketServer.MIN_PROTOCOL_VERSION;
 
   private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
 
@@ -63,7 +64,7 @@ abstract class SocketTestBase {
 
   TestClient connectClient() throws IOException {
     TestClient connected = addResource(new TestClient(path));
-    connected.writeFrames(TestClient.createHello(1, TestClient.GROUP));
+    connected.writeFrames(TestClient.createHello(protocolVersion, TestClient.GROUP));
     return connected;
   }
 

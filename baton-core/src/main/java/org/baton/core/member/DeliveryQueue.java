@@ -126,6 +126,11 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   }
 
   @Override
+  public boolean isSnapshotOverdue() {
+    return snapshotDelay.isOverdue();
+  }
+
+  @Override
   public synchronized void restore(SnapshotPosition snapshotPosition, InputStream snapshot) {
     restoreStep =
         () -> {
@@ -278,6 +283,9 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     ExecutedSlot slot = backlog.takeSlot();
     if (slot != null) {
       return () -> consumeSlot(slot);
+    }
+    if (!backlog.needsArchives()) {
+      snapshotDelay.reset();
     }
     EntryBatch batch = backlog.peekBatch();
     return batch == null ? null : () -> backlog.readFetchedSlot(batch);

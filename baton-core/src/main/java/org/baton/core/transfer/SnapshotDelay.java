@@ -6,7 +6,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The part of an application's lag that {@code takeSnapshot} explains, and for which the group
- * neither waits nor evicts. It grows during that callback, and then shrinks. Thread-safe.
+ * neither waits nor evicts. It grows during that callback, and then shrinks, until the application
+ * has caught up. Thread-safe.
  */
 public final class SnapshotDelay {
   /** A callback that takes longer is assumed to hang. */
@@ -33,9 +34,20 @@ public final class SnapshotDelay {
     }
   }
 
+  /** Called when the application has caught up. */
+  public synchronized void reset() {
+    delayAtChangeNanos = 0;
+  }
+
+  /** Tells whether the running callback has taken {@link #MAX_NANOS}. */
+  public synchronized boolean isOverdue() {
+    return takingSnapshot && clock.getAsLong() - changeNanos >= MAX_NANOS;
+  }
+
   public synchronized long getNanos() {
     long elapsedNanos = clock.getAsLong() - changeNanos;
-    long growthNanos = takingSnapshot ? elapsedNanos : -elapsedNanos / CATCH_UP_FACTOR;
-    return Math.clamp(delayAtChangeNanos + growthNanos, 0, MAX_NANOS);
+    long growthNanos =
+        takingSnapshot ? Math.min(elapsedNanos, MAX_NANOS) : -elapsedNanos / CATCH_UP_FACTOR;
+    return Math.max(delayAtChangeNanos + growthNanos, 0);
   }
 }

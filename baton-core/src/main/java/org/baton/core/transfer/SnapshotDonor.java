@@ -91,9 +91,8 @@ final class SnapshotDonor {
    * Tells whether {@code content} waits for a {@code takeSnapshot} that is slow, but does not hang.
    */
   boolean isPreparing(Content content) {
-    long delayNanos = application.getSnapshotDelayNanos();
-    return delayNanos > 0
-        && delayNanos < SnapshotDelay.MAX_NANOS
+    return application.getSnapshotDelayNanos() > 0
+        && !application.isSnapshotOverdue()
         && entries.values().stream().anyMatch(entry -> entry.content == content && !entry.taken);
   }
 

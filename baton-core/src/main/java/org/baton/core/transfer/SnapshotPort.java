@@ -18,6 +18,9 @@ public interface SnapshotPort {
   /** See {@link SnapshotDelay}. */
   long getSnapshotDelayNanos();
 
+  /** See {@link SnapshotDelay#isOverdue}. */
+  boolean isSnapshotOverdue();
+
   /** Restores a complete snapshot on the delivery thread, and closes it. Called at most once. */
   void restore(SnapshotPosition position, InputStream snapshot);
 }

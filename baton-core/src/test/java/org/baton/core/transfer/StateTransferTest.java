@@ -72,6 +72,11 @@ class StateTransferTest {
     }
 
     @Override
+    public boolean isSnapshotOverdue() {
+      return false;
+    }
+
+    @Override
     public long getSnapshotDelayNanos() {
       return 0;
     }
