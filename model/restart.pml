@@ -21,6 +21,9 @@
  * With UNSYNCED_TAILS, a restart may also read ordered messages whose sync has failed. They are on no
  * disk until it has copied them.
  *
+ * With MARKERS, a disk may be too full for a prepared record, and stores a marker with its version
+ * instead. A restart to which that disk answers then needs that record, or a later one.
+ *
  * With FORCED, the last disk alone forces that generation, and crashes after any of its writes before
  * its first view is delivered. Other restarts have lower and higher generations.
  *
@@ -37,6 +40,9 @@
 #endif
 #ifndef ALL_SNAPSHOTS
 #define ALL_SNAPSHOTS 0 /* 1 bounds the states: no archive of a first view is late. */
+#endif
+#ifndef MARKERS
+#define MARKERS 0 /* A subset of disks 1 and 2. */
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1
@@ -89,6 +95,7 @@ typedef View {
   unsigned generation : 2;
   unsigned minHistory : 3;  /* What was delivered when it was prepared. */
   unsigned baseViews : 6;   /* The views that may be in force until it is committed. */
+  unsigned markedDisks : 4;
   unsigned syncedDisks : 4  /* The disks that have its latest uncommitted record. */
 }
 
@@ -109,6 +116,7 @@ typedef Disk {
   byte archives[GENERATION_COUNT];
   byte copies[GENERATION_COUNT]; /* From restarts. They do not count towards a delivery. */
   unsigned fence : 2; /* Earlier generations can no longer write to this disk. */
+  unsigned marker : 5;
   unsigned record : 5 = COMMITTED
 }
 
@@ -161,7 +169,7 @@ inline checkSafety() {
 
 /* Clears isEnabled unless a majority of each view in viewSet has the generation's record. */
 inline requireRecord() {
-  holders = views[getView(self.record)].syncedDisks | FAULTY;
+  holders = views[getView(self.record)].syncedDisks | views[getView(self.record)].markedDisks | FAULTY;
   for (i : 0 .. VIEW_COUNT - 1) {
     isEnabled = isEnabled && (!contains(viewSet, i) || isMajority(matchHolders(i), views[i].voters))
   }
@@ -186,6 +194,7 @@ inline findSource() {
 inline issueRecord(view, stage) {
   self.record = toRecord(view, stage);
   views[view].syncedDisks = 0;
+  views[view].markedDisks = 0;
   issuedRecords = issuedRecords | (FAULTY != 0) << self.record
 }
 
@@ -215,6 +224,13 @@ inline readRecords() {
     :: else
     fi
   }
+  #ifndef BUG_COUNT_DISK_WITHOUT_MARKER
+  for (i : 0 .. DISK_COUNT - 1) {
+    j = !contains(selectedDisks, i) || getRank(disks[i].marker) <= getRank(highestRecord);
+    check(restartCompletes, j || !isEnabled || selectedDisks != ALL_DISKS);
+    isEnabled = isEnabled && j
+  }
+#endif
   members = matchMembers(selectedDisks);
   viewSet = listViews(highestRecord);
 #ifdef BUG_FORGET_PREPARED_VIEW
@@ -311,6 +327,21 @@ inline syncRecord(disk) {
     views[getView(self.record)].syncedDisks =
       views[getView(self.record)].syncedDisks | (getStage(self.record) != COMMITTED) << disk
   fi
+}
+
+/* Two disks have the record, so it survives the faulty one. */
+#ifdef BUG_MARK_SOLE_COPY
+#define MIN_COPIES 1
+#else
+#define MIN_COPIES 2
+#endif
+#define canMark(disk) \
+  (contains(MARKERS, disk) && canRecord(disk) && isEstablished(_pid) && getStage(self.record) == PREPARED && \
+   disks[disk].marker != self.record && \
+   countElements(views[getView(self.record)].syncedDisks | FAULTY) >= MIN_COPIES)
+inline markRecord(disk) {
+  disks[disk].marker = self.record;
+  views[getView(self.record)].markedDisks = views[getView(self.record)].markedDisks | 1 << disk
 }
 
 inline replayHistory() {
@@ -436,6 +467,8 @@ active [GENERATION_COUNT] proctype runGeneration() {
   :: d_step { canRecord(1) -> syncRecord(1) }
   :: d_step { canRecord(2) -> syncRecord(2) }
   :: d_step { canRecord(3) -> syncRecord(3) }
+  :: d_step { canMark(1) -> markRecord(1) }
+  :: d_step { canMark(2) -> markRecord(2) }
   :: d_step { canArchive(0) -> syncArchive(0) }
   :: d_step { canArchive(1) -> syncArchive(1) }
   :: d_step { canArchive(2) -> syncArchive(2) }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.api.Termination;
@@ -31,6 +32,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final Archiver archiver;
   private final SnapshotScheduler snapshots;
   private final SyncReporter reporter;
+  private final HeldEntryTransfer heldEntries;
   private final Timer leaveTimer;
   private @Nullable Termination pendingLeave;
   private @Nullable DurabilityGate gate;
@@ -62,12 +64,14 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             snapshots,
             reporter,
             this::reconcileArchiver);
+    this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);
     this.leaveTimer = new Timer(context, this::terminateIfSynced);
     context.subscribe(OwnNode.SERVICE, this);
   }
 
   /** Releases the blocks that wait for the disk. Called when the member terminates. */
   public void close() {
+    heldEntries.close();
     archiver.closeSession();
   }
 
@@ -96,7 +100,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     return new DiskStatus(
         records.getSyncedRevision(),
         records.listFormerIds(durability.record()),
-        records.hasFailed() || archiver.hasFailed());
+        records.hasFailed() || archiver.hasFailed(),
+        records.getMarkedRevision(durability.getGeneration()),
+        records.isUnwritable());
   }
 
   @Override
@@ -174,11 +180,20 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   }
 
   private void reconcileArchiver() {
-    if (durability != null && isArchiving) {
-      boolean isGenerationRecorded =
-          durability.established() && records.getSyncedRevision() == durability.getRevision();
-      archiver.reconcile(durability, requireNonNull(gate), isGenerationRecorded);
+    if (durability == null || !isArchiving) {
+      return;
     }
+    if (!requireNonNull(gate).holdsAllUndurableSlots()) {
+      Set<Long> archivingIds = durability.collectArchivingIds();
+      heldEntries.fetchEntries(
+          requireNonNull(roster).getMembers().stream()
+              .filter(it -> archivingIds.contains(it.id()))
+              .toList());
+      return;
+    }
+    boolean isGenerationRecorded =
+        durability.established() && records.getSyncedRevision() == durability.getRevision();
+    archiver.reconcile(durability, gate, isGenerationRecorded);
   }
 
   /** Returns why this member, with its data directory, must not be part of the group. */

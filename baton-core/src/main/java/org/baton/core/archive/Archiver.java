@@ -152,6 +152,7 @@ final class Archiver {
     session = new ArchiveSession(local, clock, protocolExecutor, reserve, onProgress);
     session.open(generation, gate.getArchivedPosition());
     jars = new ArchivedJars(library, session, gate.getArchivedPosition(), gate.getState());
+    gate.getEarlierEntries().forEach(session::append);
     gate.getHeldEntries().forEach(this::append);
   }
 

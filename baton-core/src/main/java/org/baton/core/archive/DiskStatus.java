@@ -10,8 +10,15 @@ import java.util.List;
  * @param formerIds the earlier identities of its data directory that are voters in the view record,
  *     oldest first
  * @param failed a write has lately failed, or has not returned
+ * @param markedRevision the revision of its {@link RecordMarker} in this generation, or 0
+ * @param unwritable it can store neither the record nor a marker
  */
-public record DiskStatus(long recordedRevision, List<Long> formerIds, boolean failed) {
+public record DiskStatus(
+    long recordedRevision,
+    List<Long> formerIds,
+    boolean failed,
+    long markedRevision,
+    boolean unwritable) {
 
-  public static final DiskStatus UNUSED = new DiskStatus(0, List.of(), false);
+  public static final DiskStatus UNUSED = new DiskStatus(0, List.of(), false, 0, false);
 }

@@ -10,6 +10,7 @@ import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 import org.baton.core.state.GroupState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds executed slots until they are durable. Everything that a restart must not undo passes
@@ -39,6 +40,8 @@ public final class DurabilityGate {
   private GroupState state;
   private WithheldSwaps withheldSwaps;
   private ArchivePosition archivedPosition;
+  private @Nullable Map<ArchivePosition, ArchivedSlot> earlierEntries;
+  private boolean hasReleasedSlots;
 
   /** {@code start} is this member's first epoch. */
   public DurabilityGate(Peer self, Output output, EpochStart start) {
@@ -62,6 +65,8 @@ public final class DurabilityGate {
     long firstIndex = position.lastIndex() + 1;
     while (!heldEntries.isEmpty() && heldEntries.element().slot().getSlotIndex() <= durableSlot) {
       LogEntry entry = heldEntries.remove();
+      hasReleasedSlots = true;
+      earlierEntries = null;
       // A crash can discard a generation until its first view is durable. That view is in the slot
       // after the one that establishes the generation.
       boolean isGenerationFinal = !state.isProvisional();
@@ -95,6 +100,27 @@ public final class DurabilityGate {
   /** Returns the state at {@link #getPosition}. */
   GroupState getState() {
     return state;
+  }
+
+  /** Until then, {@link #getPosition} is that of the admission, which need not be durable. */
+  boolean hasReleasedSlots() {
+    return hasReleasedSlots;
+  }
+
+  /** Tells whether this member can start an archive at {@link #getArchivedPosition}. */
+  boolean holdsAllUndurableSlots() {
+    return hasReleasedSlots || earlierEntries != null;
+  }
+
+  /** Adds the entries after the durable {@code start}, up to this member's admission. */
+  void addEarlierEntries(ArchivePosition start, Map<ArchivePosition, ArchivedSlot> entries) {
+    archivedPosition = start;
+    earlierEntries = new LinkedHashMap<>(entries);
+  }
+
+  /** Returns what an archive stores before {@link #getHeldEntries}, in order. */
+  Map<ArchivePosition, ArchivedSlot> getEarlierEntries() {
+    return earlierEntries == null ? Map.of() : earlierEntries;
   }
 
   Iterable<LogEntry> getHeldEntries() {

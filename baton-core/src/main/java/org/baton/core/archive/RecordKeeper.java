@@ -3,11 +3,13 @@ package org.baton.core.archive;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
+import org.baton.core.node.OwnNode;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -26,6 +28,7 @@ public final class RecordKeeper {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   private final LocalMember local;
+  private final OwnNode node;
   private final DiskQueue queue;
   private final DiskQueue auditQueue;
   private final Timer retryTimer;
@@ -34,14 +37,17 @@ public final class RecordKeeper {
 
   private @Nullable MemberRecord latest;
   private @Nullable MemberRecord synced;
+  private ViewRecord.@Nullable Version markedVersion;
   private boolean failed;
+  private boolean hasMarkerFailed;
 
   RecordKeeper(ModuleContext context, LocalMember local, Executor protocolExecutor) {
     this.local = local;
+    this.node = context.require(OwnNode.SERVICE);
     this.queue = new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.auditQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
-    this.retryTimer = new Timer(context, this::writeIfChanged);
+    this.retryTimer = new Timer(context, this::retryWrite);
     this.auditTimer = new Timer(context, this::auditFile);
     this.disk = local.platform().getDisk().map(AuditedDisk::new);
   }
@@ -50,6 +56,30 @@ public final class RecordKeeper {
   public void adopt(MemberRecord record) {
     latest = record;
     synced = record;
+  }
+
+  /** Adopts the {@link RecordMarker} that the directory held when this member started. */
+  public void adoptMarker(ViewRecord.Version version) {
+    markedVersion = version;
+  }
+
+  /**
+   * Returns the version of the directory's marker if it follows {@code recorded}, and else that.
+   */
+  public ViewRecord.Version getKnownVersion(ViewRecord.Version recorded) {
+    return markedVersion != null && markedVersion.isAfter(recorded) ? markedVersion : recorded;
+  }
+
+  long getMarkedRevision(long generation) {
+    return markedVersion != null
+            && markedVersion.generation() == generation
+            && getSyncedRevision() > 0
+        ? markedVersion.revision()
+        : 0;
+  }
+
+  boolean isUnwritable() {
+    return hasMarkerFailed || queue.isHung(DiskQueue.WRITE_TIMEOUT);
   }
 
   public Optional<MemberRecord> getLatest() {
@@ -139,8 +169,40 @@ public final class RecordKeeper {
   private void writeIfChanged() {
     MemberRecord record = latest;
     if (record != null && (failed || !record.equals(synced)) && !queue.isBusy()) {
-      queue.run(() -> record.write(disk.orElseThrow()), this::onWritten, this::onWriteFailed);
+      boolean hasMarker = markedVersion != null;
+      queue.run(() -> writeRecord(record, hasMarker), this::onWritten, this::onWriteFailed);
     }
+  }
+
+  /** Blocks. */
+  private MemberRecord writeRecord(MemberRecord record, boolean hasMarker) throws IOException {
+    record.write(disk.orElseThrow());
+    if (hasMarker) {
+      RecordMarker.deleteObsolete(disk.orElseThrow(), record.view());
+    }
+    return record;
+  }
+
+  private void writeMarkerIfRequested() {
+    ViewRecord view = requireNonNull(latest).view();
+    if (view.version().revision() == node.getRevisionToMark()
+        && !view.version().equals(markedVersion)
+        && !queue.isBusy()) {
+      queue.run(
+          () -> RecordMarker.write(disk.orElseThrow(), view),
+          version -> {
+            markedVersion = version;
+            hasMarkerFailed = false;
+          },
+          _ -> hasMarkerFailed = true);
+    }
+  }
+
+  private void retryWrite() {
+    if (failed) {
+      retryTimer.schedule(RETRY_DELAY_NANOS);
+    }
+    writeIfChanged();
   }
 
   private void auditFile() {
@@ -154,7 +216,7 @@ public final class RecordKeeper {
     auditTimer.scheduleIfIdle(AuditedDisk.INTERVAL_NANOS);
     synced = record;
     failed = false;
-
+    hasMarkerFailed = false;
     writeIfChanged();
   }
 
@@ -168,5 +230,6 @@ public final class RecordKeeper {
     failed = true;
 
     retryTimer.schedule(RETRY_DELAY_NANOS);
+    writeMarkerIfRequested();
   }
 }

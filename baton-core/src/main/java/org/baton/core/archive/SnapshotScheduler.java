@@ -60,7 +60,8 @@ final class SnapshotScheduler {
 
   /** Returns false at least once after each turn, so that the next member in the queue gets it. */
   boolean needsTurn(ArchiveSession session) {
-    return !application.isFarBehind()
+    return application.isRestored()
+        && !application.isFarBehind()
         && (phase == Phase.IDLE ? session.isSnapshotDue() : phase == Phase.USING_TURN);
   }
 
@@ -74,6 +75,7 @@ final class SnapshotScheduler {
       phase = Phase.IDLE;
     }
     if (phase == Phase.IDLE
+        && application.isRestored()
         && session.isSnapshotDue()
         && (!durability.established() || hasTurn || application.isFarBehind())) {
       phase = Phase.USING_TURN;

@@ -214,6 +214,8 @@ public final class DeliveryModule implements ProtocolModule, Group {
       if (command instanceof Command.Barrier barrier
           && members.listMemberIds().contains(barrier.memberId())) {
         stream.publish(new StreamRecord.BarrierExecuted(barrier));
+      } else if (command instanceof Command.MarkRecord(long revision)) {
+        stream.publish(new StreamRecord.MarkerRequested(revision));
       }
     }
     if (finalState != null) {

@@ -100,6 +100,11 @@ final class OwnNodeModule implements ProtocolModule, OwnNode {
   }
 
   @Override
+  public long getRevisionToMark() {
+    return consumer.getRevisionToMark();
+  }
+
+  @Override
   public DurabilityGate getDurabilityGate() {
     return consumer.getGate();
   }

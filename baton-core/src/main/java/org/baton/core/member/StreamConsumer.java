@@ -45,6 +45,7 @@ final class StreamConsumer {
   private StreamRecord.Status status = StreamRecord.Status.INITIAL;
   private volatile @Nullable Node node;
   private volatile List<Peer> linkedMembers = List.of();
+  private volatile long revisionToMark;
   private long nodeId;
   private long slotNanos;
   private long maxSlotGapNanos;
@@ -91,6 +92,7 @@ final class StreamConsumer {
         output.setArchiveMembers(latest.archiveMembers());
       }
       case StreamRecord.Closed closed -> onClosed(closed);
+      case StreamRecord.MarkerRequested(long revision) -> revisionToMark = revision;
       case StreamRecord.BarrierExecuted(var barrier) -> {
         if (barrier.memberId() == self.id() && departure == null) {
           output.recordBarrier(barrier.sequence());
@@ -134,6 +136,10 @@ final class StreamConsumer {
 
   synchronized boolean isStateDurable() {
     return gate == null || gate.isStateDurable();
+  }
+
+  long getRevisionToMark() {
+    return revisionToMark;
   }
 
   boolean hasEntered() {

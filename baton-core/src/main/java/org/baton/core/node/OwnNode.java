@@ -6,6 +6,7 @@ import org.baton.core.archive.DurabilityGate;
 import org.baton.core.archive.LogEntry;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.delivery.EpochStart;
+import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.spi.Roster;
 import org.baton.spi.Service;
@@ -37,6 +38,9 @@ public interface OwnNode {
   long getMaxSlotGapNanos();
 
   StreamRecord.Status getStatus();
+
+  /** Returns the revision of the last {@link Command.MarkRecord}, or 0. */
+  long getRevisionToMark();
 
   /** Called after the first epoch. */
   DurabilityGate getDurabilityGate();

@@ -58,6 +58,9 @@ public sealed interface StreamRecord {
   /** The preceding slot contains {@code barrier}. */
   record BarrierExecuted(Command.Barrier barrier) implements Notice {}
 
+  /** The preceding slot contains a {@link Command.MarkRecord}. */
+  record MarkerRequested(long revision) implements Notice {}
+
   /** The effect of a slot's commands. */
   sealed interface StateChange {
     GroupState state();

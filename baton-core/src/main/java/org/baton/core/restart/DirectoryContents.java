@@ -1,5 +1,6 @@
 package org.baton.core.restart;
 
+import org.baton.core.archive.RecordMarker;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -19,17 +20,21 @@ import org.slf4j.Logger;
  * @param used a member of some group has used the directory, even if nothing in it is intact
  * @param unusedForcedRestart see {@link ForcedProgress#UNUSED}
  * @param readFailed see {@link RestartStatus#readFailed}
+ * @param markedVersion see {@link RecordMarker}
  */
 record DirectoryContents(
     boolean used,
     Optional<MemberRecord> record,
     Inventory inventory,
     Optional<MemberRecord.ForcedRestart> unusedForcedRestart,
-    boolean readFailed) {
+    boolean readFailed, Optional<ViewRecord.Version> markedVersion) {
   private static final Logger LOG = PlainTextLogger.getLogger(DirectoryContents.class);
 
-  private DirectoryContents(
-      DataDirectory directory, Optional<MemberRecord> record, Inventory inventory) {
+  private DirectoryContents(boolean used, Optional<MemberRecord> record, Inventory inventory, Optional<MemberRecord.ForcedRestart> unusedForcedRestart, boolean readFailed) {
+    this(used, record, inventory, unusedForcedRestart, readFailed, Optional.empty());
+  }
+
+  private DirectoryContents( DataDirectory directory, Optional<MemberRecord> record, Inventory inventory) {
     this(true, record, inventory, Optional.empty(), directory.hasReadFailed());
   }
 
@@ -40,8 +45,9 @@ record DirectoryContents(
     directory.tryRead(disk::syncDirectory);
     Inventory inventory = directory.inspectFiles();
     Optional<MemberRecord> record;
-    try {
-      record = MemberRecord.read(disk);
+    Optional<ViewRecord.Version> markedVersion;
+ try { record = MemberRecord.read(disk);
+ markedVersion = record.isEmpty() ? Optional.empty() : RecordMarker.read(disk, record.get().view().groupId());
     } catch (CorruptFileException e) {
       if (e.hasUnknownVersion()) {
         throw e;
@@ -57,7 +63,7 @@ record DirectoryContents(
     }
     if (record.isPresent()) {
       checkGroup(record.get(), local);
-      return revertIfInterrupted(directory, inventory, record.get());
+      return revertIfInterrupted(directory, inventory, record.get()).withMarkedVersion(markedVersion);
     }
     if (directory.hasReadFailed()
         || directory.hasHistory()
@@ -68,6 +74,10 @@ record DirectoryContents(
     // An interrupted founding leaves an archive that belongs to no group.
     directory.deleteArchives(inventory.extents());
     return new DirectoryContents(false, Optional.empty(), Inventory.EMPTY, Optional.empty(), false);
+  }
+
+  private DirectoryContents withMarkedVersion(Optional<ViewRecord.Version> version) {
+    return new DirectoryContents(used, record, inventory, unusedForcedRestart, readFailed, version);
   }
 
   private static void checkGroup(MemberRecord record, LocalMember local) throws IOException {

@@ -118,6 +118,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
           unusedForcedRestart = found.unusedForcedRestart();
           copier.setInventory(found.inventory());
           found.record().ifPresent(records::adopt);
+ found.markedVersion().ifPresent(records::adoptMarker);
           roundTimer.schedule(0);
         });
   }
@@ -203,8 +204,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
             .map(
                 it ->
                     new RestartStatus.Known(
-                        it.view().groupId(),
-                        it.view().version(),
+                        it.view().groupId(), records.getKnownVersion(it.view().version()),
                         it.findOwner(),
                         it.findHasState(),
                         it.view().findCommittedHead())),

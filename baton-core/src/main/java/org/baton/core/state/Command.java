@@ -210,4 +210,10 @@ public sealed interface Command {
    * decided before it chose {@code sequence}.
    */
   record Barrier(long memberId, long sequence) implements Command {}
+
+  /**
+   * Two data directories have the {@link ViewRecord} with {@code revision}. A member that cannot
+   * store it stores a marker instead.
+   */
+  record MarkRecord(long revision) implements Command {}
 }

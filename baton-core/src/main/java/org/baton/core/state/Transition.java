@@ -47,7 +47,7 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
         case Command.PrepareView prepare -> views.prepareView(prepare, membership);
         case Command.CancelView cancel -> views.cancelView(cancel.revision(), membership);
         case Command.Nominate nomination -> views.nominate(nomination);
-        case Command.ReportSync _, Command.Credit _, Command.Barrier _ -> {}
+        case Command.ReportSync _, Command.Credit _, Command.Barrier _, Command.MarkRecord _ -> {}
         case Command.RecordDelegate takeover -> {
           Membership changed = MembershipRules.recordDelegate(membership, takeover);
           hasNewDelegate |= !changed.equals(membership);

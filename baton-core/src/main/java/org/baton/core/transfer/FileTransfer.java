@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.baton.api.Peer;
+import org.baton.api.Snapshot;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -59,7 +61,7 @@ public final class FileTransfer<F> {
   private final Executor protocolExecutor;
   private final Codec<F> codec;
   private final int maxUploadCount;
-  private final Exporter<F> exporter;
+  private final Function<F, Snapshot> capturer;
   private final ChunkTransfer transfer;
   private final Clock clock;
   private final Timer expiryTimer;
@@ -76,10 +78,27 @@ public final class FileTransfer<F> {
       Class<F> fileType,
       int maxUploadCount,
       Exporter<F> exporter) {
+    this(
+        context,
+        local,
+        protocolExecutor,
+        fileType,
+        maxUploadCount,
+        file -> output -> exporter.exportFile(file, output));
+  }
+
+  /** {@code capturer} runs on the protocol thread, and its result on a background thread. */
+  public FileTransfer(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      Class<F> fileType,
+      int maxUploadCount,
+      Function<F, Snapshot> capturer) {
     this.protocolExecutor = protocolExecutor;
     this.codec = Codec.of(fileType);
     this.maxUploadCount = maxUploadCount;
-    this.exporter = exporter;
+    this.capturer = capturer;
     this.transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
     this.clock = context.require(Clock.SERVICE);
     this.expiryTimer = new Timer(context, this::expireIdleExports);
@@ -139,7 +158,7 @@ public final class FileTransfer<F> {
   private Export startExport(Peer receiver, ContentKey.File key) {
     F file = decodeFile(key.encodedId());
     Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
-    content.produce(output -> exporter.exportFile(file, output));
+    content.produce(capturer.apply(file)::writeTo);
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
     exports.add(new Export(receiver, key, content));
     return exports.getLast();

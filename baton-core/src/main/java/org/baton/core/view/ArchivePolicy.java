@@ -104,22 +104,6 @@ final class ArchivePolicy {
     return durability.established() && !hasMajority(durability.getArchiveMembers(), syncingIds);
   }
 
-  /**
-   * Returns the identities of each responsive member's data directory that has the current record.
-   */
-  List<List<Long>> listRecordedDirectories(Durability durability, Membership membership) {
-    List<List<Long>> directories = new ArrayList<>();
-    for (Peer member : membership.listMembers()) {
-      DiskStatus disk = findDiskStatus(member.id()).orElse(null);
-      if (disk != null && disk.recordedRevision() == durability.getRevision()) {
-        List<Long> ids = new ArrayList<>(durability.established() ? List.of() : disk.formerIds());
-        ids.add(member.id());
-        directories.add(ids);
-      }
-    }
-    return directories;
-  }
-
   /** Returns one list for each data directory. */
   List<List<Long>> listFormerIdentities(List<Peer> members) {
     return members.stream()

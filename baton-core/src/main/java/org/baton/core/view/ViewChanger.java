@@ -3,6 +3,7 @@ package org.baton.core.view;
 import static org.baton.core.state.DurableView.collectIds;
 import static org.baton.core.state.DurableView.listIds;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +33,7 @@ final class ViewChanger {
   private final PeerLiveness liveness;
   private final Archives archives;
   private final ArchivePolicy policy;
+  private final DiskQuorums disks;
   private final RepeatedCommand viewCommand;
   private final RepeatedCommand nomination;
   private long durableEpoch;
@@ -43,6 +45,7 @@ final class ViewChanger {
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.policy = new ArchivePolicy(context);
+    this.disks = new DiskQuorums(context);
     this.viewCommand = new RepeatedCommand(context);
     this.nomination = new RepeatedCommand(context);
     context.subscribe(Archives.SERVICE, epoch -> durableEpoch = epoch);
@@ -71,7 +74,7 @@ final class ViewChanger {
             canAdmit(durability, required.epoch()) ? required.admitted() : List.of(),
             listPromotableIds(required, membership),
             required.removals());
-    List<Long> nomineeIds = policy.selectNominees(change, durability, membership);
+    List<Long> nomineeIds = selectNominees(change, durability, membership);
     if (!nomineeIds.equals(durability.nomineeIds())) {
       nomination.submit(new Command.Nominate(durability.nomineeIds(), nomineeIds));
     }
@@ -79,11 +82,17 @@ final class ViewChanger {
       return planFirstView(change, nomineeIds, durability, membership);
     }
 
+    if (!change.admitted().isEmpty() && disks.lacksDisks(nomineeIds, durability, membership)) {
+      return Optional.of(restrict(change, _ -> false, _ -> false));
+    }
     List<Long> currentIds = listIds(durability.getArchiveMembers());
     List<Long> archiveIds = nomineeIds;
     if (!policy.canAdopt(nomineeIds)
         || !listVotersAfter(change, membership).containsAll(nomineeIds)) {
-      boolean awaitsSecondCopy = currentIds.size() == 1 && nomineeIds.size() > 1;
+      boolean awaitsSecondCopy =
+          currentIds.size() == 1
+              && nomineeIds.size() > 1
+              && nomineeIds.equals(policy.selectNominees(change, durability, membership));
       // An archive member leaves only once its successors no longer need its files.
       change =
           restrict(
@@ -93,8 +102,13 @@ final class ViewChanger {
       archiveIds =
           policy.isDeliveryBlocked(durability, membership, change.listRemovedIds())
                   && !awaitsSecondCopy
-              ? policy.selectNominees(change, durability, membership)
+              ? selectNominees(change, durability, membership)
               : currentIds;
+    }
+    if (!archiveIds.equals(currentIds) && !disks.canRecord(listVotersAfter(change, membership))) {
+      // The new archives let a joiner restore its state. Its promotion then completes the next
+      // view.
+      change = restrict(change, _ -> false, _ -> false);
     }
     if (!archiveIds.equals(currentIds)
         || !listVotersAfter(change, membership).equals(collectIds(membership.voters()))) {
@@ -104,6 +118,17 @@ final class ViewChanger {
       return Optional.of(new Command.CancelView(durability.getRevision()));
     }
     return change.isEmpty() ? Optional.empty() : Optional.of(change);
+  }
+
+  /** Learners archive only if delivery would otherwise wait, and with it their state transfer. */
+  private List<Long> selectNominees(
+      Command.ChangeView change, Durability durability, Membership membership) {
+    List<Long> nomineeIds = policy.selectNominees(change, durability, membership);
+    return !membership.learners().isEmpty()
+            && (policy.isDeliveryBlocked(durability, membership, List.of())
+                || !Collections.disjoint(membership.learners(), durability.getArchiveMembers()))
+        ? disks.substituteLearners(nomineeIds, change, durability, membership)
+        : nomineeIds;
   }
 
   /** A leaver counts as a voter, because its removal may have to wait. */
@@ -163,7 +188,8 @@ final class ViewChanger {
           restrict(
               change, preparedIds::contains, removal -> !preparedIds.contains(removal.memberId()));
       if (listVotersAfter(preparedChange, membership).equals(preparedIds)
-          && liveness.hasMajorityWithout(preparedChange.listRemovedIds())) {
+          && liveness.hasMajorityWithout(preparedChange.listRemovedIds())
+          && (disks.canRecord(preparedIds) || preparedChange.equals(change))) {
         return planCommit(preparedChange, prepared, durability, membership);
       }
     }
@@ -186,10 +212,12 @@ final class ViewChanger {
         prepared.archiveMembers().equals(durability.getArchiveMembers())
             || DurableView.hasMajority(prepared.archiveMembers(), archives.listCaughtUpIds());
     long durableIndex = archives.getDurablePoint().position().lastIndex();
+    if (!disks.isRecorded(durability, membership)) {
+      return disks.needsMarkers(durability, membership)
+          ? Optional.of(new Command.MarkRecord(revision))
+          : Optional.empty();
+    }
     return areArchivesReady
-            && durability
-                .record()
-                .hasVoterMajorities(policy.listRecordedDirectories(durability, membership))
         ? Optional.of(new Command.CommitView(revision, change, durableIndex))
         : Optional.empty();
   }
