@@ -13,14 +13,14 @@ In a memory-only group it releases decided slots, which every surviving majority
 | `SENDER_UNKNOWN` | `resolve` | `RESOLVE` | | The sender is missing from a state that is later than the query. The departures only move on |
 | A swap's outcome | `swap` | | `swap`, `rollback` | The future waits until the gate has released every change of the history |
 | A rejection before the order | `swap` | | `swap`, `rollback` | That submission never entered the log. It says nothing about an earlier one with the same id |
-| Outcomes and modules | `getStatus` | `STATUS` | `history`, `status`, metrics, events | `FinalState` and the event log follow the gate |
+| Outcomes, modules and departures | `getStatus` | `STATUS` | `history`, `status`, metrics, events | `FinalState` and the event log follow the gate |
 | The durable index | `getStatus` | `STATUS` | `status` | The end of the last released slot |
 | Joined; restarted | `whenJoined`, `forceRestart` | The first view | `archive force-restart` | They follow the first view's callback. A forced restart is reverted only while its archive lacks that view |
 | `LEFT` | `leave`, `onTerminated` | `TERMINATED` | | The gate has released the removal. The only voter has no removal, and waits for its own sends and its view |
 | `EVICTED`; removed | `onTerminated` | `TERMINATED` | `evict` | The removal is decided. A crash that undoes it ends the generation, and with it every identity |
 
-These are not final, and are documented as a member's current knowledge: `Unknown`, `PENDING`, `PREPARING`, and the view, roles, departures and
-`orderedIndex` of `getStatus`. In particular, only `resolve` settles a send, not `Departure.lastSequence`.
+These are not final, and are documented as a member's current knowledge: `Unknown`, `PENDING`, `PREPARING`, and the view, roles and
+`orderedIndex` of `getStatus`.
 
 ## What the simulator checks
 

@@ -10,8 +10,7 @@ import java.util.Map;
  * @param modules the modules that a restart would run; empty until a durable state is known
  * @param orderedIndex the index of the last message queued for the application
  * @param swaps the retained swap history, oldest first, with durable outcomes only
- * @param departures the retained departures, oldest first; {@link Member#resolve} uses the durable
- *     ones
+ * @param departures the retained departures that are durable, oldest first
  * @param counters cumulative counts by name, such as {@code blocks_repaired}
  */
 public record MemberStatus(

@@ -131,7 +131,8 @@ final class DepartureTest {
         1,
         ClusterSettings.of(5),
         cluster -> {
-          leaveWithoutInboundFrames(cluster, Duration.ofSeconds(2));
+          SimulatedMember leaver = leaveWithoutInboundFrames(cluster, Duration.ofSeconds(2));
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, leaver), TIMEOUT);
           SimulatedMember leader = Scripts.getLeader(cluster);
           cluster.getFaults().failSnapshots(leader, FOREVER);
           cluster.listActive().forEach(cluster.getFaults()::leave);
@@ -186,6 +187,21 @@ final class DepartureTest {
           assertThat(observer.getApplication().getCoordinators())
               .doesNotContain(learner.getSelf())
               .isEqualTo(observer.getStatus().roles().coordinators());
+        });
+  }
+
+  @Test
+  void leaveWaitsForTheRemovalOfAMemberThatHasJustCrashed() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listCoordinators();
+          cluster.getFaults().crash(members.get(1), true);
+          cluster.runFor(Duration.ofMillis(5));
+          cluster.getFaults().leave(members.getLast());
+
+          assertThat(awaitTermination(cluster, members.getLast()).cause())
+              .isEqualTo(Termination.Cause.LEFT);
         });
   }
 

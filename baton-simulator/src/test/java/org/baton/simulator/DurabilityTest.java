@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -117,6 +118,26 @@ final class DurabilityTest {
           assertThat(listArchiving(cluster)).hasSize(2);
           assertThat(cluster.getDirectories().getFiles(joiner).listFiles())
               .anyMatch(name -> name.endsWith(".snapshot"));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void hungSecondMemberKeepsNoOtherJoinerOut(int archiveSize) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(1).withArchive(new ClusterSettings.Archive(archiveSize, 1 << 20)),
+        cluster -> {
+          SimulatedMember hung = cluster.getFaults().join();
+          hung.getApplication()
+              .setMessageObserver(
+                  _ -> hung.getProcess().getDeliveryExecutor().consumeTime(SECONDS.toNanos(8)));
+          cluster.getWorkload().start(Workload.Settings.steady(1000));
+          cluster.runFor(Duration.ofSeconds(1));
+          hung.getApplication().setMessageObserver(_ -> {});
+
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(2));
+          assertThat(hung.isActive()).isFalse();
         });
   }
 

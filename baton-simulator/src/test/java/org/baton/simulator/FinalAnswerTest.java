@@ -171,6 +171,28 @@ final class FinalAnswerTest {
         });
   }
 
+  @Test
+  void departureIsListedOnlyOnceItsMessagesAreDurable() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember observer = cluster.listActive().getFirst();
+          SimulatedMember sender = cluster.listActive().getLast();
+          cluster
+              .listActive()
+              .forEach(it -> cluster.getFaults().slowDisk(it, Duration.ofMillis(300), FOREVER));
+          sender.send(new byte[16]);
+          cluster.runFor(Duration.ofMillis(200));
+          cluster.getFaults().crash(sender, false);
+          awaitCondition(cluster, () -> observer.getStatus().view().members().size() == 2, TIMEOUT);
+
+          assertThat(observer.getStatus().departures()).isEmpty();
+          cluster.getFaults().liftAll();
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, sender), TIMEOUT);
+          assertThat(observer.getStatus().departures()).hasSize(1);
+        });
+  }
+
   private static void hangAllDisks(Cluster cluster) {
     cluster.listActive().forEach(member -> cluster.getFaults().hangDisk(member, FOREVER));
   }

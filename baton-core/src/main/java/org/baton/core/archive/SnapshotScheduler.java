@@ -15,7 +15,8 @@ import org.baton.core.transfer.SnapshotPosition;
 /**
  * Takes the application's snapshots for the archive. It holds the group's snapshot turn until the
  * application has caught up again, so a slow {@code takeSnapshot} delays one member at a time. An
- * application that is already far behind needs no turn.
+ * application that is already far behind needs no turn, and nor does a learner, for which no sender
+ * waits.
  */
 final class SnapshotScheduler {
   /** The application consumes its backlog, and then what has arrived meanwhile. */
@@ -33,6 +34,7 @@ final class SnapshotScheduler {
 
   private final Map<Long, Long> senderSequences = new HashMap<>();
   private boolean hasTurn;
+  private boolean isLearner;
 
   private Phase phase = Phase.IDLE;
 
@@ -61,7 +63,7 @@ final class SnapshotScheduler {
   /** Returns false at least once after each turn, so that the next member in the queue gets it. */
   boolean needsTurn(ArchiveSession session) {
     return application.isRestored()
-        && !application.isFarBehind()
+        && !isExemptFromTurns()
         && (phase == Phase.IDLE ? session.isSnapshotDue() : phase == Phase.USING_TURN);
   }
 
@@ -71,13 +73,14 @@ final class SnapshotScheduler {
    */
   void reconcile(ArchiveSession session, DurabilityGate gate, Durability durability) {
 
+    isLearner = gate.getState().membership().learners().contains(local.self());
     if (phase == Phase.RETURNING_TURN && !hasTurn) {
       phase = Phase.IDLE;
     }
     if (phase == Phase.IDLE
         && application.isRestored()
         && session.isSnapshotDue()
-        && (!durability.established() || hasTurn || application.isFarBehind())) {
+        && (!durability.established() || hasTurn || isExemptFromTurns())) {
       phase = Phase.USING_TURN;
       session.beginSnapshot();
       ArchivePosition position = gate.getPosition();
@@ -94,6 +97,10 @@ final class SnapshotScheduler {
                 });
           });
     }
+  }
+
+  private boolean isExemptFromTurns() {
+    return isLearner || application.isFarBehind();
   }
 
   private void awaitCatchUp(DurabilityGate gate, int remainingRounds) {

@@ -196,6 +196,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public boolean hasMajorityWithoutSince(List<Long> memberIds, long sinceNanos) {
+    return table.hasMajorityWithoutSince(new HashSet<>(memberIds), sinceNanos);
+  }
+
+  @Override
   public boolean isMemberRunning(long memberId) {
     return followers.isRunning(memberId);
   }

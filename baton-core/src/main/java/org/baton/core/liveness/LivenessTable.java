@@ -75,9 +75,15 @@ final class LivenessTable {
   }
 
   boolean hasMajorityWithout(Set<Long> excludedIds) {
+    return hasMajorityWithoutSince(excludedIds, Long.MIN_VALUE);
+  }
+
+  boolean hasMajorityWithoutSince(Set<Long> excludedIds, long sinceNanos) {
     int responsiveCount = 0;
     for (PeerState state : states.values()) {
-      responsiveCount += isResponsive(state) ? countVoters(state.getMemberIds(), excludedIds) : 0;
+      if (isResponsive(state) && (state == own || state.getAnsweredProbeNanos() >= sinceNanos)) {
+        responsiveCount += countVoters(state.getMemberIds(), excludedIds);
+      }
     }
     return isMajority(responsiveCount, excludedIds);
   }

@@ -61,6 +61,11 @@ public interface PeerLiveness {
   /** Tells whether {@link #hasMajority} would hold in a view without {@code memberIds}. */
   boolean hasMajorityWithout(List<Long> memberIds);
 
+  /**
+   * Counts only the answers to probes that were sent after the platform time {@code sinceNanos}.
+   */
+  boolean hasMajorityWithoutSince(List<Long> memberIds, long sinceNanos);
+
   /** Tells whether a member of this node has a recent heartbeat. */
   boolean isMemberRunning(long memberId);
 

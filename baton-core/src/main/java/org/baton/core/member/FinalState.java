@@ -4,18 +4,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.baton.api.Departure;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.SwapHistory;
 import org.jspecify.annotations.Nullable;
 
-/** The modules and swap outcomes that no crash can undo. Thread-safe. */
+/** The modules, swap outcomes and departures that no crash can undo. Thread-safe. */
 final class FinalState {
   private SwapHistory executedHistory = SwapHistory.EMPTY;
   private @Nullable SwapHistory durableHistory;
   private volatile List<ModuleSpec> modules = List.of();
   private volatile List<SwapRecord> swaps = List.of();
+  private volatile List<Departure> departures = List.of();
 
   synchronized void setExecutedState(GroupState state) {
     if (!state.deployment().history().equals(executedHistory)) {
@@ -27,6 +29,7 @@ final class FinalState {
   synchronized void setDurableState(GroupState state) {
     modules = state.deployment().getModules();
 
+    departures = state.membership().departures();
     durableHistory = state.deployment().history();
     updateSwaps();
   }
@@ -38,6 +41,10 @@ final class FinalState {
   /** A swap that has started is listed as preparing until its outcome is durable. */
   List<SwapRecord> getSwaps() {
     return swaps;
+  }
+
+  List<Departure> getDepartures() {
+    return departures;
   }
 
   private void updateSwaps() {

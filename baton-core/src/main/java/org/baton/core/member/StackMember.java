@@ -2,10 +2,12 @@ package org.baton.core.member;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.baton.api.Application;
+import org.baton.api.Departure;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
@@ -125,6 +127,11 @@ public final class StackMember implements ManagedMember {
    */
   public void fail(Throwable failure) {
     lifecycle.fail(failure);
+  }
+
+  /** Includes the departures that are not durable, which {@link #getStatus} omits. Thread-safe. */
+  public List<Departure> listExecutedDepartures() {
+    return driver.getStatusPublisher().listExecutedDepartures();
   }
 
   private void notifySendQueued() {

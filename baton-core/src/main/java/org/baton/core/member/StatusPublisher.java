@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.baton.api.ArchiveMember;
 import org.baton.api.ArchiveStatus;
+import org.baton.api.Departure;
 import org.baton.api.MemberStatus;
 import org.baton.api.Roles;
 import org.baton.api.View;
@@ -121,7 +122,7 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
         hasMajority && !published.view().members().isEmpty(),
         Math.max(published.orderedIndex(), orderedIndex),
         finalState.getSwaps(),
-        published.departures(),
+        finalState.getDepartures(),
         getArchiveStatus(published.archive()),
         published.counters());
   }
@@ -138,6 +139,11 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
         published.restart(),
         published.pendingRestart(),
         areStatesCurrent ? states : published.memberStates());
+  }
+
+  /** Thread-safe. */
+  List<Departure> listExecutedDepartures() {
+    return status.departures();
   }
 
   SendResolver getResolver() {

@@ -1,10 +1,10 @@
 package org.baton.core.restart;
 
-import org.baton.core.archive.RecordMarker;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.archive.MemberRecord;
+import org.baton.core.archive.RecordMarker;
 import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.platform.Disk;
 import org.baton.core.restart.Inventory.Extent;
@@ -27,14 +27,21 @@ record DirectoryContents(
     Optional<MemberRecord> record,
     Inventory inventory,
     Optional<MemberRecord.ForcedRestart> unusedForcedRestart,
-    boolean readFailed, Optional<ViewRecord.Version> markedVersion) {
+    boolean readFailed,
+    Optional<ViewRecord.Version> markedVersion) {
   private static final Logger LOG = PlainTextLogger.getLogger(DirectoryContents.class);
 
-  private DirectoryContents(boolean used, Optional<MemberRecord> record, Inventory inventory, Optional<MemberRecord.ForcedRestart> unusedForcedRestart, boolean readFailed) {
+  private DirectoryContents(
+      boolean used,
+      Optional<MemberRecord> record,
+      Inventory inventory,
+      Optional<MemberRecord.ForcedRestart> unusedForcedRestart,
+      boolean readFailed) {
     this(used, record, inventory, unusedForcedRestart, readFailed, Optional.empty());
   }
 
-  private DirectoryContents( DataDirectory directory, Optional<MemberRecord> record, Inventory inventory) {
+  private DirectoryContents(
+      DataDirectory directory, Optional<MemberRecord> record, Inventory inventory) {
     this(true, record, inventory, Optional.empty(), directory.hasReadFailed());
   }
 
@@ -46,8 +53,12 @@ record DirectoryContents(
     Inventory inventory = directory.inspectFiles();
     Optional<MemberRecord> record;
     Optional<ViewRecord.Version> markedVersion;
- try { record = MemberRecord.read(disk);
- markedVersion = record.isEmpty() ? Optional.empty() : RecordMarker.read(disk, record.get().view().groupId());
+    try {
+      record = MemberRecord.read(disk);
+      markedVersion =
+          record.isEmpty()
+              ? Optional.empty()
+              : RecordMarker.read(disk, record.get().view().groupId());
     } catch (CorruptFileException e) {
       if (e.hasUnknownVersion()) {
         throw e;
@@ -63,7 +74,8 @@ record DirectoryContents(
     }
     if (record.isPresent()) {
       checkGroup(record.get(), local);
-      return revertIfInterrupted(directory, inventory, record.get()).withMarkedVersion(markedVersion);
+      return revertIfInterrupted(directory, inventory, record.get())
+          .withMarkedVersion(markedVersion);
     }
     if (directory.hasReadFailed()
         || directory.hasHistory()

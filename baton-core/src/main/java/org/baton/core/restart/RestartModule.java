@@ -118,7 +118,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
           unusedForcedRestart = found.unusedForcedRestart();
           copier.setInventory(found.inventory());
           found.record().ifPresent(records::adopt);
- found.markedVersion().ifPresent(records::adoptMarker);
+          found.markedVersion().ifPresent(records::adoptMarker);
           roundTimer.schedule(0);
         });
   }
@@ -204,7 +204,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
             .map(
                 it ->
                     new RestartStatus.Known(
-                        it.view().groupId(), records.getKnownVersion(it.view().version()),
+                        it.view().groupId(),
+                        records.getKnownVersion(it.view().version()),
                         it.findOwner(),
                         it.findHasState(),
                         it.view().findCommittedHead())),

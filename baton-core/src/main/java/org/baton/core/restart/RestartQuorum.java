@@ -90,7 +90,9 @@ record RestartQuorum(
         .map(
             it ->
                 it.member()
-                    + (it.status().isActive() ? " is in a running group" : " knows a later view; start the members that joined last"));
+                    + (it.status().isActive()
+                        ? " is in a running group"
+                        : " knows a later view; start the members that joined last"));
   }
 
   /** Both histories may have accepted messages, so only an operator can choose one. */

@@ -132,9 +132,7 @@ final class ArchivePolicy {
     if (membership.voters().size() == 1 && durability.established()) {
       membership.learners().stream()
           .filter(it -> !removedIds.contains(it.id()))
-          .filter(
-              it ->
-                  change.promoted().contains(it.id()) || durability.nomineeIds().contains(it.id()))
+          .filter(it -> change.promoted().contains(it.id()))
           .forEach(members::add);
     }
     return members;

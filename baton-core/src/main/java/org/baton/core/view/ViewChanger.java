@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.baton.api.Restart;
 import org.baton.core.archive.Archives;
@@ -75,9 +76,7 @@ final class ViewChanger {
             listPromotableIds(required, membership),
             required.removals());
     List<Long> nomineeIds = selectNominees(change, durability, membership);
-    if (!nomineeIds.equals(durability.nomineeIds())) {
-      nomination.submit(new Command.Nominate(durability.nomineeIds(), nomineeIds));
-    }
+    submitNomination(nomineeIds, durability, membership);
     if (!durability.established()) {
       return planFirstView(change, nomineeIds, durability, membership);
     }
@@ -118,6 +117,23 @@ final class ViewChanger {
       return Optional.of(new Command.CancelView(durability.getRevision()));
     }
     return change.isEmpty() ? Optional.empty() : Optional.of(change);
+  }
+
+  /**
+   * A learner that writes the second copy lags while it takes its snapshot. It stays a nominee, but
+   * no view waits for it.
+   */
+  private void submitNomination(
+      List<Long> nomineeIds, Durability durability, Membership membership) {
+    Set<Long> ids = new TreeSet<>(nomineeIds);
+    if (durability.established() && membership.voters().size() == 1) {
+      listIds(membership.learners()).stream()
+          .filter(durability.nomineeIds()::contains)
+          .forEach(ids::add);
+    }
+    if (!List.copyOf(ids).equals(durability.nomineeIds())) {
+      nomination.submit(new Command.Nominate(durability.nomineeIds(), List.copyOf(ids)));
+    }
   }
 
   /** Learners archive only if delivery would otherwise wait, and with it their state transfer. */

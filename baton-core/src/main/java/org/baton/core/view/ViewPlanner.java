@@ -2,11 +2,13 @@ package org.baton.core.view;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.admission.PendingJoiners;
@@ -42,6 +44,11 @@ final class ViewPlanner {
   private final LearnerPolicy learnerPolicy;
   private final ViewChanger viewChanger;
   private final RepeatedCommand resignation;
+  private final LongSupplier platformClock;
+
+  /** By member id, the platform time at which this node learned that the voter leaves. */
+  private final Map<Long, Long> leaveRequestNanos = new HashMap<>();
+
   private long epochStartNanos;
   private long leaderSinceNanos;
 
@@ -56,6 +63,7 @@ final class ViewPlanner {
     this.flow = context.require(Flow.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
     this.archives = context.require(Archives.SERVICE);
+    this.platformClock = local.platform()::nanoTime;
     this.joiners = joiners;
     this.operatorEviction = operatorEviction;
     this.evictionPolicy = new EvictionPolicy(context);
@@ -144,10 +152,14 @@ final class ViewPlanner {
                 Comparator.<Long, Boolean>comparing(syncedIds::contains)
                     .thenComparing(id -> id == delegateId))
             .toList();
+    leaveRequestNanos.keySet().retainAll(Set.copyOf(leaverIds));
     for (long leaverId : leaverIds) {
       List<Long> removedIds = new ArrayList<>(removals.keySet());
       removedIds.add(leaverId);
-      if (liveness.hasMajorityWithout(removedIds)) {
+      // A voter that crashed silently before the request may still count as responsive.
+      long requestNanos =
+          leaveRequestNanos.computeIfAbsent(leaverId, _ -> platformClock.getAsLong());
+      if (liveness.hasMajorityWithoutSince(removedIds, requestNanos)) {
         removals.putIfAbsent(leaverId, new Removal(leaverId, true, "it left"));
       }
     }

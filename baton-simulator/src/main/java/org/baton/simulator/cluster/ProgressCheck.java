@@ -97,7 +97,7 @@ public final class ProgressCheck {
   private boolean hasUnannouncedEviction() {
     List<Peer> announced = getLastAnnouncedView().members();
     return cluster.getIncarnations().stream()
-        .flatMap(member -> member.getStatus().departures().stream())
+        .flatMap(member -> member.listExecutedDepartures().stream())
         .anyMatch(departure -> !departure.voluntary() && announced.contains(departure.member()));
   }
 

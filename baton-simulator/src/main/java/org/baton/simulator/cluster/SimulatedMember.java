@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Application;
+import org.baton.api.Departure;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.Message;
@@ -209,6 +210,10 @@ public final class SimulatedMember {
     process.crash(silent);
     member.close();
     process.getDisk().ifPresent(disk -> recordedVoterIdsAtCrash = readVoterIds(disk));
+  }
+
+  List<Departure> listExecutedDepartures() {
+    return member.listExecutedDepartures();
   }
 
   FinalViews getFinalViews() {
