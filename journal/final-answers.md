@@ -26,4 +26,5 @@ These are not final, and are documented as a member's current knowledge: `Unknow
 
 `AnswerPoller` asks every running member each 20 ms, also while it restarts the group or has no majority. The checker compares each final resolution with
 all later deliveries, and each listed outcome with what the applications received. `PlantedBug.PROVISIONAL_STATE_IS_FINAL` takes the fix of the
-provisional generation out, and random seeds must find it.
+provisional generation out, and random seeds must find it. With the poller alone, they had not after ten minutes. The schedule lacked a power loss
+*inside* a provisional generation that had started without the longest archive, which `PowerLosses` now adds.

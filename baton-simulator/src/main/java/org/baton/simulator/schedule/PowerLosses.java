@@ -1,5 +1,7 @@
 package org.baton.simulator.schedule;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +79,23 @@ final class PowerLosses {
                 List.copyOf(cluster.getMembers()),
                 member -> !earlyNodes.contains(member.getIndex()),
                 lateStartNanos));
+    if (random.nextBoolean(0.5)) {
+      period.schedule(lagNanos, this::interruptProvisionalGeneration);
+    }
+  }
+
+  /** The next restart includes the late disks, so it may recover a longer history. */
+  private void interruptProvisionalGeneration() {
+    if (cluster.listRunning().stream()
+        .map(SimulatedMember::getStatus)
+        .anyMatch(status -> status.hasMajority() && status.view().id() == 0)) {
+      cluster.getTotals().add("faults", "interrupted_restart", 1);
+      period.schedule(
+          random.nextNanos(20, 120),
+          () -> cyclePower(List.copyOf(cluster.getMembers()), _ -> false, 0));
+    } else if (isSequenceRunning()) {
+      period.schedule(MILLISECONDS.toNanos(20), this::interruptProvisionalGeneration);
+    }
   }
 
   /** Chooses a bare minority or a bare majority, of the archive members or of all. */
