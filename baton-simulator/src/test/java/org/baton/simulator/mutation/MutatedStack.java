@@ -27,7 +27,11 @@ final class MutatedStack implements AutoCloseable {
     /** Returns nothing if a member failed an internal check, which would be a free detection. */
     @Override
     public List<String> apply(Long seed, String searchName) {
-      List<Violation> violations = Search.valueOf(searchName).runSeed(seed);
+      // A script's own check for evictions is neither an invariant nor a member's internal check.
+      List<Violation> violations =
+          Search.valueOf(searchName).runSeed(seed).stream()
+              .filter(it -> !it.check().equals("no_false_eviction"))
+              .toList();
       // Only simulated memory notices the read of an overwritten entry. A file returns wrong bytes.
       boolean readsOverwrittenEntry =
           violations.stream().anyMatch(it -> it.detail().contains("there is no entry at address"));
