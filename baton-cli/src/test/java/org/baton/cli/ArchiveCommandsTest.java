@@ -155,6 +155,7 @@ class ArchiveCommandsTest {
           .containsPattern("data directories: [bc]#\\w+, [bc]#\\w+\\.")
           .doesNotContain("has not joined");
     }
+    runAdmin("evict", "b").assertExitCode(1);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.baton.api.ArchiveMember;
 import org.baton.api.MemberConfig;
+import org.baton.api.MemberStatus;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
@@ -139,6 +141,40 @@ final class DurabilityTest {
           awaitCondition(cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(2));
           assertThat(hung.isActive()).isFalse();
         });
+  }
+
+  @Test
+  void replacementOfOneOfTwoMembersKeepsTwoArchives() {
+    runScript(
+        ClusterSettings.of(2).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster -> {
+          SimulatedMember first = cluster.listActive().getFirst();
+          for (int delayMillis = 0; delayMillis < 200; delayMillis += 20) {
+            SimulatedMember leaver = cluster.listActive().getLast();
+            SimulatedMember joiner = cluster.getFaults().join();
+            cluster.schedule(
+                MILLISECONDS.toNanos(delayMillis), () -> cluster.getFaults().leave(leaver));
+            awaitCondition(
+                cluster,
+                () -> {
+                  MemberStatus status = first.getStatus();
+                  assertThat(status.archive().members())
+                      .hasSize(Math.min(status.view().members().size(), 2));
+                  return joiner.isActive() && !leaver.isRunning();
+                },
+                TIMEOUT);
+          }
+        });
+  }
+
+  @Test
+  void eitherOfTwoSyncedArchivesIsSafeToStop() {
+    runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster ->
+            assertThat(cluster.listActive().getFirst().getStatus().archive().memberStates())
+                .extracting(ArchiveMember::safeToStop)
+                .containsExactly(true, true));
   }
 
   @Test

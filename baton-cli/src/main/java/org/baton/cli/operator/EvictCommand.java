@@ -44,10 +44,11 @@ public final class EvictCommand extends AdminCommand {
 
   @Override
   int run(AdminClient client, MemberReport report) throws InterruptedException {
-    Peer member = findMember(report);
+
     if (!checkMajority(report, "nothing changed")) {
       return EXIT_FAILED;
     }
+    Peer member = findMember(report);
     try {
       Departure departure = client.evictMember(member, reason, TIMEOUT);
       console.printResult(departure, List.of("removed " + member + ": " + departure.reason()));

@@ -173,7 +173,8 @@ final class SyncReports {
 
   List<ArchiveMember> describe(List<Peer> members, int voterCount) {
     long syncedCount = members.stream().filter(it -> getState(it.id()) == State.SYNCED).count();
-    int requiredCount = Math.min(members.size(), voterCount - 1) / 2 + 1;
+    // Either of two archives has every durable slot, and another voter replaces the stopped one.
+    int requiredCount = members.size() == 2 ? 1 : Math.min(members.size(), voterCount - 1) / 2 + 1;
     return members.stream()
         .map(
             member -> {

@@ -75,6 +75,7 @@ final class ViewChanger {
             canAdmit(durability, required.epoch()) ? required.admitted() : List.of(),
             listPromotableIds(required, membership),
             required.removals());
+    change = separatePromotions(change, durability, membership);
     List<Long> nomineeIds = selectNominees(change, durability, membership);
     submitNomination(nomineeIds, durability, membership);
     if (!durability.established()) {
@@ -134,6 +135,29 @@ final class ViewChanger {
     if (!List.copyOf(ids).equals(durability.nomineeIds())) {
       nomination.submit(new Command.Nominate(durability.nomineeIds(), List.copyOf(ids)));
     }
+  }
+
+  /**
+   * Archive members are chosen among the voters that stay. If that is only one, a promotion would
+   * make a view of two with one copy. So a leave waits for a promotion, and a promotion for an
+   * eviction.
+   */
+  private static Command.ChangeView separatePromotions(
+      Command.ChangeView change, Durability durability, Membership membership) {
+    Predicate<Command.ChangeView> keepsTwoVoters =
+        it ->
+            DurableView.collectIdsAfter(membership.voters(), List.of(), it.listRemovedIds()).size()
+                > 1;
+    if (!durability.established()
+        || change.promoted().isEmpty()
+        || membership.voters().size() == 1
+        || keepsTwoVoters.test(change)) {
+      return change;
+    }
+    Command.ChangeView withoutLeaves = restrict(change, _ -> true, it -> !it.voluntary());
+    return keepsTwoVoters.test(withoutLeaves)
+        ? withoutLeaves
+        : restrict(change, _ -> false, _ -> true);
   }
 
   /** Learners archive only if delivery would otherwise wait, and with it their state transfer. */
