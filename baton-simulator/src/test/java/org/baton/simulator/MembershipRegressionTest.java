@@ -2,6 +2,7 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +11,15 @@ import java.util.stream.IntStream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
+import org.baton.core.FixedModule;
+import org.baton.core.system.TransportModule;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 
 /** Schedules in which no member crashes, and which random faults rarely produce. */
@@ -57,9 +61,22 @@ class MembershipRegressionTest {
           SimulatedMember successor = cluster.getMembers().getLast();
           cluster.runFor(Duration.ofMillis(500));
 
-          cluster.getFaults().partition(List.of(successor), false, Duration.ofSeconds(20));
+          // The successor answers the probe that the leaves wait for, but receives no slot or
+          // block.
+          long livenessId = FixedModule.LIVENESS.getIdentity().id();
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  frame.destination().equals(successor.getSelf())
+                          && TransportModule.peekModuleId(Unpooled.wrappedBuffer(frame.header()))
+                              != livenessId
+                      ? Scripts.dropFrame(frame)
+                      : frame);
           leavers.getFirst().send(new byte[16]);
           leavers.forEach(cluster.getFaults()::leave);
+          cluster.runFor(Duration.ofMillis(200));
+          cluster.getFaults().partition(List.of(successor), false, Duration.ofSeconds(20));
+          network.setInterceptor(frame -> frame);
           cluster.runFor(Duration.ofSeconds(19));
           assertThat(leavers.getFirst().getAcceptedSequence()).isOne();
           assertThat(leavers).allMatch(SimulatedMember::isRunning);
