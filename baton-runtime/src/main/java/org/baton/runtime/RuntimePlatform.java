@@ -183,6 +183,11 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
   public NodeMemory createNodeMemory() {
     return nodeDirectory.createNode();
   }

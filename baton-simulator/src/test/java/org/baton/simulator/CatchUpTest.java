@@ -9,6 +9,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Termination;
 import org.baton.core.platform.Network;
@@ -16,6 +17,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +55,36 @@ class CatchUpTest {
 
           assertGroupIsUnaffected(cluster, joiner);
           assertCatchesUp(cluster, joiner);
+        });
+  }
+
+  @Test
+  void joinerThatCannotCatchUpEntersTheView() {
+    runScript(
+        cluster -> {
+          SimulatedMember joiner = cluster.getFaults().join();
+          cluster.getFaults().blockConsumer(joiner, Duration.ofSeconds(7));
+          cluster.runFor(Duration.ofSeconds(7));
+
+          cluster.getFaults().slowConsumer(joiner, MESSAGE_COST, FAULT_DURATION);
+
+          awaitCondition(cluster, () -> !Scripts.isRemoved(cluster, joiner), Duration.ofSeconds(4));
+        });
+  }
+
+  @Test
+  void laggardCatchesUpWithFullTemporaryDirectories() {
+    runScript(
+        cluster -> {
+          SimulatedMember laggard = selectNonArchiving(cluster);
+          cluster.getMembers().forEach(it -> it.getProcess().setTemporaryDirectoryFull(true));
+
+          cluster.getFaults().slowConsumer(laggard, MESSAGE_COST, FAULT_DURATION);
+          cluster.runFor(Duration.ofSeconds(10));
+          laggard.send(new SeededRandom(1).nextBytes(Member.MAX_MESSAGE_BYTES));
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertCatchesUp(cluster, laggard);
         });
   }
 

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The run headers let the protocol thread order a block without decompressing its messages.
  */
 public final class Block {
+  /** An estimate of the objects that a retained block keeps on the heap. */
+  public static final long HEAP_BYTES = 1024;
+
   private static final int COMPRESSION_OFFSET = 4;
   private static final int WRITER_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
@@ -345,6 +348,20 @@ public final class Block {
   public Block viewSmallestForm() {
     ByteBuf smallest = Objects.requireNonNullElse(compressedBytes, bytes).asReadOnly();
     return new Block(smallest, smallest.nioBuffer().slice());
+  }
+
+  /** Keeps a block of the store valid until one more {@link #release}. Thread-safe. */
+  public void retain() {
+    bytes.retain();
+  }
+
+  /** Returns this block, or a copy if it is a result of {@link #viewSmallestForm}. */
+  Block copyIfView(ByteBufAllocator allocator) {
+    if (!bytes.isReadOnly()) {
+      return this;
+    }
+    ByteBuf copy = allocator.buffer(getByteCount()).writeBytes(sliceBytes());
+    return new Block(copy, copy.nioBuffer().slice());
   }
 
   public void release() {

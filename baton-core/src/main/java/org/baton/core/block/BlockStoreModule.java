@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +51,8 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   /** A smaller run compresses better, and costs fewer frames, in a block with others. */
   private static final int MIN_COMPRESSED_RUN_BYTES = SealedRun.MAX_BYTES / 2;
 
+  private record StableBlock(long slotIndex, Block block) {}
+
   private final ModuleContext context;
   private final Peer self;
   private final ByteBufAllocator allocator;
@@ -68,7 +71,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final LongObjectHashMap<Lane> lanes = new LongObjectHashMap<>();
   private final Set<Lane> lanesWithUnorderedBlocks = new LinkedHashSet<>();
   private final Set<Peer> routeDestinations = new LinkedHashSet<>();
-  private BlockLog blockLog = _ -> {};
+
+  private final ArrayDeque<StableBlock> stableBlocks = new ArrayDeque<>();
+  private BlockLog blockLog = _ -> true;
 
   /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
   private Set<Long> adoptedWriterIds = Set.of();
@@ -79,6 +84,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private long pushedCount;
   private long storedBytes;
   private long retainedBytes;
+  private long stableBytes;
 
   /**
    * {@code isLive} is false for a trial's store. That store repairs no block, because a repair
@@ -124,9 +130,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     }
     batch.setWriter(writerPeer);
     routeDestinations.add(writerPeer);
-    if (writerPeer.equals(self) && !blockLog.hasSpace()) {
-      return;
-    }
+
     Block wrapped = Block.wrap(self.id(), runs, batch.getTimestampMicros(), allocator);
     if (writerPeer.equals(self)) {
       writer.append(wrapped);
@@ -238,13 +242,23 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
-  public void release(List<BlockId> blocks) {
-    for (BlockId id : blocks) {
-      Lane lane = requireNonNull(lanes.get(id.writerId()));
-      retainedBytes -= lane.release(id.sequence());
-      if (lane.isClosedAndEmpty()) {
-        lanes.remove(id.writerId());
-      }
+  public void markStable(BlockId id, long slotIndex) {
+    Lane lane = requireNonNull(lanes.get(id.writerId()));
+    Block block = lane.removeBlock(id.sequence());
+    stableBlocks.add(new StableBlock(slotIndex, block));
+    stableBytes += block.getByteCount();
+    if (lane.isClosedAndEmpty()) {
+      lanes.remove(id.writerId());
+    }
+  }
+
+  @Override
+  public void releaseStableBlocks(long slotIndex) {
+    while (!stableBlocks.isEmpty() && stableBlocks.element().slotIndex() <= slotIndex) {
+      Block block = stableBlocks.remove().block();
+      stableBytes -= block.getByteCount();
+      retainedBytes -= block.getByteCount();
+      block.release();
     }
   }
 
@@ -302,18 +316,37 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   @Override
   public Statistics getStatistics() {
+    long unstableBlockCount = 0;
+    for (Lane lane : lanes.values()) {
+      unstableBlockCount += lane.getBlockCount();
+    }
     return new Statistics(
-        writer.getWrittenPosition(), receivedCount, pushedCount, storedBytes, retainedBytes);
+        writer.getWrittenPosition(),
+        receivedCount,
+        pushedCount,
+        storedBytes,
+        retainedBytes,
+        retainedBytes - stableBytes,
+        unstableBlockCount);
   }
 
   public void setBlockLog(BlockLog log) {
     blockLog = log;
   }
 
-  /** Returns null if the block is missing, or has been released. */
+  /** Returns null if the block is missing, or stable. */
   public @Nullable Block findBlock(BlockId id) {
     Lane.Entry entry = findEntry(id);
     return entry == null ? null : entry.block;
+  }
+
+  /** Like {@link #findBlock}, but the block no longer depends on its record in the node's log. */
+  public @Nullable Block detachBlock(BlockId id) {
+    Lane.Entry entry = findEntry(id);
+    if (entry != null) {
+      entry.block = entry.block.copyIfView(allocator);
+    }
+    return findBlock(id);
   }
 
   /** Fills a new store with a predecessor's blocks, and continues this node's lane after them. */
@@ -341,6 +374,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   /** Frees every block. The store must receive no further calls. */
   public void close() {
     writer.discardPendingRuns();
+    releaseStableBlocks(Long.MAX_VALUE);
     List.copyOf(lanes.values()).forEach(lane -> closeLane(lane, 0));
   }
 
@@ -366,9 +400,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   private void onFrame(Peer source, BlockFrame header, ByteBuf body) {
-    if (!blockLog.hasSpace()) {
-      return;
-    }
+
     switch (header) {
       case BlockFrame.Append _ -> writer.append(Block.parse(body));
       case BlockFrame.Push push -> onPush(source, push, body);
@@ -386,6 +418,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     boolean isNew = lane.isMissing(id.sequence());
     if (isNew) {
       entry = storeFrame(lane, body);
+      if (entry == null) {
+        return;
+      }
       if (id.sequence() <= lane.getHeldPosition()) {
         lane.recordSource(source.id());
       }
@@ -424,7 +459,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     }
     boolean isNew = lane.isMissing(id.sequence());
     if (isNew) {
-      storeFrame(lane, body);
+      if (storeFrame(lane, body) == null) {
+        return;
+      }
       repairedBlocks.increment();
       watchGap(lane, source.id());
       rerouteIfAdopted(id);
@@ -450,24 +487,32 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     channel.send(destinations, header, entry.block.getBytes());
   }
 
-  private void onWritten(Block block) {
-    store(requireNonNull(lanes.get(self.id())), block);
+  private boolean onWritten(Block block) {
+    if (store(requireNonNull(lanes.get(self.id())), block) == null) {
+      return false;
+    }
     multicast.disseminate(block.getId());
     announcer.recordWritten(block.getId().sequence());
+    return true;
   }
 
-  private Lane.Entry storeFrame(Lane lane, ByteBuf body) {
+  private Lane.@Nullable Entry storeFrame(Lane lane, ByteBuf body) {
     Lane.Entry entry = store(lane, Block.parse(body));
-    receivedCount++;
+    receivedCount += entry == null ? 0 : 1;
     return entry;
   }
 
-  private Lane.Entry store(Lane lane, Block block) {
+  /** Frees {@code block} and returns null if the node's log has no space for it. */
+  private Lane.@Nullable Entry store(Lane lane, Block block) {
+    if (!blockLog.tryAddBlock(block)) {
+      block.release();
+      return null;
+    }
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
     repair.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();
     retainedBytes += block.getByteCount();
-    blockLog.addBlock(block);
+
     if (lane.store(entry)) {
       lanesWithUnorderedBlocks.add(lane);
       events.onBlocksHeld();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Lane implements RepairableLane {
   /** A block, and what has happened to it here. */
   static final class Entry {
-    final Block block;
+    Block block;
     final long storedNanos;
     final SentCopies copies;
 
@@ -122,9 +122,14 @@ final class Lane implements RepairableLane {
     orderedPosition = Math.max(orderedPosition, sequence);
   }
 
+  /** Removes a block, which the caller then owns. */
+  Block removeBlock(long sequence) {
+    return requireNonNull(entries.remove(sequence)).block;
+  }
+
   /** Frees a block, and returns its size. */
-  int release(long sequence) {
-    Block block = requireNonNull(entries.remove(sequence)).block;
+  private int release(long sequence) {
+    Block block = removeBlock(sequence);
     int byteCount = block.getByteCount();
     block.release();
     return byteCount;
@@ -142,6 +147,10 @@ final class Lane implements RepairableLane {
       }
     }
     return byteCount;
+  }
+
+  int getBlockCount() {
+    return entries.size();
   }
 
   boolean isClosedAndEmpty() {

@@ -3,7 +3,7 @@ package org.baton.core.block;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.baton.core.system.BatchPacer;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
@@ -20,7 +20,7 @@ final class LaneWriter {
   private final ByteBufAllocator allocator;
   private final Clock clock;
   private final Timer timer;
-  private final Consumer<Block> output;
+  private final Predicate<Block> output;
   private final CompressionPolicy compression;
   private final Counters.Counter uncompressedBytes;
   private final Counters.Counter writtenBytes;
@@ -30,7 +30,8 @@ final class LaneWriter {
   private long writtenPosition;
   private boolean open;
 
-  LaneWriter(ModuleContext context, LocalMember local, Consumer<Block> output) {
+  /** {@code output} takes each block, and returns false if it has discarded it. */
+  LaneWriter(ModuleContext context, LocalMember local, Predicate<Block> output) {
     this.selfId = local.self().id();
     this.allocator = local.platform().getNetwork().getAllocator();
     this.clock = context.require(Clock.SERVICE);
@@ -106,6 +107,9 @@ final class LaneWriter {
   private void writeBlock(Block block) {
     uncompressedBytes.add(block.getUncompressedByteCount());
     writtenBytes.add(block.getByteCount());
-    output.accept(block);
+    if (!output.test(block)) {
+      // Nobody has seen the block, so its sequence is free again. The senders repeat its runs.
+      writtenPosition--;
+    }
   }
 }

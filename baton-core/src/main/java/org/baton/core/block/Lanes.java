@@ -29,8 +29,14 @@ public interface Lanes {
   /** The slot with this cut was executed. */
   void markOrdered(Cut cut);
 
-  /** Frees ordered blocks that no member and no pending delivery needs. */
-  void release(List<BlockId> blocks);
+  /**
+   * No node needs this ordered block any more. The delegate's application needs it up to {@code
+   * slotIndex}.
+   */
+  void markStable(BlockId id, long slotIndex);
+
+  /** Frees the stable blocks that no slot after {@code slotIndex} refers to. */
+  void releaseStableBlocks(long slotIndex);
 
   /** Tells whether this member holds, or has already executed, every block of {@code cut}. */
   boolean holds(Cut cut);
@@ -47,7 +53,7 @@ public interface Lanes {
   /** Returns the held blocks that are not yet ordered. */
   Cut getHeldCut();
 
-  /** Returns a block that is held and not released. */
+  /** Returns a block that is held and not stable. */
   Block getBlock(BlockId id);
 
   /** Returns the nodes to which multicast modules have sent runs or blocks. */
@@ -62,13 +68,16 @@ public interface Lanes {
    * @param receivedCount the blocks of other writers that arrived by any means
    * @param pushedCount those that a multicast module delivered, even if after a repair
    * @param storedBytes the size of all blocks, including released ones
+   * @param unstableBytes the part of {@code retainedBytes} that some node has not executed
    */
   record Statistics(
       long writtenPosition,
       long receivedCount,
       long pushedCount,
       long storedBytes,
-      long retainedBytes) {}
+      long retainedBytes,
+      long unstableBytes,
+      long unstableBlockCount) {}
 
   /** The notifications. */
   interface Events {

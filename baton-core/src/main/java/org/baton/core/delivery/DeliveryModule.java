@@ -63,6 +63,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private long executedSlot;
   private long stableSlot;
 
+  /**
+   * The last slot that is in the node's stream, for which its blocks had to be in the node's log.
+   */
+  private long publishedSlot;
+
   /** The state that has removed this node. */
   private @Nullable GroupState finalState;
 
@@ -82,6 +87,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   public void enter(EpochStart start) {
     if (current == null) {
       executedSlot = start.slotIndex();
+      stableSlot = executedSlot;
       restartNotice = start.restartNotice();
       stream.publish(new StreamRecord.Entered(start));
       enterEpoch(start);
@@ -116,6 +122,16 @@ public final class DeliveryModule implements ProtocolModule, Group {
   @Override
   public List<BlockId> listPartlyOrderedBlocks() {
     return filter.listPartlyOrderedBlocks();
+  }
+
+  @Override
+  public long getStableSlot() {
+    return stableSlot;
+  }
+
+  /** Called at the end of each turn. */
+  public void markPublished() {
+    publishedSlot = executedSlot;
   }
 
   public SavedState saveState() {
@@ -374,13 +390,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
   }
 
   private void releaseBlocks() {
-    long releasableSlot = Math.min(stableSlot, members.getReleasedSlot());
-    List<BlockId> blocks = new ArrayList<>();
-    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= releasableSlot) {
-      blocks.add(resolvedBlocks.remove().id());
+    long lastSlot = Math.min(stableSlot, publishedSlot);
+    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= lastSlot) {
+      ResolvedBlock block = resolvedBlocks.remove();
+      lanes.markStable(block.id(), block.slotIndex());
     }
-    if (!blocks.isEmpty()) {
-      lanes.release(blocks);
-    }
+    lanes.releaseStableBlocks(members.getReleasedSlot());
   }
 }

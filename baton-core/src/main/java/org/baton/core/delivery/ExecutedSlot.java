@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What one slot means to the application: a view if one starts here, messages, and then events. */
 public final class ExecutedSlot {
+  /**
+   * An estimate of the objects that a retained slot keeps on the heap, without its runs and blocks.
+   */
+  public static final long HEAP_BYTES = 512;
+
+  private static final long HEAP_BYTES_PER_RUN = 32;
+
   /** A run that passed the delivery filter. */
   public record DeliveredRun(Peer sender, Block block, int runIndex) {
     public long getFirstSequence() {
@@ -34,6 +41,7 @@ public final class ExecutedSlot {
   private final boolean archivesState;
   private List<DeliveredRun> runs;
   private @Nullable PackedRuns packedRuns;
+  private long logPosition;
 
   public ExecutedSlot(
       long slotIndex,
@@ -82,6 +90,29 @@ public final class ExecutedSlot {
       uncompressedBytes += run.block().getUncompressedByteCount() / run.block().getRunCount();
     }
     return new Size(storedBytes, uncompressedBytes);
+  }
+
+  public synchronized long estimateHeapBytes() {
+    long heapBytes = HEAP_BYTES + (packedRuns == null ? 0 : packedRuns.estimateHeapBytes());
+    for (DeliveredRun run : runs) {
+      heapBytes += HEAP_BYTES_PER_RUN + Block.HEAP_BYTES / run.block().getRunCount();
+    }
+    return heapBytes;
+  }
+
+  /** Returns a position in the node's log that follows all records of this slot. */
+  public long getLogPosition() {
+    return logPosition;
+  }
+
+  /** Called before another thread has this slot. */
+  public void setLogPosition(long position) {
+    logPosition = position;
+  }
+
+  /** Tells whether the messages are delivered from the node's log, and not from the block store. */
+  public boolean isInNodeLog() {
+    return packedRuns != null;
   }
 
   /** Tells whether the archives store the group's state with this slot. */

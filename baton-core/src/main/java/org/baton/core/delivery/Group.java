@@ -21,6 +21,9 @@ public interface Group {
 
   long getExecutedSlot();
 
+  /** Returns the last slot whose blocks this node need not retain for any other. */
+  long getStableSlot();
+
   /** Returns the index of the last message that was ordered. */
   long getOrderedIndex();
 

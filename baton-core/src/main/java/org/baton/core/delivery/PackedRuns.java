@@ -31,6 +31,7 @@ public final class PackedRuns {
   private static final int RUN_INDEX_OFFSET = 16;
   private static final int MESSAGES_OFFSET = 20;
   private static final int ROW_BYTES = 24;
+  private static final long HEAP_BYTES_PER_BUFFER = 80;
   public static final int BYTES_PER_RUN = Long.BYTES + ROW_BYTES;
 
   private final ByteBuffer table;
@@ -72,6 +73,10 @@ public final class PackedRuns {
 
   ExecutedSlot.Size getSize() {
     return size;
+  }
+
+  long estimateHeapBytes() {
+    return HEAP_BYTES_PER_BUFFER * (blockRecords.length + 2);
   }
 
   long findLastSequence(long senderId) {

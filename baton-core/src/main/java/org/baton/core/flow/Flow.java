@@ -1,6 +1,8 @@
 package org.baton.core.flow;
 
 import java.util.List;
+import java.util.Optional;
+import org.baton.core.node.BacklogUsage;
 import org.baton.core.state.Removal;
 import org.baton.spi.Service;
 
@@ -15,20 +17,14 @@ public interface Flow {
   /** The order module needs this long on top of the network's delays. */
   void setDeclaredLatency(long latencyNanos);
 
+  /** Takes a voter's status, on a coordinator. */
+  void recordProgress(long memberId, VoterProgress progress);
+
   /**
-   * Takes a voter's status, on a coordinator.
-   *
-   * @param consumedSlot its executed slot, if its application has consumed all durable ones
-   * @param releasedSlot the last slot that occupies none of its memory
-   * @param retentionBytes the limit of its node
+   * On the leader, returns why a learner is evicted if it, or its node at {@code executedSlot},
+   * retains too much memory.
    */
-  void recordProgress(
-      long memberId,
-      long consumedSlot,
-      long releasedSlot,
-      long consumedIndex,
-      long snapshotDelayNanos,
-      long retentionBytes);
+  Optional<String> findExcessRetention(BacklogUsage backlog, long executedSlot, long asOfNanos);
 
   /** On the leader, returns the voters that lag too far to stay in the group. */
   List<Removal> listLagRemovals();

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
 import org.baton.core.block.Lanes;
@@ -14,6 +15,7 @@ import org.baton.core.delivery.Group;
 import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.GroupLog;
 import org.baton.core.log.SlotExchange;
+import org.baton.core.node.BacklogUsage;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.node.NodeStream;
 import org.baton.core.node.StreamRecord;
@@ -102,21 +104,14 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   }
 
   @Override
-  public void recordProgress(
-      long memberId,
-      long consumedSlot,
-      long releasedSlot,
-      long consumedIndex,
-      long snapshotDelayNanos,
-      long retentionBytes) {
-    lagPolicy.recordProgress(
-        memberId,
-        consumedSlot,
-        releasedSlot,
-        consumedIndex,
-        snapshotDelayNanos,
-        retentionBytes,
-        clock.getNanos());
+  public void recordProgress(long memberId, VoterProgress progress) {
+    lagPolicy.recordProgress(memberId, progress, clock.getNanos());
+  }
+
+  @Override
+  public Optional<String> findExcessRetention(
+      BacklogUsage backlog, long executedSlot, long asOfNanos) {
+    return lagPolicy.assessLearner(backlog, executedSlot, asOfNanos);
   }
 
   @Override

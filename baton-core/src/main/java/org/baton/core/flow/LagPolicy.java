@@ -8,10 +8,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
+import org.baton.core.node.BacklogUsage;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.TimingConfig;
 
@@ -19,6 +21,9 @@ import org.baton.core.timing.TimingConfig;
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
  * is about to need messages that are no longer retained. One that falls out of the archives
  * consumes nothing.
+ *
+ * <p>Memory is measured where it is held. An application's backlog counts against its own member's
+ * limits. A node's lag counts against the limits of every node, because they all retain its blocks.
  */
 final class LagPolicy {
   private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
@@ -31,8 +36,8 @@ final class LagPolicy {
   private static final long MIN_EVICTION_LAG_NANOS =
       2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
 
-  /** Senders wait at {@code retentionBytes}, so an eviction starts earlier. */
-  private static final double EVICTION_BYTES_FRACTION = 0.75;
+  /** Senders wait once a usage exceeds 1, so an eviction starts earlier. */
+  private static final double EVICTION_USAGE = 0.75;
 
   /** {@code awaitedIds} are the voters that the pace must not skip. */
   record Assessment(List<Removal> removals, Set<Long> awaitedIds) {}
@@ -41,16 +46,17 @@ final class LagPolicy {
   private record Sample(long nanos, long storedBytes) {}
 
   private static final class Progress {
-    long consumedSlot;
-    long releasedSlot;
-    long consumedIndex;
-    long snapshotDelayNanos;
-    long retentionBytes;
+    VoterProgress report;
     long reportNanos;
     long advanceNanos;
 
     /** When the voter started to fall behind. */
     long caughtUpNanos;
+
+    Progress(VoterProgress report, long nowNanos) {
+      this.report = report;
+      advanceNanos = nowNanos;
+    }
   }
 
   private final TreeMap<Long, Sample> samples = new TreeMap<>();
@@ -60,7 +66,10 @@ final class LagPolicy {
   private long retentionBytes = Long.MAX_VALUE;
 
   /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
-  private long groupLagNanos;
+  private long groupLagNanos = Long.MIN_VALUE / 2;
+
+  /** The nodes that retain enough for a lagging one to matter, as of the last assessment. */
+  private List<Retention> retentions = List.of();
 
   void setGroup(List<Peer> members, boolean isDurable) {
     hasArchives = isDurable;
@@ -80,25 +89,14 @@ final class LagPolicy {
     }
   }
 
-  void recordProgress(
-      long memberId,
-      long consumedSlot,
-      long releasedSlot,
-      long consumedIndex,
-      long snapshotDelayNanos,
-      long retentionBytes,
-      long nowNanos) {
-    Progress voter = voters.computeIfAbsent(memberId, _ -> new Progress());
-    if (consumedSlot > voter.consumedSlot
-        || consumedIndex > voter.consumedIndex
-        || snapshotDelayNanos > voter.snapshotDelayNanos) {
+  void recordProgress(long memberId, VoterProgress report, long nowNanos) {
+    Progress voter = voters.computeIfAbsent(memberId, _ -> new Progress(report, nowNanos));
+    if (report.consumedSlot() > voter.report.consumedSlot()
+        || report.consumedIndex() > voter.report.consumedIndex()
+        || report.snapshotDelayNanos() > voter.report.snapshotDelayNanos()) {
       voter.advanceNanos = nowNanos;
     }
-    voter.consumedSlot = consumedSlot;
-    voter.releasedSlot = Math.max(releasedSlot, consumedSlot);
-    voter.consumedIndex = consumedIndex;
-    voter.snapshotDelayNanos = snapshotDelayNanos;
-    voter.retentionBytes = retentionBytes;
+    voter.report = report;
     voter.reportNanos = nowNanos;
   }
 
@@ -123,39 +121,97 @@ final class LagPolicy {
   Assessment assessVoters(boolean isOverloaded, long nowNanos) {
     voters.values().removeIf(voter -> nowNanos - voter.reportNanos > MIN_EVICTION_LAG_NANOS);
     retentionBytes =
-        voters.values().stream().mapToLong(it -> it.retentionBytes).min().orElse(Long.MAX_VALUE);
+        voters.values().stream()
+            .mapToLong(it -> it.report.retention().limitBytes())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    retentions =
+        voters.values().stream()
+            .map(it -> it.report.retention())
+            .filter(it -> it.usage() > EVICTION_USAGE / 2)
+            .distinct()
+            .toList();
     List<Removal> removals = new ArrayList<>();
     Set<Long> awaitedIds = new HashSet<>();
     int laggardCount = 0;
     for (Map.Entry<Long, Progress> entry : voters.entrySet()) {
       Progress voter = entry.getValue();
-      Flow.Lag lag = getLag(voter.consumedSlot, voter.reportNanos);
-      laggardCount += lag.nanos() > MIN_EVICTION_LAG_NANOS ? 1 : 0;
+      VoterProgress report = voter.report;
+      Flow.Lag lag = getLag(report.consumedSlot(), voter.reportNanos);
+      laggardCount +=
+          Math.max(lag.nanos(), report.backlog().ageNanos()) > MIN_EVICTION_LAG_NANOS ? 1 : 0;
       if (lag.nanos() < CAUGHT_UP_LAG_NANOS) {
         voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
       }
       long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
-      long heldBytes = getLag(voter.releasedSlot, voter.reportNanos).byteCount();
-      double memoryFraction = heldBytes / (EVICTION_BYTES_FRACTION * retentionBytes);
-      double fraction =
-          Math.max(
-              (double) (lagNanos - voter.snapshotDelayNanos) / RETENTION_NANOS, memoryFraction);
+      double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
       if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
-          || ((hasArchives ? memoryFraction : fraction) > 1 && lagNanos > MIN_EVICTION_LAG_NANOS)) {
+          || (!hasArchives && timeFraction > 1)) {
         String reason =
             "it lags by %d ms and %d bytes"
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
         removals.add(new Removal(entry.getKey(), false, reason));
+      } else {
+        findExcessRetention(report.backlog(), report.executedSlot(), voter.reportNanos)
+            .ifPresent(reason -> removals.add(new Removal(entry.getKey(), false, reason)));
       }
+      double usage = Math.max(report.backlog().usage(), computeNodeUsage(report.executedSlot()));
       boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
-      if (heldBytes > retentionBytes || (isOverloaded && hasHalfRate && fraction > 0.5)) {
+      if (usage > 1
+          || (isOverloaded
+              && hasHalfRate
+              && Math.max(timeFraction, usage / EVICTION_USAGE) > 0.5)) {
         awaitedIds.add(entry.getKey());
       }
     }
     if (2 * laggardCount > voterCount) {
       groupLagNanos = nowNanos;
+    }
+    // A voter that has not reported to this leader yet may lag too.
+    if (2 * (voters.size() - laggardCount) < voterCount) {
       removals.clear();
     }
     return new Assessment(removals, awaitedIds);
+  }
+
+  /** Senders never wait for a learner, so it is evicted as soon as they would have to. */
+  Optional<String> assessLearner(BacklogUsage backlog, long executedSlot, long asOfNanos) {
+    return backlog.usage() > 1
+        ? Optional.of(describeUsage(backlog.ageNanos(), backlog.usage(), "its own"))
+        : findExcessRetention(backlog, executedSlot, asOfNanos);
+  }
+
+  private Optional<String> findExcessRetention(
+      BacklogUsage backlog, long executedSlot, long asOfNanos) {
+    if (asOfNanos - groupLagNanos <= MIN_EVICTION_LAG_NANOS) {
+      return Optional.empty();
+    }
+    if (backlog.ageNanos() > MIN_EVICTION_LAG_NANOS && backlog.usage() > EVICTION_USAGE) {
+      return Optional.of(describeUsage(backlog.ageNanos(), backlog.usage(), "its own"));
+    }
+    long nodeLagNanos = getLag(executedSlot, asOfNanos).nanos();
+    double nodeUsage = computeNodeUsage(executedSlot);
+    return nodeLagNanos > MIN_EVICTION_LAG_NANOS && nodeUsage > EVICTION_USAGE
+        ? Optional.of(describeUsage(nodeLagNanos, nodeUsage, "a node's"))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the highest usage that a node at {@code executedSlot} causes, by its share of the
+   * retained slots.
+   */
+  private double computeNodeUsage(long executedSlot) {
+    long lastSlot = samples.isEmpty() ? 0 : samples.lastKey();
+    double usage = 0;
+    for (Retention retention : executedSlot < lastSlot ? retentions : List.<Retention>of()) {
+      long retainedCount = lastSlot - Math.min(retention.stableSlot(), executedSlot);
+      usage = Math.max(usage, retention.usage() * (lastSlot - executedSlot) / retainedCount);
+    }
+    return usage;
+  }
+
+  private static String describeUsage(long lagNanos, double usage, String owner) {
+    return "it lags by %d ms, which takes %.0f%% of %s limit on retentionBytes, the heap or shared memory"
+        .formatted(NANOSECONDS.toMillis(lagNanos), 100 * usage, owner);
   }
 }

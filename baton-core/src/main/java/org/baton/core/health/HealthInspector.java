@@ -97,7 +97,7 @@ public final class HealthInspector {
         && member.getConsumedSlot() < member.nodeStatus().executedSlot()) {
       return Optional.of(MemberHealth.ThrottleCause.LAG);
     }
-    if (member.nodeStatus().retainedBytes() > member.nodeStatus().retentionBytes()) {
+    if (Math.max(member.nodeStatus().retention().usage(), member.report().backlog().usage()) > 1) {
       return Optional.of(MemberHealth.ThrottleCause.RETENTION);
     }
     return flow.isWaitingForArchives()

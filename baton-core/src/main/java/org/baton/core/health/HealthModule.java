@@ -6,6 +6,7 @@ import org.baton.api.Peer;
 import org.baton.core.block.Lanes;
 import org.baton.core.delivery.Group;
 import org.baton.core.flow.Flow;
+import org.baton.core.flow.VoterProgress;
 import org.baton.core.node.MemberReport;
 import org.baton.core.state.Command;
 import org.baton.core.state.DurableView;
@@ -42,7 +43,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.channel =
         new RelayedChannel<>(context, ChannelIds.HEALTH, HealthMessage.class, this::onMessage);
     this.statuses = new StatusTable(context);
-    this.reporter = new StatusReporter(context, channel, local.config().retentionBytes());
+    this.reporter = new StatusReporter(context, channel);
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
@@ -99,11 +100,13 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       if (voterIds.contains(report.memberId())) {
         flow.recordProgress(
             report.memberId(),
-            statuses.findLastReport(report.memberId()).orElseThrow().getConsumedSlot(),
-            report.releasedSlot(),
-            report.consumedIndex(),
-            report.snapshotDelayNanos(),
-            status.retentionBytes());
+            new VoterProgress(
+                statuses.findLastReport(report.memberId()).orElseThrow().getConsumedSlot(),
+                report.consumedIndex(),
+                report.snapshotDelayNanos(),
+                report.backlog(),
+                status.executedSlot(),
+                status.retention()));
       }
     }
     inspector.recordSuspicions(node, status);

@@ -2,6 +2,7 @@ package org.baton.core.health;
 
 import java.util.List;
 import java.util.Map;
+import org.baton.core.flow.Retention;
 import org.baton.core.node.MemberReport;
 import org.baton.core.replacement.ModuleFault;
 import org.baton.core.state.Removal;
@@ -28,7 +29,7 @@ public record Status(
     long durableSlot,
     long writtenPosition,
     long retainedBytes,
-    long retentionBytes,
+    Retention retention,
     boolean runsCurrentModules,
     boolean multicastFailing,
     List<ModuleFault> moduleFaults,

@@ -9,11 +9,15 @@ import java.util.Set;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
+import org.baton.core.block.Block;
 import org.baton.core.block.Lanes;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
 import org.baton.core.delivery.Outbox;
+import org.baton.core.flow.Retention;
 import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.GroupLog;
+import org.baton.core.node.Footprint;
 import org.baton.core.node.MemberReport;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.node.NodeRequest;
@@ -35,7 +39,7 @@ final class StatusReporter implements FailureDetector.Events {
   private static final int MAX_SUSPECT_IDS = 64;
 
   private final NodeMembers members;
-  private final long retentionBytes;
+
   private final Clock clock;
   private final Group group;
   private final GroupLog log;
@@ -55,9 +59,7 @@ final class StatusReporter implements FailureDetector.Events {
   private long multicastInstallationId;
   private long lastNewsNanos;
 
-  StatusReporter(
-      ModuleContext context, RelayedChannel<HealthMessage> channel, long retentionBytes) {
-    this.retentionBytes = retentionBytes;
+  StatusReporter(ModuleContext context, RelayedChannel<HealthMessage> channel) {
     this.members = context.require(NodeMembers.SERVICE);
     this.multicastGauge = new MulticastGauge(context);
     this.clock = context.require(Clock.SERVICE);
@@ -158,7 +160,7 @@ final class StatusReporter implements FailureDetector.Events {
         archives.getDurablePoint().position().slotIndex(),
         statistics.writtenPosition(),
         statistics.retainedBytes(),
-        Math.min(retentionBytes, members.getRetentionBytes()),
+        measureRetention(statistics),
         replacement.isRunningCurrentModules(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         replacement.listFaults(),
@@ -170,6 +172,20 @@ final class StatusReporter implements FailureDetector.Events {
             .toList(),
         members.listReports().stream().filter(this::isCurrent).toList(),
         liveness.listFailedFollowers());
+  }
+
+  private Retention measureRetention(Lanes.Statistics statistics) {
+    long heapBytes =
+        (group.getExecutedSlot() - group.getStableSlot()) * ExecutedSlot.HEAP_BYTES
+            + statistics.unstableBlockCount() * Block.HEAP_BYTES;
+    var footprint =
+        new Footprint(statistics.unstableBytes(), heapBytes, members.getUnstableLogBytes());
+    Footprint limit = members.getRetentionLimit();
+    // The log holds a block both with and without its compression.
+    return new Retention(
+        group.getStableSlot(),
+        footprint.computeUsage(limit),
+        Math.min(limit.storedBytes(), limit.logBytes() / 2));
   }
 
   private Map<Long, Long> collectSilences() {

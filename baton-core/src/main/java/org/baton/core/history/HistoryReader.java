@@ -48,6 +48,10 @@ final class HistoryReader {
           }
           onFetched.accept(batch);
         },
-        onUnavailable);
+        () -> {
+          // A small batch needs no temporary file, on either side.
+          batchBytes = MIN_BATCH_BYTES;
+          onUnavailable.run();
+        });
   }
 }

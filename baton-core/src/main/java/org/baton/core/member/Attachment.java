@@ -10,9 +10,11 @@ import java.util.function.LongConsumer;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.LogReader;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.node.Footprint;
 import org.baton.core.node.NodeChoice;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.NodeStack;
@@ -32,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * node keeps it, because its id names that node.
  */
 final class Attachment {
-  /** A member that can read from archives pins at most this fraction of the node's memory. */
-  private static final int BACKLOG_DIVISOR = 8;
 
   private final LocalMember local;
   private final Platform platform;
@@ -164,6 +164,25 @@ final class Attachment {
     }
   }
 
+  /**
+   * Gives up as much of the shared memory as possible at the termination, because a callback that
+   * does not return would postpone {@link #close} for good. An application that lags loses its
+   * queued slots, unless its member has left.
+   */
+  void releaseSharedMemory() {
+    Follower current = follower;
+    if (current == null) {
+      return;
+    }
+    delegation.closeWriter();
+    current.stopReading();
+    if (requireNonNull(lifecycle.getTermination()).cause() != Termination.Cause.LEFT
+        && port.backlog().getUsage().ageNanos() > TimingConfig.DEFAULT.getGracePeriodNanos()) {
+      port.backlog().dropAllSlots();
+      current.getPins().releaseBacklog();
+    }
+  }
+
   /** Ends the validity of every slot. The delivery thread calls it after the termination. */
   void close() {
     delegation.close();
@@ -192,7 +211,7 @@ final class Attachment {
     memory = opened;
     consumer.setNodeId(opened.getNodeId());
     if (opened.isShared()) {
-      port.backlog().capMemory(opened.getLogCapacityBytes() / BACKLOG_DIVISOR);
+
       // Future slots may refer to the oldest record.
       LogReader reader = opened.openReader(opened.getState().start());
       if (reader == null) {
@@ -209,6 +228,10 @@ final class Attachment {
               () -> lifecycle.runGuarded(() -> onLogLost(opened)));
     }
     Follower current = follower;
+    port.backlog()
+        .setMemory(
+            new NodeBacklogMemory(
+                local, opened, Optional.ofNullable(current).map(Follower::getPins)));
     if (opened.getNodeId() == local.self().id()) {
       delegation.createNode(opened, Optional.ofNullable(current));
       enterIfCreated();
@@ -272,5 +295,25 @@ final class Attachment {
     Optional.ofNullable(memory).ifPresent(NodeMemory::close);
     follower = null;
     memory = null;
+  }
+
+  private record NodeBacklogMemory(LocalMember local, NodeMemory memory, Optional<LogPins> pins)
+      implements BacklogMemory {
+    @Override
+    public long getNanos() {
+      return local.platform().nanoTime();
+    }
+
+    @Override
+    public Footprint getLimit() {
+      return Footprint.computeLimit(local, memory);
+    }
+
+    @Override
+    public Runnable retainSlot(ExecutedSlot slot) {
+      return slot.isInNodeLog()
+          ? pins.orElseThrow().pinSlot(slot)::close
+          : BacklogMemory.super.retainSlot(slot);
+    }
   }
 }

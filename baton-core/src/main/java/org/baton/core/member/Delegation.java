@@ -125,8 +125,11 @@ final class Delegation {
     }
     current.node().flushFrames();
     for (StreamRecord record : records) {
-      if (record instanceof StreamRecord.Executed executed && log.isEnabled()) {
-        current.follower().orElseThrow().attachPackedRuns(executed.slot());
+      if (record instanceof StreamRecord.Executed executed) {
+        executed.slot().setLogPosition(log.getWriter().getEnd());
+        if (log.isEnabled()) {
+          current.follower().orElseThrow().attachPackedRuns(executed.slot());
+        }
       }
       consumer.accept(record, startNanos);
     }
@@ -154,6 +157,11 @@ final class Delegation {
     return formerTerms.isEmpty()
         ? Long.MAX_VALUE
         : TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+  }
+
+  /** Unpins the log of a member that has terminated. No turn may follow. */
+  void closeWriter() {
+    Optional.ofNullable(term).ifPresent(it -> it.log().getWriter().close());
   }
 
   /** Releases all blocks. The application must no longer be reading a slot. */

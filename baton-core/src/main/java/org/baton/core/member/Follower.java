@@ -30,10 +30,7 @@ final class Follower {
   private static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
   /** The node published it no earlier than at {@code publishedNanos}. */
-  private record RawRecord(int type, ByteBuffer body, long publishedNanos) {}
-
-  /** No slot from {@code slotIndex} on refers to a record before {@code position}. */
-  private record Floor(long slotIndex, long position) {}
+  private record RawRecord(int type, ByteBuffer body, long endPosition, long publishedNanos) {}
 
   private final Platform platform;
   private final NodeMemory memory;
@@ -56,7 +53,7 @@ final class Follower {
   private long idleNanos;
 
   private final Queue<RawRecord> rawRecords = new ConcurrentLinkedQueue<>();
-  private final Queue<Floor> floors = new ConcurrentLinkedQueue<>();
+  private final LogPins pins;
   private final AtomicBoolean isHandedOver = new AtomicBoolean();
   private final AtomicBoolean needsSignal = new AtomicBoolean();
   private volatile long fetchedNanos;
@@ -80,6 +77,7 @@ final class Follower {
     this.port = port;
     this.onLogLost = onLogLost;
     this.reader = reader;
+    this.pins = new LogPins(memory, reader);
     this.readPosition = reader.getEnd();
     this.decoder = new StreamDecoder(this::readRecord, platform.getNetwork().getAllocator());
     this.fetchedNanos = platform.nanoTime();
@@ -91,6 +89,10 @@ final class Follower {
   /** Tells whether a delegate has published to this member, which therefore misses no admission. */
   boolean hasReadStream() {
     return hasReadStream;
+  }
+
+  LogPins getPins() {
+    return pins;
   }
 
   /** Runs on the node thread, and returns the time until it must run again. */
@@ -181,7 +183,7 @@ final class Follower {
       if (position > readPosition && reader.refresh()) {
         readPosition = position;
         memory.acknowledge(position);
-        floors.add(new Floor(consumer.getExecutedPosition().slotIndex() + 1, floorPosition));
+        addFloorAfterLastSlot(floorPosition);
       }
     }
   }
@@ -201,6 +203,7 @@ final class Follower {
           position = reader.getNextPosition(position)) {
         if (reader.getType(position) == RecordTypes.EXECUTED
             && decoder.tryAttachRuns(reader.read(position), slot, state)) {
+          pins.addSlot(slot);
           return;
         }
       }
@@ -225,7 +228,12 @@ final class Follower {
         if (type == RecordTypes.ACKNOWLEDGEMENT_REQUEST) {
           needsSignal.set(true);
         } else if (RecordTypes.isStream(type)) {
-          rawRecords.add(new RawRecord(type, reader.read(readPosition), previousNanos));
+          rawRecords.add(
+              new RawRecord(
+                  type,
+                  reader.read(readPosition),
+                  reader.getNextPosition(readPosition),
+                  previousNanos));
         }
       }
       memory.acknowledge(readPosition);
@@ -234,9 +242,16 @@ final class Follower {
   }
 
   /** Ends the validity of every slot. Thread-safe. */
-  synchronized void close() {
+  void close() {
+    stopReading();
+    pins.releaseBacklog();
+  }
+
+  /** Keeps only the slots that the application has yet to consume. Thread-safe. */
+  synchronized void stopReading() {
     synchronized (reader) {
       rawRecords.clear();
+      pins.releaseRecords(port.backlog().getReleasedSlot());
       reader.close();
     }
   }
@@ -266,23 +281,27 @@ final class Follower {
       case RecordTypes.DURABLE ->
           consumer.accept(StreamDecoder.decodeDurable(body), publishedNanos);
       case RecordTypes.NOTICE -> consumer.accept(StreamDecoder.decodeNotice(body), publishedNanos);
+      case RecordTypes.FLOOR -> addFloorAfterLastSlot(body.getLong());
       default -> {
         var executed = decoder.decodeSlot(body, consumer.findState(), consumer.isArchiving());
+        executed.slot().setLogPosition(record.endPosition());
+        pins.addSlot(executed.slot());
         consumer.accept(executed, publishedNanos);
-        floors.add(
-            new Floor(
-                consumer.hasEntered() ? executed.slot().getSlotIndex() : 0,
-                StreamDecoder.peekFloorPosition(body)));
+        pins.addFloor(
+            consumer.hasEntered() ? executed.slot().getSlotIndex() : 0,
+            StreamDecoder.peekFloorPosition(body));
       }
     }
+  }
+
+  private void addFloorAfterLastSlot(long position) {
+    pins.addFloor(consumer.getExecutedPosition().slotIndex() + 1, position);
   }
 
   /** Also releases the records that the application has consumed or dropped. */
   private void publishReport() {
     MemberReport report = port.report().get();
-    while (!floors.isEmpty() && floors.element().slotIndex() <= report.releasedSlot() + 1) {
-      reader.release(floors.remove().position());
-    }
+    pins.releaseRecords(report.releasedSlot());
     memory.publishReport(reportCodec.encode(report));
     if (!report.details().equals(reportedDetails)) {
       reportedDetails = report.details();

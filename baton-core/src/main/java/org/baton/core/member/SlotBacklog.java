@@ -12,6 +12,8 @@ import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.history.CatchUpPort;
 import org.baton.core.history.EntryBatch;
+import org.baton.core.node.BacklogUsage;
+import org.baton.core.node.Footprint;
 import org.baton.core.transfer.SnapshotPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -29,22 +31,13 @@ final class SlotBacklog implements CatchUpPort {
   /** One batch is fetched while the application consumes another. */
   private static final int MAX_BATCH_COUNT = 2;
 
-  private record SizedSlot(ExecutedSlot slot, ExecutedSlot.Size size) {}
-
   private final Runnable onBatchAdded;
   private final ArrayDeque<EntryBatch> batches = new ArrayDeque<>();
-  private final ArrayDeque<SizedSlot> olderSlots = new ArrayDeque<>();
-
-  /** The last addition. Its size is not computed if the application keeps up. */
-  private final ArrayDeque<ExecutedSlot> newSlots = new ArrayDeque<>();
+  private final SlotQueue queue = new SlotQueue();
+  private BacklogMemory memory = BacklogMemory.NONE;
 
   private Runnable onGapChanged = () -> {};
   private long maxStoredBytes = Long.MAX_VALUE;
-  private long maxUncompressedBytes = Long.MAX_VALUE;
-
-  // The size of olderSlots.
-  private long storedBytes;
-  private long uncompressedBytes;
 
   /** Null until the application has its state. */
   private @Nullable SnapshotPosition position;
@@ -62,7 +55,13 @@ final class SlotBacklog implements CatchUpPort {
   /** The last dropped slot that archives store. The others mean nothing to the application. */
   private long gapEndSlot;
 
-  private boolean isSlotInUse;
+  /** The slot from memory that a callback is reading. */
+  private @Nullable ExecutedSlot slotInUse;
+
+  /** Present once {@link #slotInUse} is retained by itself, so that later slots can be released. */
+  private @Nullable Runnable releaseSlotInUse;
+
+  private volatile BacklogUsage usage = BacklogUsage.NONE;
   private volatile long consumedSlot;
   private volatile long releasedSlot;
 
@@ -72,17 +71,16 @@ final class SlotBacklog implements CatchUpPort {
   }
 
   synchronized void addSlots(List<ExecutedSlot> slots) {
-    for (ExecutedSlot slot = newSlots.poll(); slot != null; slot = newSlots.poll()) {
-      olderSlots.add(new SizedSlot(slot, slot.estimateSize()));
-      storedBytes += olderSlots.getLast().size().storedBytes();
-      uncompressedBytes += olderSlots.getLast().size().uncompressedBytes();
-    }
-    newSlots.addAll(slots);
+    queue.addSlots(slots, memory.getNanos());
     releaseSlots();
   }
 
   long getConsumedSlot() {
     return consumedSlot;
+  }
+
+  BacklogUsage getUsage() {
+    return usage;
   }
 
   long getReleasedSlot() {
@@ -91,11 +89,11 @@ final class SlotBacklog implements CatchUpPort {
 
   /** The application has restored a snapshot, or consumed the result of {@link #takeSlot}. */
   synchronized void setPosition(SnapshotPosition reached) {
-    boolean isRestore = position == null;
+    boolean wasGapHidden = position == null || slotInUse != null;
     position = reached;
-    isSlotInUse = false;
+    clearSlotInUse();
     releaseSlots();
-    if (isRestore && needsArchives()) {
+    if (wasGapHidden && needsArchives()) {
       onGapChanged.run();
     }
   }
@@ -115,9 +113,9 @@ final class SlotBacklog implements CatchUpPort {
   /** Returns the next slot, whose blocks stay valid until {@link #setPosition}, or null. */
   synchronized @Nullable ExecutedSlot takeSlot() {
     ExecutedSlot slot = fetchedSlot;
-    if (slot == null && !needsArchives() && peekSlot() != null) {
+    if (slot == null && !needsArchives() && queue.peekSlot() != null) {
       slot = removeSlot();
-      isSlotInUse = true;
+      slotInUse = slot;
     }
     fetchedSlot = null;
     return slot;
@@ -152,9 +150,16 @@ final class SlotBacklog implements CatchUpPort {
     return position != null && Math.max(position.slotIndex(), readSlot) < gapEndSlot;
   }
 
-  /** Also limits the uncompressed size, as long as slots may be dropped. */
-  synchronized void capMemory(long limitBytes) {
-    maxUncompressedBytes = limitBytes;
+  synchronized void setMemory(BacklogMemory newMemory) {
+    memory = newMemory;
+  }
+
+  /** Drops all slots in memory, as if they exceeded its limit. */
+  synchronized void dropAllSlots() {
+    retainSlotInUse();
+    while (queue.peekSlot() != null) {
+      dropSlot();
+    }
   }
 
   /** Keeps every later slot in memory, so that the gap closes. */
@@ -163,8 +168,8 @@ final class SlotBacklog implements CatchUpPort {
   }
 
   synchronized void clear() {
-    olderSlots.clear();
-    newSlots.clear();
+    queue.clear();
+    clearSlotInUse();
   }
 
   @Override
@@ -175,7 +180,11 @@ final class SlotBacklog implements CatchUpPort {
 
   @Override
   public synchronized Optional<Gap> findGap() {
-    if (position == null || !needsArchives() || batches.size() == MAX_BATCH_COUNT) {
+    // The gap starts after the slot in use, which the position does not include yet.
+    if (position == null
+        || slotInUse != null
+        || !needsArchives()
+        || batches.size() == MAX_BATCH_COUNT) {
       return Optional.empty();
     }
     ArchivePosition start =
@@ -199,44 +208,56 @@ final class SlotBacklog implements CatchUpPort {
     batches.clear();
   }
 
-  /** Blocks are released in order, so dropping frees nothing while a callback reads a slot. */
   private void releaseSlots() {
-    if (isSlotInUse) {
-      return;
-    }
     long reachedSlot = position == null ? 0 : position.slotIndex();
-    for (var next = peekSlot();
+    for (var next = queue.peekSlot();
         next != null && next.getSlotIndex() <= reachedSlot;
-        next = peekSlot()) {
+        next = queue.peekSlot()) {
       removeSlot();
     }
-    if (maxStoredBytes < Long.MAX_VALUE && exceedsLimits(1)) {
+    Footprint limit = memory.getLimit();
+    if (maxStoredBytes < Long.MAX_VALUE) {
+      dropExcessSlots(new Footprint(maxStoredBytes, limit.heapBytes() / 2, limit.logBytes() / 4));
+    }
+    usage = queue.measureUsage(limit);
+    if (slotInUse == null || releaseSlotInUse != null) {
+      releasedSlot = removedSlot;
+      consumedSlot = Math.min(reachedSlot, removedSlot);
+    }
+  }
+
+  private void dropExcessSlots(Footprint limit) {
+    if (queue.measureUsage(limit).usage() > 1) {
+      retainSlotInUse();
       // The margin lets a gap close before the next slots are dropped.
-      while (exceedsLimits(0.75)) {
-        gapEndSlot = removeSlot().isArchived() ? removedSlot : gapEndSlot;
+      while (queue.measureUsage(limit).usage() > 0.75) {
+        dropSlot();
       }
       onGapChanged.run();
     }
-    releasedSlot = removedSlot;
-    consumedSlot = Math.min(reachedSlot, removedSlot);
   }
 
-  private boolean exceedsLimits(double fraction) {
-    return storedBytes > fraction * maxStoredBytes
-        || uncompressedBytes > fraction * maxUncompressedBytes;
+  /** Slots are released in order, and a callback may never return. */
+  private void retainSlotInUse() {
+    if (slotInUse != null && releaseSlotInUse == null) {
+      releaseSlotInUse = memory.retainSlot(slotInUse);
+    }
   }
 
-  private @Nullable ExecutedSlot peekSlot() {
-    return olderSlots.isEmpty() ? newSlots.peek() : olderSlots.element().slot();
+  private void clearSlotInUse() {
+    slotInUse = null;
+    if (releaseSlotInUse != null) {
+      releaseSlotInUse.run();
+      releaseSlotInUse = null;
+    }
+  }
+
+  private void dropSlot() {
+    gapEndSlot = removeSlot().isArchived() ? removedSlot : gapEndSlot;
   }
 
   private ExecutedSlot removeSlot() {
-    SizedSlot older = olderSlots.poll();
-    ExecutedSlot slot = older == null ? newSlots.remove() : older.slot();
-    if (older != null) {
-      storedBytes -= older.size().storedBytes();
-      uncompressedBytes -= older.size().uncompressedBytes();
-    }
+    ExecutedSlot slot = queue.removeSlot();
     removedSlot = slot.getSlotIndex();
     return slot;
   }

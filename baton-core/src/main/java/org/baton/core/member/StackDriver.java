@@ -206,6 +206,7 @@ final class StackDriver implements Network.Receiver {
         output.getAcceptanceMonitor().getSendWaitNanos(),
         sendQueue.getDemand(),
         sendQueue.isWaitingForCredit(),
+        deliveryQueue.getBacklog().getUsage(),
         deliveryQueue.isRestored(),
         details);
   }
@@ -254,6 +255,7 @@ final class StackDriver implements Network.Receiver {
     swapRequests.terminate(error);
     pendingCalls.failCalls(error);
     modules.stopBackgroundWork();
+    attachment.releaseSharedMemory();
     stack.getServices().close();
   }
 }

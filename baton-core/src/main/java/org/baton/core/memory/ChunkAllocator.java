@@ -2,7 +2,9 @@ package org.baton.core.memory;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Finds chunks for one writer, which may have been deposed without knowing it.
@@ -14,8 +16,10 @@ import java.util.List;
 final class ChunkAllocator {
   static final int NO_CHUNK = -1;
 
-  /** The first chunks are always backed, and keep the protocol running when memory is exhausted. */
-  static final int RESERVED_CHUNK_COUNT = 8;
+  static final int RESERVED_CHUNK_COUNT = Reserve.NONE.getFirstChunkIndex();
+
+  /** A node with several members has these chunks backed, whatever else fills the file system. */
+  static final int MIN_CHUNK_COUNT = RESERVED_CHUNK_COUNT + 16;
 
   /** A chunk that is deallocated and used again costs page faults in every member. */
   private static final int MAX_IDLE_CHUNK_COUNT = 96;
@@ -43,16 +47,13 @@ final class ChunkAllocator {
    * Claims consecutive chunks for the positions from {@code position}, and returns the index of the
    * first, or {@link #NO_CHUNK}. It prefers low indexes, whose pages the readers have mapped.
    */
-  int claim(int chunkCount, long position, long publishedStart, boolean mayUseReserve) {
+  int claim(int chunkCount, long position, long publishedStart, Reserve reserve) {
     extendPin(position + (long) chunkCount * chunkBytes);
     while (true) {
       scanChunks(publishedStart);
-      int first = findFreeChunks(RESERVED_CHUNK_COUNT, chunkCount);
-      if (!allocateChunks(first, chunkCount)) {
-        first = findFreeChunks(0, chunkCount);
-        if (!mayUseReserve || !allocateChunks(first, chunkCount)) {
-          return NO_CHUNK;
-        }
+      int first = allocateFreeChunks(chunkCount, reserve);
+      if (first == NO_CHUNK) {
+        return NO_CHUNK;
       }
       int claimedCount = 0;
       while (claimedCount < chunkCount
@@ -68,7 +69,25 @@ final class ChunkAllocator {
 
   boolean hasUnreservedChunk(long publishedStart) {
     scanChunks(publishedStart);
-    return allocateChunks(findFreeChunks(RESERVED_CHUNK_COUNT, 1), 1);
+    return allocateFreeChunks(1, Reserve.NONE) != NO_CHUNK;
+  }
+
+  /**
+   * Counts the unreserved chunks that the log has or can allocate, without those that only the
+   * slots of {@code isExcludedSlot} keep from being reused.
+   */
+  long countUsableChunks(long publishedStart, IntPredicate isExcludedSlot) {
+    readTags();
+    List<PinnedRange> pins = readPinsBelow(publishedStart);
+    pins.removeIf(range -> !isExcludedSlot.test(range.slotIndex()));
+    long chunkCount = region.readFreeBytes() / chunkBytes;
+    long excludedCount = 0;
+    for (int index = RESERVED_CHUNK_COUNT; index < tags.size(); index++) {
+      long end = tags.get(index) & ~BACKED;
+      chunkCount += index < MIN_CHUNK_COUNT || isBacked(index) ? 1 : 0;
+      excludedCount += end <= publishedStart && isPinned(end, pins) ? 1 : 0;
+    }
+    return Math.min(chunkCount, Layout.CHUNK_COUNT - RESERVED_CHUNK_COUNT) - excludedCount;
   }
 
   /** Deallocates a few of the chunks that a backlog left. Returns true if more remain. */
@@ -98,25 +117,37 @@ final class ChunkAllocator {
 
   /** Reads the tags before the pins, because a writer extends its pin before it sets a tag. */
   private void scanChunks(long publishedStart) {
+    readTags();
+    List<PinnedRange> pins = readPinsBelow(publishedStart);
+    for (int index = 0; index < tags.size(); index++) {
+      long end = tags.get(index) & ~BACKED;
+      occupied.set(index, end > publishedStart || isPinned(end, pins));
+    }
+  }
+
+  private void readTags() {
     tags.clear();
     for (int index = 0; index < Layout.CHUNK_COUNT; index++) {
       long tag = region.getWord(Layout.CHUNK_TAGS + index);
-      if (tag == 0 && index >= RESERVED_CHUNK_COUNT) {
+      if (tag == 0 && index >= MIN_CHUNK_COUNT) {
         break;
       }
       tags.add(tag);
     }
-    List<PinnedRange> pins = readPinsBelow(publishedStart);
-    for (int index = 0; index < tags.size(); index++) {
-      long end = tags.get(index) & ~BACKED;
-      boolean isOccupied = end > publishedStart;
-      for (int i = 0; i < pins.size() && !isOccupied; i++) {
-        isOccupied = pins.get(i).start() < end && end - chunkBytes < pins.get(i).end();
-      }
-      occupied.set(index, isOccupied);
-    }
   }
 
+  private boolean isPinned(long chunkEnd, List<PinnedRange> pins) {
+    for (PinnedRange range : pins) {
+      if (range.start() < chunkEnd && chunkEnd - chunkBytes < range.end()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Reads a slot's pins by ascending index, the direction in which its member passes a range on.
+   */
   private List<PinnedRange> readPinsBelow(long position) {
     List<PinnedRange> ranges = new ArrayList<>();
     int slotCount = (int) region.getWord(Layout.SLOT_COUNT);
@@ -134,6 +165,17 @@ final class ChunkAllocator {
         range ->
             !region.isThreadAlive(range.slotIndex()) && !region.isSlotInUse(range.slotIndex()));
     return ranges;
+  }
+
+  /** Uses as little of the reserve as possible. */
+  private int allocateFreeChunks(int chunkCount, Reserve maxReserve) {
+    for (Reserve reserve : EnumSet.range(Reserve.NONE, maxReserve)) {
+      int first = findFreeChunks(reserve.getFirstChunkIndex(), chunkCount);
+      if (allocateChunks(first, chunkCount)) {
+        return first;
+      }
+    }
+    return NO_CHUNK;
   }
 
   private int findFreeChunks(int fromIndex, int chunkCount) {

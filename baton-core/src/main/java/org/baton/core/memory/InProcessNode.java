@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,6 +43,7 @@ public final class InProcessNode {
       new long[Math.ceilDiv(NodeRegion.WORD_COUNT, PAGE_WORDS)][];
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Map<Integer, Region> regionsBySlot = new HashMap<>();
+  private final BitSet allocatedChunks = new BitSet();
   private volatile boolean isFull;
   private volatile long logCapacityBytes = Long.MAX_VALUE / 2;
 
@@ -111,6 +113,16 @@ public final class InProcessNode {
     return page;
   }
 
+  /** The result is empty for the data of a slot. */
+  private BitSet selectChunks(long address, long byteCount) {
+    long offset = address - Layout.getChunkAddress(0, chunkBytes);
+    BitSet chunks = new BitSet();
+    if (offset >= 0) {
+      chunks.set((int) (offset / chunkBytes), (int) ((offset + byteCount) / chunkBytes));
+    }
+    return chunks;
+  }
+
   private synchronized Entry getEntry(long address) {
     Entry entry = entries.get(address);
     if (entry == null) {
@@ -156,8 +168,12 @@ public final class InProcessNode {
     }
 
     @Override
-    public long getCapacityBytes() {
-      return Layout.getSlotAddress((int) getWord(Layout.SLOT_COUNT)) + logCapacityBytes;
+    public long readFreeBytes() {
+      synchronized (InProcessNode.this) {
+        return isFull
+            ? 0
+            : Math.max(logCapacityBytes - (long) allocatedChunks.cardinality() * chunkBytes, 0);
+      }
     }
 
     @Override
@@ -195,14 +211,23 @@ public final class InProcessNode {
 
     @Override
     public boolean allocate(long address, long byteCount) {
-      long reserveEnd = Layout.getChunkAddress(ChunkAllocator.RESERVED_CHUNK_COUNT, chunkBytes);
-      long logEnd = Layout.getChunkAddress(0, chunkBytes) + logCapacityBytes;
-      return address < reserveEnd || (!isFull && address < logEnd);
+      BitSet chunks = selectChunks(address, byteCount);
+      synchronized (InProcessNode.this) {
+        chunks.andNot(allocatedChunks);
+        if ((long) chunks.cardinality() * chunkBytes > readFreeBytes()) {
+          return false;
+        }
+        allocatedChunks.or(chunks);
+        return true;
+      }
     }
 
     @Override
     public void deallocate(long address, long byteCount) {
-      removeEntries(address, byteCount);
+      synchronized (InProcessNode.this) {
+        removeEntries(address, byteCount);
+        allocatedChunks.andNot(selectChunks(address, byteCount));
+      }
     }
 
     @Override

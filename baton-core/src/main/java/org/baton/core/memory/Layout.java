@@ -9,6 +9,7 @@ final class Layout {
   static final int DELEGATE_SIGNAL = CACHE_LINE_WORDS;
   static final int SLOT_COUNT = 2 * CACHE_LINE_WORDS;
   static final int ATTACH_COUNT = SLOT_COUNT + 1;
+  static final int LOG_CAPACITY = SLOT_COUNT + 2;
   private static final int NODE_WORDS = 3 * CACHE_LINE_WORDS;
 
   // The words of a slot. The delegate polls only the first cache line.

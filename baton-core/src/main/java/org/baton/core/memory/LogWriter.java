@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ public final class LogWriter extends LogView {
   /** A term starts a new segment, because its predecessor may still write to the last one. */
   private long remainingSegmentBytes;
 
-  private boolean isSegmentReserved;
+  private int segmentChunkIndex = Integer.MAX_VALUE;
 
   /** The start of the log from which it is worth looking for idle chunks again. */
   private long nextDeallocationStart;
@@ -54,7 +55,7 @@ public final class LogWriter extends LogView {
    * @throws UncheckedIOException if even the reserved memory is exhausted
    */
   public long append(int type, int byteCount, Consumer<ByteBuffer> body) {
-    long position = appendRecord(type, byteCount, body, true);
+    long position = tryAppend(type, byteCount, Reserve.PROTOCOL, body);
     if (position == NodeMemory.NO_POSITION) {
       throw new UncheckedIOException(
           new IOException(
@@ -69,16 +70,33 @@ public final class LogWriter extends LogView {
   }
 
   /**
-   * Appends a record that can be obtained again, such as a block. Returns {@link
-   * NodeMemory#NO_POSITION} instead of using the reserved memory.
+   * Fills the last segment with a record of {@code type}, if it lies in the reserve for compaction.
+   * Chunks are freed by position, so those that a takeover left nearly empty stay occupied until a
+   * chunk's worth of records follows.
    */
-  public long tryAppend(int type, int byteCount, Consumer<ByteBuffer> body) {
-    return appendRecord(type, byteCount, body, false);
+  public void padReservedSegment(int type) {
+    if (isUsingReserve()
+        && segmentChunkIndex >= Reserve.COMPACTION.getFirstChunkIndex()
+        && remainingSegmentBytes > 0) {
+      append(type, (int) remainingSegmentBytes - Layout.ENTRY_HEADER_BYTES, _ -> {});
+    }
+  }
+
+  /**
+   * Sets {@link NodeMemory#getLogCapacityBytes}. {@code isMember} tells who is still in the group.
+   */
+  public void updateCapacity(LongPredicate isMember) {
+    long chunkCount =
+        allocator.countUsableChunks(
+            getStart(),
+            slotIndex ->
+                !isMember.test(region.getWord(Layout.getSlotWord(slotIndex, Layout.MEMBER_ID))));
+    region.setWord(Layout.LOG_CAPACITY, Math.max(chunkCount, 1) * region.getChunkBytes());
   }
 
   /** Tells whether the last record lies in the reserved memory. */
   public boolean isUsingReserve() {
-    return isSegmentReserved;
+    return segmentChunkIndex < ChunkAllocator.RESERVED_CHUNK_COUNT;
   }
 
   /** Tells whether a chunk beyond the reserved memory is available. Appends nothing. */
@@ -167,21 +185,24 @@ public final class LogWriter extends LogView {
     return isDeposed() || !sender.isOwner() ? null : ring.poll(ringEnd, bufferAllocator);
   }
 
-  private long appendRecord(
-      int type, int byteCount, Consumer<ByteBuffer> body, boolean mayUseReserve) {
+  /**
+   * Like {@link #append}, but returns {@link NodeMemory#NO_POSITION} instead of exceeding {@code
+   * reserve}.
+   */
+  public long tryAppend(int type, int byteCount, Reserve reserve, Consumer<ByteBuffer> body) {
     if (!isOpen()) {
       throw new IllegalStateException("the writer of term " + head.state().term() + " is closed");
     }
     long position = getEnd();
     long header = (long) type << Integer.SIZE | byteCount;
     int entryBytes = Layout.getEntryBytes(byteCount);
-    if (entryBytes <= remainingSegmentBytes && (mayUseReserve || !isSegmentReserved)) {
+    if (entryBytes <= remainingSegmentBytes && segmentChunkIndex >= reserve.getFirstChunkIndex()) {
       region.writeEntry(appendAddress, header, byteCount, body);
     } else {
       int chunkBytes = region.getChunkBytes();
       int chunkCount = Math.ceilDiv(SEGMENT_HEADER_BYTES + entryBytes, chunkBytes);
       int chunkIndex =
-          allocator.claim(chunkCount, position - SEGMENT_HEADER_BYTES, getStart(), mayUseReserve);
+          allocator.claim(chunkCount, position - SEGMENT_HEADER_BYTES, getStart(), reserve);
       if (chunkIndex == ChunkAllocator.NO_CHUNK) {
         return NodeMemory.NO_POSITION;
       }
@@ -189,7 +210,7 @@ public final class LogWriter extends LogView {
       region.writeEntry(address + SEGMENT_HEADER_BYTES, header, byteCount, body);
       linkSegment(address);
       remainingSegmentBytes = Math.max(chunkBytes - SEGMENT_HEADER_BYTES, entryBytes);
-      isSegmentReserved = chunkIndex < ChunkAllocator.RESERVED_CHUNK_COUNT;
+      segmentChunkIndex = chunkIndex;
     }
     appendAddress += entryBytes;
     remainingSegmentBytes -= entryBytes;

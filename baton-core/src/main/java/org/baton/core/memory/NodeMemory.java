@@ -74,13 +74,14 @@ public final class NodeMemory implements AutoCloseable {
     return region.isShared();
   }
 
-  /** Returns the space that the members' rings leave for the log. */
+  /**
+   * Returns the space for the log, as the delegate last measured it: what the rings, the reserve,
+   * other files and the pins of former members leave. It is {@link Long#MAX_VALUE} before the first
+   * measurement.
+   */
   public long getLogCapacityBytes() {
-    long chunkBytes = region.getChunkBytes();
-    return Math.clamp(
-        region.getCapacityBytes() - Layout.getSlotAddress(getSlotCount()),
-        ChunkAllocator.RESERVED_CHUNK_COUNT * chunkBytes,
-        Layout.CHUNK_COUNT * chunkBytes);
+    long capacityBytes = region.getWord(Layout.LOG_CAPACITY);
+    return capacityBytes == 0 ? Long.MAX_VALUE : capacityBytes;
   }
 
   /** Costs one read while the state is unchanged. */
@@ -150,7 +151,8 @@ public final class NodeMemory implements AutoCloseable {
 
   /**
    * Returns a view from the record at {@code position} to the published end, or null if the log was
-   * truncated beyond {@code position}. A member can have three open readers.
+   * truncated beyond {@code position}. A member can have three open readers, including its {@link
+   * PinnedRecords}.
    */
   public synchronized @Nullable LogReader openReader(long position) {
     if (closed) {
@@ -167,6 +169,15 @@ public final class NodeMemory implements AutoCloseable {
     }
     reader.close();
     return null;
+  }
+
+  /**
+   * Pins a range that an open reader, or other {@link PinnedRecords}, of this member covers now.
+   */
+  public synchronized PinnedRecords pinRecords(long start, long end) {
+    Pin pin = openPin(Pin.FIRST_READER_INDEX + 1, Pin.COUNT_PER_SLOT);
+    pin.setRange(start, end);
+    return new PinnedRecords(this, pin);
   }
 
   /**
@@ -290,7 +301,11 @@ public final class NodeMemory implements AutoCloseable {
 
   private void initializeSlot() throws IOException {
     int chunkBytes = region.getChunkBytes();
-    long reservedBytes = (long) ChunkAllocator.RESERVED_CHUNK_COUNT * chunkBytes;
+    // The log is written only once a second member has attached.
+    long reservedBytes =
+        self.getMemberId() == nodeId
+            ? chunkBytes
+            : (long) ChunkAllocator.MIN_CHUNK_COUNT * chunkBytes;
     if (!region.allocate(Layout.getChunkAddress(0, chunkBytes), reservedBytes)
         || !region.allocate(Layout.getSlotAddress(slotIndex), Layout.SLOT_DATA_BYTES)) {
       throw new IOException(

@@ -25,8 +25,8 @@ public interface NodeRegion {
   /** Returns the unit in which the log allocates the data area. */
   int getChunkBytes();
 
-  /** Returns how many bytes can be allocated in all, unless another program takes some. */
-  long getCapacityBytes();
+  /** Returns how many more bytes can be allocated, unless another program takes them first. */
+  long readFreeBytes();
 
   /** Reads a monotonic clock that all members of the node share. */
   long getHostNanos();

@@ -15,6 +15,7 @@ import org.baton.core.replacement.SwapPreparation;
  * @param sendWaitNanos how long the member has had pending sends without an acceptance
  * @param demand the cost of its messages that are queued, or sent but not passed by the pace
  * @param isWaitingForCredit its next message waits for credit
+ * @param backlog what it retains for its application
  * @param restored the application has its state: it founded the group or restored a snapshot
  */
 public record MemberReport(
@@ -26,6 +27,7 @@ public record MemberReport(
     long sendWaitNanos,
     long demand,
     boolean isWaitingForCredit,
+    BacklogUsage backlog,
     boolean restored,
     Details details) {
   /**

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockLog;
 import org.baton.core.block.BlockStoreModule;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.Reserve;
 import org.baton.core.system.Counters;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
@@ -27,7 +29,8 @@ import org.slf4j.Logger;
 public final class NodeLog implements BlockLog {
   private static final Logger LOG = PlainTextLogger.getLogger(NodeLog.class);
 
-  private static final double DECAY_PER_BLOCK = 0.99;
+  /** Bounds the time for which copies of retained blocks occupy the protocol thread. */
+  private static final long MAX_COPIED_BYTES_PER_TURN = 16 << 20;
 
   /** How long the log is retained for a silent reader that is not one of the node's members. */
   private static final long MAX_READER_SILENCE_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
@@ -47,11 +50,15 @@ public final class NodeLog implements BlockLog {
 
   private long recoveryPosition = Long.MAX_VALUE;
   private boolean enabled;
-  private boolean hasSpace = true;
+  private Predicate<BlockId> isInNextSlot = _ -> false;
 
-  // Decayed sums of the sizes of blocks, as the store and as the log hold them.
-  private double storedBytes = 1;
-  private double loggedBytes = 1;
+  /** A block was refused since the last truncation. */
+  private boolean hasRefusedBlock;
+
+  /** Memory was short between the last two truncations. */
+  private boolean hadShortage;
+
+  private boolean isCompactionDue;
 
   private boolean needsWakeUp;
   private List<MemberSlot> membersToWake = List.of();
@@ -114,49 +121,72 @@ public final class NodeLog implements BlockLog {
   }
 
   @Override
-  public boolean hasSpace() {
-    return hasSpace || !enabled;
-  }
-
-  /** The block that exhausts the memory goes to its reserve. */
-  @Override
-  public void addBlock(Block block) {
+  public boolean tryAddBlock(Block block) {
     if (blockPositions.containsKey(block.getId())) {
-      return;
+      return true;
     }
-    storedBytes = DECAY_PER_BLOCK * storedBytes + block.getByteCount();
-    loggedBytes = DECAY_PER_BLOCK * loggedBytes + block.getSharedByteCount();
     if (!enabled) {
-      unloggedBlocks.add(block.getId());
-    } else if (!tryAppendBlock(block)) {
+      return unloggedBlocks.add(block.getId());
+    }
+    if (tryAppendBlock(block, Reserve.NONE)) {
+      return true;
+    }
+    if (!hasRefusedBlock && !hadShortage) {
       LOG.warn(
-          "the shared memory directory is full; this node takes no blocks until its log of {} bytes shrinks",
+          "the shared memory directory is full; this node drops new blocks until its log of {} bytes shrinks",
           writer.getEnd() - writer.getStart());
       shortageCount.increment();
-      hasSpace = false;
-      blockPositions.put(
-          block.getId(),
-          writer.append(RecordTypes.BLOCK, block.getSharedByteCount(), block::writeShared));
     }
+    hasRefusedBlock = true;
+    return isInNextSlot.test(block.getId()) && tryAppendBlock(block, Reserve.NEXT_SLOT);
   }
 
-  /** Returns how many stored bytes fill half of the memory. The rest is for what is in flight. */
-  long getRetentionBytes() {
-    return enabled
-        ? (long) (memory.getLogCapacityBytes() * storedBytes / loggedBytes / 2)
-        : Long.MAX_VALUE;
+  /** The log shrinks only by executing slots, so the blocks of the next one may use the reserve. */
+  void setNextSlotFilter(Predicate<BlockId> filter) {
+    isInNextSlot = filter;
   }
 
-  /** The log stays disabled, and applicants give up, unless all retained blocks fit into it. */
+  /**
+   * The log stays disabled, and applicants may give up, until all blocks that are not stable are in
+   * it.
+   */
   void beginTurn(BlockStoreModule store) {
     enabled = memory.hasOtherMembers();
+    long maxEnd = writer.getEnd() + MAX_COPIED_BYTES_PER_TURN;
     while (enabled && !unloggedBlocks.isEmpty()) {
       Block block = store.findBlock(unloggedBlocks.element());
-      enabled = block == null || tryAppendBlock(block);
+      enabled = block == null || (writer.getEnd() < maxEnd && tryAppendBlock(block, Reserve.NONE));
       if (enabled) {
         unloggedBlocks.remove();
       }
     }
+  }
+
+  /** Returns true once after each truncation that followed a shortage. */
+  boolean pollCompactionDue() {
+    boolean isDue = isCompactionDue;
+    isCompactionDue = false;
+    return isDue;
+  }
+
+  /**
+   * Appends the oldest blocks again. Otherwise one block that waits for a majority, or for a block
+   * that was dropped, would retain all later records.
+   */
+  void relocateBlocks(BlockStoreModule store) {
+    writer.padReservedSegment(RecordTypes.PADDING);
+    long oldEnd = writer.getEnd();
+    while (getFloorPosition() < oldEnd && writer.getEnd() - oldEnd < MAX_COPIED_BYTES_PER_TURN) {
+      Block block = store.detachBlock(blockPositions.firstEntry().getKey());
+      if (block == null) {
+        blockPositions.pollFirstEntry();
+      } else if (!tryAppendBlock(block, Reserve.COMPACTION)) {
+        break;
+      }
+    }
+    long floorPosition = getFloorPosition();
+    writer.append(RecordTypes.FLOOR, Long.BYTES, body -> body.putLong(floorPosition));
+    wakeFollowersAfterCommit();
   }
 
   void setMemberIds(List<Long> memberIds) {
@@ -177,7 +207,7 @@ public final class NodeLog implements BlockLog {
 
   /** A predecessor has appended this block. Called in the order of the positions. */
   void restoreBlock(BlockId id, long position) {
-    blockPositions.put(id, position);
+    blockPositions.putLast(id, position);
   }
 
   long getBlockPosition(BlockId id) {
@@ -199,8 +229,11 @@ public final class NodeLog implements BlockLog {
    * member keeps its records however long it is silent, because the majority may depend on it.
    */
   void truncate() {
+    hadShortage = hasRefusedBlock || writer.isUsingReserve();
+    hasRefusedBlock = false;
+    isCompactionDue = hadShortage;
     long maxSilenceNanos =
-        hasSpace ? MAX_READER_SILENCE_NANOS : TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
+        hadShortage ? TimingConfig.DEFAULT.getMaxHealthySilenceNanos() : MAX_READER_SILENCE_NANOS;
     long position = Math.min(getFloorPosition(), recoveryPosition);
     for (MemberSlot member : memory.listMembers()) {
       if (member.getMemberId() == delegateId
@@ -210,15 +243,17 @@ public final class NodeLog implements BlockLog {
       }
     }
     writer.truncate(position);
-    hasSpace =
-        hasSpace || writer.tryAppend(RecordTypes.PADDING, 0, _ -> {}) != NodeMemory.NO_POSITION;
+    if (enabled) {
+      writer.updateCapacity(isMember);
+    }
   }
 
-  private boolean tryAppendBlock(Block block) {
+  private boolean tryAppendBlock(Block block, Reserve reserve) {
     long position =
-        writer.tryAppend(RecordTypes.BLOCK, block.getSharedByteCount(), block::writeShared);
+        writer.tryAppend(
+            RecordTypes.BLOCK, block.getSharedByteCount(), reserve, block::writeShared);
     if (position != NodeMemory.NO_POSITION) {
-      blockPositions.put(block.getId(), position);
+      blockPositions.putLast(block.getId(), position);
     }
     return position != NodeMemory.NO_POSITION;
   }

@@ -42,8 +42,11 @@ public interface NodeMembers {
    */
   long getReleasedSlot();
 
-  /** Returns the size of the stored blocks that the shared memory can retain for followers. */
-  long getRetentionBytes();
+  /** Returns the length of the node's log from its oldest block that is not stable. */
+  long getUnstableLogBytes();
+
+  /** Returns how much this node may retain for the nodes that lag. */
+  Footprint getRetentionLimit();
 
   /** Tells whether the delegate is known to be this node's only voter in {@code epoch}. */
   boolean isDelegateSoleVoter(long epoch);

@@ -47,6 +47,7 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
     }
   }
 
+  private final LocalMember local;
   private final DelegatePort delegate;
   private final NodeLog nodeLog;
   private final ByteBufAllocator allocator;
@@ -59,6 +60,7 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
 
   NodeMembersModule(
       ModuleContext context, LocalMember local, DelegatePort delegate, NodeLog nodeLog) {
+    this.local = local;
     this.delegate = delegate;
     this.nodeLog = nodeLog;
     this.allocator = local.platform().getNetwork().getAllocator();
@@ -171,8 +173,16 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
   }
 
   @Override
-  public long getRetentionBytes() {
-    return nodeLog.getRetentionBytes();
+  public long getUnstableLogBytes() {
+    return nodeLog.getWriter().getEnd() - nodeLog.getFloorPosition();
+  }
+
+  @Override
+  public Footprint getRetentionLimit() {
+    Footprint limit = Footprint.computeLimit(local, nodeLog.getMemory());
+    return nodeLog.isEnabled()
+        ? limit
+        : new Footprint(limit.storedBytes(), limit.heapBytes(), Long.MAX_VALUE);
   }
 
   @Override

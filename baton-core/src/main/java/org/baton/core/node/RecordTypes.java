@@ -16,18 +16,24 @@ public final class RecordTypes {
   /** An executed slot of which every member's modules are notified. */
   public static final int EXECUTED_WITH_STATE = 6;
 
+  /**
+   * {@link NodeLog#getFloorPosition} after a compaction, which no executed slot may follow for
+   * long.
+   */
+  public static final int FLOOR = 7;
+
   // What a successor needs. See RecoveryLog.
   static final int SLOT = 16;
   static final int REPLICA = 17;
   static final int STATE = 18;
   static final int RESULTS = 19;
 
-  /** Has no content. A delegate appends it to find out whether memory is free. */
-  static final int PADDING = 7;
+  /** Has no content. It fills a chunk. */
+  static final int PADDING = 8;
 
   private RecordTypes() {}
 
   public static boolean isStream(int type) {
-    return type >= EXECUTED && type <= EXECUTED_WITH_STATE;
+    return type >= EXECUTED && type <= FLOOR;
   }
 }

@@ -1,11 +1,16 @@
 package org.baton.core.node;
 
 import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.baton.api.Peer;
 import org.baton.core.archive.DurabilityModule;
 import org.baton.core.archive.SavedDurability;
@@ -20,8 +25,10 @@ import org.baton.core.log.SavedReplica;
 import org.baton.core.log.Slot;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.NodeMemory;
+import org.baton.core.memory.Reserve;
 import org.baton.spi.Roster;
 import org.baton.spi.codec.Codec;
+import org.baton.spi.service.BlockId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +67,9 @@ final class RecoveryLog {
   /** The last record of each slot index. */
   private final TreeMap<Long, Long> slotPositions = new TreeMap<>();
 
+  /** The values of {@link #slotPositions}, which a compaction takes out of order. */
+  private final TreeSet<Long> sortedSlotPositions = new TreeSet<>();
+
   private @Nullable SavedResults results;
 
   RecoveryLog(NodeLog nodeLog, Modules modules) {
@@ -75,9 +85,13 @@ final class RecoveryLog {
   void saveChanges() {
     SavedReplica replica = modules.log().saveReplica();
     for (Slot slot : modules.log().takeUnsavedSlots(results == null)) {
-      slotPositions.put(slot.index(), writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
+      setSlotPosition(slot.index(), writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
     }
     retainSlotsOf(replica);
+    if (nodeLog.pollCompactionDue()) {
+      nodeLog.relocateBlocks(modules.store());
+      relocateSlots();
+    }
     Map<Long, Long> silences = modules.liveness().saveSilences();
     if (results == null
         || !results.silences().equals(silences)
@@ -88,7 +102,7 @@ final class RecoveryLog {
     }
     long retainedPosition = nodeLog.getFloorPosition();
     if (!slotPositions.isEmpty()) {
-      retainedPosition = Math.min(retainedPosition, slotPositions.firstEntry().getValue());
+      retainedPosition = Math.min(retainedPosition, sortedSlotPositions.first());
     }
     long position = Math.min(retainedPosition, savedReplica.save(replica, retainedPosition));
     position =
@@ -116,19 +130,20 @@ final class RecoveryLog {
   void restoreModules(Peer node, ByteBufAllocator allocator) {
     Map<Integer, Long> lastPositions = new HashMap<>();
     Map<Long, Slot> slots = new HashMap<>();
-    List<Block> blocks = new ArrayList<>();
+    Map<BlockId, Block> blocksById = new LinkedHashMap<>();
     for (long position = writer.getState().checkpoint();
         position < writer.getEnd();
         position = writer.getNextPosition(position)) {
       int type = writer.getType(position);
       lastPositions.put(type, position);
       if (type == RecordTypes.BLOCK) {
-        blocks.add(Block.borrow(writer.read(position), allocator));
-        nodeLog.restoreBlock(blocks.getLast().getId(), position);
+        Block block = Block.borrow(writer.read(position), allocator);
+        blocksById.put(block.getId(), block);
+        nodeLog.restoreBlock(block.getId(), position);
       } else if (type == RecordTypes.SLOT) {
         Slot slot = SLOT_CODEC.decode(SavedValue.readBytes(writer, position));
         slots.put(slot.index(), slot);
-        slotPositions.put(slot.index(), position);
+        setSlotPosition(slot.index(), position);
       }
     }
     SavedReplica replica = savedReplica.load(lastPositions);
@@ -138,6 +153,8 @@ final class RecoveryLog {
     Roster roster = state.state().createRoster(node);
     modules.liveness().restoreSilences(results.silences(), roster);
     SavedExecution execution = results.execution();
+    List<Block> blocks = new ArrayList<>(blocksById.values());
+    blocks.sort(Comparator.comparingLong(block -> block.getId().sequence()));
     blocks.replaceAll(
         block ->
             execution.isResolved(block.getId())
@@ -154,7 +171,35 @@ final class RecoveryLog {
   }
 
   private void retainSlotsOf(SavedReplica replica) {
-    slotPositions.headMap(replica.base().index(), true).clear();
-    slotPositions.tailMap(replica.lastIndex(), false).clear();
+    forgetSlots(slotPositions.headMap(replica.base().index(), true));
+    forgetSlots(slotPositions.tailMap(replica.lastIndex(), false));
+  }
+
+  private void forgetSlots(Map<Long, Long> positions) {
+    positions.values().forEach(sortedSlotPositions::remove);
+    positions.clear();
+  }
+
+  private void setSlotPosition(long slotIndex, long position) {
+    Optional.ofNullable(slotPositions.put(slotIndex, position))
+        .ifPresent(sortedSlotPositions::remove);
+    sortedSlotPositions.add(position);
+  }
+
+  /** Appends the slots again that lie before all blocks, as far as there is space. */
+  private void relocateSlots() {
+    long floorPosition = nodeLog.getFloorPosition();
+    for (Map.Entry<Long, Long> slot : slotPositions.entrySet()) {
+      if (slot.getValue() < floorPosition) {
+        ByteBuffer record = writer.read(slot.getValue());
+        long position =
+            writer.tryAppend(
+                RecordTypes.SLOT, record.remaining(), Reserve.COMPACTION, body -> body.put(record));
+        if (position == NodeMemory.NO_POSITION) {
+          return;
+        }
+        setSlotPosition(slot.getKey(), position);
+      }
+    }
   }
 }

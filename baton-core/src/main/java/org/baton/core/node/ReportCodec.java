@@ -11,7 +11,7 @@ import org.baton.spi.codec.Codec;
 public final class ReportCodec {
   private static final Codec<MemberReport.Details> DETAILS_CODEC =
       Codec.of(MemberReport.Details.class);
-  private static final int PROGRESS_BYTES = 6 * Long.BYTES + 2;
+  private static final int PROGRESS_BYTES = 8 * Long.BYTES + 2;
 
   private MemberReport.Details details = MemberReport.Details.INITIAL;
   private byte[] detailBytes = DETAILS_CODEC.encode(details);
@@ -29,6 +29,8 @@ public final class ReportCodec {
         .putLong(report.sendWaitNanos())
         .putLong(report.demand())
         .put((byte) (report.isWaitingForCredit() ? 1 : 0))
+        .putDouble(report.backlog().usage())
+        .putLong(report.backlog().ageNanos())
         .put((byte) (report.restored() ? 1 : 0))
         .put(detailBytes)
         .array();
@@ -49,6 +51,7 @@ public final class ReportCodec {
         input.getLong(),
         input.getLong(),
         input.get() != 0,
+        new BacklogUsage(input.getDouble(), input.getLong()),
         input.get() != 0,
         details);
   }

@@ -30,6 +30,11 @@ public interface Platform {
     return Crowding.NONE;
   }
 
+  /** Returns the limit of the JVM's heap. */
+  default long getMaxHeapBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Tells whether this member is its node's delegate, whose threads other members wait for. */
   default void setDelegate(boolean isDelegate) {}
 

@@ -178,4 +178,9 @@ final class Content {
   void close() {
     spool.close();
   }
+
+  /** See {@link Spool#enableMemoryFallback}. */
+  void enableMemoryFallback() {
+    spool.enableMemoryFallback();
+  }
 }

@@ -116,6 +116,7 @@ public final class FileTransfer<F> {
     }
     ContentKey key = new ContentKey.File(HexFormat.of().formatHex(codec.encode(file)));
     Content content = transfer.createContent(key);
+    content.enableMemoryFallback();
     Runnable release = () -> protocolExecutor.execute(() -> content.fail("it was read"));
     completions.put(
         content,
@@ -158,6 +159,7 @@ public final class FileTransfer<F> {
   private Export startExport(Peer receiver, ContentKey.File key) {
     F file = decodeFile(key.encodedId());
     Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
+    content.enableMemoryFallback();
     content.produce(capturer.apply(file)::writeTo);
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
     exports.add(new Export(receiver, key, content));

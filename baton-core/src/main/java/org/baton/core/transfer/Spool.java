@@ -21,13 +21,22 @@ final class Spool {
   static final int CHUNK_BYTES = 256 << 10;
   static final int MEMORY_CHUNK_COUNT = 4;
 
+  /** These chunks cover a batch of history. */
+  private static final int FALLBACK_CHUNK_COUNT = 64;
+
   private final Platform platform;
   private final Map<Integer, byte[]> memoryChunks = new ConcurrentHashMap<>();
   private @Nullable SeekableByteChannel file;
+  private volatile boolean hasMemoryFallback;
   private volatile boolean closed;
 
   Spool(Platform platform) {
     this.platform = platform;
+  }
+
+  /** Keeps the first 16 MiB in memory if the file cannot be written. */
+  void enableMemoryFallback() {
+    hasMemoryFallback = true;
   }
 
   static boolean isInMemory(int chunkIndex) {
@@ -46,16 +55,23 @@ final class Spool {
       return;
     }
     synchronized (this) {
-      SeekableByteChannel channel = seekChunk(chunkIndex);
-      for (ByteBuffer source = ByteBuffer.wrap(chunk); source.hasRemaining(); ) {
-        channel.write(source);
+      try {
+        SeekableByteChannel channel = seekChunk(chunkIndex);
+        for (ByteBuffer source = ByteBuffer.wrap(chunk); source.hasRemaining(); ) {
+          channel.write(source);
+        }
+      } catch (IOException e) {
+        if (closed || !hasMemoryFallback || chunkIndex >= FALLBACK_CHUNK_COUNT) {
+          throw e;
+        }
+        memoryChunks.put(chunkIndex, chunk);
       }
     }
   }
 
   /** Returns a chunk that was written. The caller must not modify it. */
   byte[] readChunk(int chunkIndex) throws IOException {
-    if (isInMemory(chunkIndex)) {
+    if (isInMemory(chunkIndex) || memoryChunks.containsKey(chunkIndex)) {
       byte[] chunk = memoryChunks.get(chunkIndex);
       requireOpen();
       return requireNonNull(chunk);

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.baton.api.Peer;
-import org.baton.core.block.Lanes;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.health.Status;
@@ -30,18 +29,16 @@ final class LearnerPolicy {
 
   private record Progress(long consumedIndex, long sinceNanos) {}
 
-  private final long retentionBytes;
   private final Clock clock;
-  private final Lanes lanes;
+
   private final Flow flow;
   private final Statuses statuses;
   private final Map<Peer, Long> readySinceNanos = new HashMap<>();
   private final Map<Long, Progress> progressById = new HashMap<>();
 
-  LearnerPolicy(ModuleContext context, long retentionBytes) {
-    this.retentionBytes = retentionBytes;
+  LearnerPolicy(ModuleContext context) {
     this.clock = context.require(Clock.SERVICE);
-    this.lanes = context.require(Lanes.SERVICE);
+
     this.flow = context.require(Flow.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
   }
@@ -107,9 +104,7 @@ final class LearnerPolicy {
     long lagNanos = flow.getLag(member.getConsumedSlot(), member.receivedNanos()).nanos();
     long readyNanos =
         clock.getNanos() - readySinceNanos.computeIfAbsent(learner, _ -> clock.getNanos());
-    return lagNanos < TIMING.getGracePeriodNanos()
-        || (readyNanos > TIMING.getProbationNanos()
-            && (flow.isThrottled() || lagNanos < TIMING.getProgressTimeoutNanos() / 2));
+    return lagNanos < TIMING.getGracePeriodNanos() || readyNanos > TIMING.getProbationNanos();
   }
 
   /** A learner consumes nothing until its snapshot arrives, so that wait is limited by size. */
@@ -119,9 +114,11 @@ final class LearnerPolicy {
     if (learner.isLeaving()) {
       return Optional.of(new Removal(memberId, true, "it left"));
     }
-    if (status.retainedBytes() - lanes.getStatistics().retainedBytes() > retentionBytes) {
-      String reason = "it retained " + status.retainedBytes() + " bytes without catching up";
-      return Optional.of(new Removal(memberId, false, reason));
+    Optional<String> excess =
+        flow.findExcessRetention(
+            learner.report().backlog(), status.executedSlot(), learner.receivedNanos());
+    if (excess.isPresent()) {
+      return Optional.of(new Removal(memberId, false, excess.get()));
     }
     if (isCatchUpStalled(learner)) {
       return Optional.of(new Removal(memberId, false, "it receives nothing from the archives"));

@@ -108,14 +108,10 @@ public final class ViewModule implements ProtocolModule, Group.Events {
             retainsLogForLeavers(roster) ? 0 : stableSlot, !liveness.listSilentNodes().isEmpty()));
   }
 
-  /**
-   * A leaver may hold as much as a lagging member: three quarters of the lowest retention limit.
-   */
+  /** A leaver may hold as much as a lagging member: three quarters of any node's limit. */
   private boolean retainsLogForLeavers(Roster roster) {
-    long retainedBytes =
-        statuses.findLastStatus(roster.getSelf()).map(Status::retainedBytes).orElse(0L);
     return departures.hasLeavingNodes()
         && statuses.getFreshStatuses().values().stream()
-            .allMatch(status -> retainedBytes < status.retentionBytes() / 4 * 3);
+            .allMatch(status -> status.retention().usage() < 0.75);
   }
 }

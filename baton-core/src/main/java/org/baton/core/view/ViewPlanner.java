@@ -67,7 +67,7 @@ final class ViewPlanner {
     this.joiners = joiners;
     this.operatorEviction = operatorEviction;
     this.evictionPolicy = new EvictionPolicy(context);
-    this.learnerPolicy = new LearnerPolicy(context, local.config().retentionBytes());
+    this.learnerPolicy = new LearnerPolicy(context);
     this.viewChanger = new ViewChanger(context);
     this.resignation = new RepeatedCommand(context);
   }

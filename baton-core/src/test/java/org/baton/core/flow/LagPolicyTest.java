@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.baton.api.Peer;
+import org.baton.core.node.BacklogUsage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,7 +63,14 @@ class LagPolicyTest {
       for (long id = 1; id <= VOTER_COUNT; id++) {
         long index = slot * (id <= slowCount ? ratePercent : 100);
         long retentionBytes = id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
-        policy.recordProgress(id, index / 100, index / 100, index, 0, retentionBytes, nowNanos);
+        long stableSlot = slot * ratePercent / 100;
+        var retention =
+            new Retention(
+                stableSlot, 1000.0 * (slot - stableSlot) / retentionBytes, retentionBytes);
+        policy.recordProgress(
+            id,
+            new VoterProgress(index / 100, index, 0, BacklogUsage.NONE, index / 100, retention),
+            nowNanos);
       }
       assessment = policy.assessVoters(isOverloaded, nowNanos);
     }

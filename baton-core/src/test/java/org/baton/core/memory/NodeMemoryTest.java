@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.core.memory.InProcessNode.NodeThread;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -90,19 +91,50 @@ class NodeMemoryTest {
 
   @Test
   void exhaustedMemoryRefusesOptionalRecordsFirst() {
-    appendRecord(writer, 1, 1000);
     reader.close();
     node.setFull(true);
 
-    assertThat(writer.tryAppend(2, 8, _ -> {})).isEqualTo(NodeMemory.NO_POSITION);
-    appendRecord(writer, 3, 8);
-    assertThat(writer.tryAppend(4, 8, _ -> {})).isEqualTo(NodeMemory.NO_POSITION);
-    assertThatThrownBy(() -> appendRecord(writer, 5, 8 * CHUNK_BYTES))
+    assertThat(Stream.of(Reserve.values()).map(this::fillChunks)).containsExactly(16, 8, 8, 8);
+    assertThatThrownBy(() -> appendRecord(writer, 5, 8))
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("no space for a record of 8192 bytes");
+        .hasMessageContaining("no space for a record of 8 bytes");
 
-    appendAndTruncate(writer, 1);
-    assertThat(writer.tryAppend(6, 8, _ -> {})).isPositive();
+    writer.truncate(writer.getEnd());
+    writer.commit();
+    assertThat(writer.tryAppend(6, 8, Reserve.NONE, _ -> {})).isPositive();
+  }
+
+  @Test
+  void optionalRecordDoesNotShareAReservedChunk() {
+    node.setFull(true);
+    fillChunks(Reserve.NONE);
+    appendRecord(writer, 3, 8);
+
+    assertThat(writer.tryAppend(4, 8, Reserve.NONE, _ -> {})).isEqualTo(NodeMemory.NO_POSITION);
+  }
+
+  @Test
+  void capacityExcludesThePinsOfFormerMembers() {
+    node.setLogCapacityBytes(124 * CHUNK_BYTES);
+    for (int i = 0; i < 30; i++) {
+      appendRecord(writer, i, 1000);
+    }
+    writer.commit();
+    reader.refresh();
+    appendAndTruncate(writer, 10);
+
+    writer.updateCapacity(_ -> true);
+    assertThat(first.getLogCapacityBytes()).isEqualTo(100 * CHUNK_BYTES);
+    writer.updateCapacity(memberId -> memberId == 1);
+    assertThat(first.getLogCapacityBytes()).isBetween(69L * CHUNK_BYTES, 70L * CHUNK_BYTES);
+  }
+
+  private int fillChunks(Reserve reserve) {
+    int chunkCount = 0;
+    while (writer.tryAppend(1, 1000, reserve, _ -> {}) != NodeMemory.NO_POSITION) {
+      chunkCount++;
+    }
+    return chunkCount;
   }
 
   @Test

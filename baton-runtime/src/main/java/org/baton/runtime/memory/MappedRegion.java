@@ -36,7 +36,7 @@ final class MappedRegion implements NodeRegion {
   private final ByteBuffer words;
   private final Mapping readableData;
   private final Mapping writableData;
-  private final long capacityBytes;
+
   private int ownSlotIndex;
 
   /** Takes ownership of {@code file}. */
@@ -47,7 +47,7 @@ final class MappedRegion implements NodeRegion {
       if (!file.allocateRange(0, DATA_OFFSET)) {
         throw new IOException("cannot allocate " + DATA_OFFSET + " bytes");
       }
-      capacityBytes = file.readFileSystemSize();
+
       MemorySegment header = file.map(READ_WRITE, 0, DATA_OFFSET);
       threads = new FutexThreads(header.asSlice(0, FutexThreads.BYTES));
       words = header.asSlice(FutexThreads.BYTES, WORDS_BYTES).asByteBuffer();
@@ -70,8 +70,8 @@ final class MappedRegion implements NodeRegion {
   }
 
   @Override
-  public long getCapacityBytes() {
-    return capacityBytes;
+  public long readFreeBytes() {
+    return file.readFreeBytes();
   }
 
   @Override

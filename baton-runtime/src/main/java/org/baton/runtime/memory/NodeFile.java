@@ -3,7 +3,6 @@ package org.baton.runtime.memory;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Objects.requireNonNull;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
@@ -76,8 +75,8 @@ final class NodeFile {
     }
   }
 
-  long readFileSystemSize() throws IOException {
-    return Files.getFileStore(requireNonNull(path.getParent())).getTotalSpace();
+  long readFreeBytes() {
+    return getDescriptorPath().toFile().getUsableSpace();
   }
 
   synchronized boolean allocateRange(long offset, long byteCount) {

@@ -8,6 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.CompositeByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,6 +76,8 @@ public final class SimulatedProcess implements Platform, Network {
   private long remainingStepCount;
   private List<Peer> standbyPeers = List.of();
   private int pauseCount;
+  private boolean isTemporaryDirectoryFull;
+  private long maxHeapBytes = 1L << 30;
   private boolean crashed;
   private boolean silent;
   private boolean shutDown;
@@ -441,6 +445,19 @@ public final class SimulatedProcess implements Platform, Network {
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return maxHeapBytes;
+  }
+
+  public void setTemporaryDirectoryFull(boolean isFull) {
+    isTemporaryDirectoryFull = isFull;
+  }
+
+  public void setMaxHeapBytes(long byteCount) {
+    maxHeapBytes = byteCount;
+  }
+
+  @Override
   public NodeMemory createNodeMemory() {
     return self.sharedMemoryId() == 0 || crashed
         ? InProcessNode.attachPrivately(self.id())
@@ -449,10 +466,15 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public Optional<NodeMemory> attachNodeMemory(long nodeId) {
-    return world
-        .findNode(nodeId)
-        .filter(node -> !crashed && node.isAttachable())
-        .map(node -> attachTo(node, nodeId));
+    try {
+      return world
+          .findNode(nodeId)
+          .filter(node -> !crashed && node.isAttachable())
+          .map(node -> attachTo(node, nodeId));
+    } catch (UncheckedIOException _) {
+      // The file system is full.
+      return Optional.empty();
+    }
   }
 
   private NodeMemory attachTo(InProcessNode node, long nodeId) {
@@ -463,7 +485,10 @@ public final class SimulatedProcess implements Platform, Network {
   }
 
   @Override
-  public SeekableByteChannel createSpoolFile() {
+  public SeekableByteChannel createSpoolFile() throws IOException {
+    if (isTemporaryDirectoryFull) {
+      throw new IOException("No space left on device");
+    }
     spoolFiles.add(new MemoryFile());
     return spoolFiles.getLast();
   }

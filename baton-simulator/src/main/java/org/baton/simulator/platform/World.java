@@ -22,6 +22,7 @@ public final class World {
   private final ByteInterner interner = new ByteInterner();
   private volatile @Nullable HandlerGuard activeGuard;
   private @Nullable Function<SimulatedProcess, ProcessCosts> costFactory;
+  private boolean hasRealChunks;
   private long maxTaskDelayNanos = MICROSECONDS.toNanos(200);
 
   /** {@code traceOutput} receives the lines of the trace, or is null. */
@@ -55,11 +56,18 @@ public final class World {
   InProcessNode createNode(long nodeId) {
     InProcessNode node =
         new InProcessNode(
-            hasCosts() ? 1 << 20 : 16 << 10,
+            hasCosts() || hasRealChunks ? 1 << 20 : 16 << 10,
             hasCosts() ? interner::internBytes : null,
             events::getNanos);
     nodesById.put(nodeId, node);
     return node;
+  }
+
+  /**
+   * Gives the nodes that are created from now on the chunk size, and so the reserve, of a real one.
+   */
+  public void useRealChunks() {
+    hasRealChunks = true;
   }
 
   /** Returns the memory of a node, unless it is private. */

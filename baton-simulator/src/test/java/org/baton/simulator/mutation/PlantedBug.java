@@ -30,10 +30,10 @@ enum PlantedBug {
       "slot == null || slot.round().epoch() != current.state().getEpoch()",
       "slot == null"),
   BLOCKS_FREED_BEFORE_DELIVERY(
-      "delivery/DeliveryModule", "Math.min(stableSlot, members.getReleasedSlot())", "stableSlot"),
+      "delivery/DeliveryModule", "members.getReleasedSlot()", "stableSlot"),
   BLOCKS_FREED_BEFORE_STABLE(
       "delivery/DeliveryModule",
-      "Math.min(stableSlot, members.getReleasedSlot())",
+      "Math.min(stableSlot, publishedSlot)",
       "members.getReleasedSlot()"),
 
   SEND_BEFORE_COMMIT(

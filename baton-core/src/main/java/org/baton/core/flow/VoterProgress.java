@@ -1,0 +1,18 @@
+package org.baton.core.flow;
+
+import org.baton.core.node.BacklogUsage;
+
+/**
+ * A voter's part of its node's status.
+ *
+ * @param consumedSlot {@code executedSlot}, if its application has consumed all durable slots
+ * @param executedSlot the last slot that its node has executed
+ * @param retention that of its node
+ */
+public record VoterProgress(
+    long consumedSlot,
+    long consumedIndex,
+    long snapshotDelayNanos,
+    BacklogUsage backlog,
+    long executedSlot,
+    Retention retention) {}

@@ -1,0 +1,34 @@
+# One holder of shared memory stopped its host
+
+**Found by** model-run tests of the nodes, of stress, of modules and of field conditions, in ten scripts.
+
+**How it showed.** With 256 MiB of shared memory, a slow or hung application, joiner or evicted member filled the memory. Healthy
+members stalled, were evicted, or failed with "no space for a record". A directory that another file had filled deadlocked the node.
+
+**Causes.** The leader inferred each backlog from its own samples of compressed bytes. That missed learners, the records
+around tiny messages, and everything before the last takeover. A member had one pin, from its oldest slot to the end of the log, which only
+its delivery thread could release. The capacity was the size of the file system, whoever used it. In a shortage the node dropped the
+very block that it needed to shrink the log.
+
+**Fix.**
+
+| Part | What it does |
+| --- | --- |
+| `Footprint` | One measure of stored bytes, heap and log distance. Each member applies it to its backlog, and each node to what it retains for others. Both report a fraction, so the leader needs no history |
+| `LogPins` | Three ranges in place of one. A callback that hangs keeps only its own slot, so the backlog behind it can be dropped, at the limit or at the eviction |
+| Stable blocks | They leave the lanes, and so the log, even if the delegate's own application has yet to read them. Before, its backlog was in every follower's pin |
+| Capacity | Measured at each checkpoint: the log's chunks and the free space, less what former members pin |
+| `Reserve` | A second member allocates 40 MiB: 16 for any block, 8 for compaction, 8 for the next slot and 8 for the protocol |
+| Compaction | In a shortage the oldest blocks and slots are appended again. One unordered block otherwise retains every later record, and a long partition ended in the same failure |
+
+**Tests.** `RetainedMemoryTest`; all its cases fail without the fix. `NodeMemoryTest` covers the reserve and the capacity.
+
+**What went wrong on the way.** The suggested fix, always to accept demanded blocks, was rejected on paper: the block that
+frees the log may be a repeated run that no slot demands yet. The first test of a full directory used the simulator's chunks of 16 KiB,
+in which one ordinary block takes a third of the reserve, and exhausted it. It now uses real chunks.
+
+**Cost.** A host with several members holds 40 MiB from the start, in place of 8. The window is at most an eighth of the shared memory; it was
+a quarter of its compressed equivalent. The format of the shared memory is 3.
+
+**What remains.** A pin cannot be revoked, so a process that stays stopped after its eviction keeps its range. It lowers the capacity, and
+stops its node only if the directory is full as well.
