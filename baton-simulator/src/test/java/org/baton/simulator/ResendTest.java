@@ -3,14 +3,20 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ResendTest {
   private static final int PAYLOAD_BYTES = 30_000;
@@ -50,6 +56,61 @@ final class ResendTest {
 
           assertThat(copyCount).hasValueGreaterThan(2);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+        });
+  }
+
+  @ParameterizedTest(name = "member {0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void largeMessageIsNotRepeatedWhileItIsQueuedOnASlowLink(int senderIndex) {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setConditions(new NetworkConditions(1_000_000, 0, 500_000, 0, 0, 0, false));
+          SimulatedMember sender = cluster.getMembers().get(senderIndex);
+          var copyCount = new AtomicInteger();
+          network.setInterceptor(
+              frame -> {
+                copyCount.addAndGet(frame.body().length / 1_000_000);
+                return frame;
+              });
+
+          long sequence = sender.send(cluster.getWorld().splitRandom().nextBytes(1_000_000));
+          cluster.runFor(Duration.ofSeconds(30));
+
+          // Each of the 12 directed links needs at most one copy.
+          assertThat(copyCount).hasValueBetween(3, 12);
+          assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+        });
+  }
+
+  /** The other senders keep the lanes of the unreachable writers advancing. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void runsAreRepeatedSoonAfterAnOutageOfTwoLinks(long seed) {
+    List<ModuleSpec> modules = List.of(ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "mesh"));
+    Scripts.assertPasses(
+        seed,
+        ClusterSettings.of(5).withModules(modules),
+        cluster -> {
+          cluster.forbidEvictions();
+          Scripts.disableRetransmission(cluster);
+          cluster.getWorkload().start(Workload.Settings.steady(200));
+          for (int outage = 0; outage < 4; outage++) {
+            cluster.runFor(Duration.ofSeconds(4));
+            List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
+            SimulatedMember sender = ordinary.getFirst();
+
+            for (SimulatedMember peer : List.of(Scripts.getLeader(cluster), ordinary.getLast())) {
+              cluster.getFaults().breakLink(sender, peer, false, Duration.ofSeconds(6));
+            }
+            cluster.runFor(Duration.ofMillis(5990));
+            long sequence = sender.send(new byte[100]);
+
+            Scripts.awaitCondition(
+                cluster, () -> sender.getAcceptedSequence() >= sequence, Duration.ofSeconds(2));
+          }
         });
   }
 }

@@ -12,4 +12,7 @@ sealed interface BlockFrame {
 
   /** The answer to a repair request. */
   record Repair() implements BlockFrame {}
+
+  /** Has no body. See {@link TransitTracker}. */
+  record Probe(long sentNanos) implements BlockFrame {}
 }

@@ -64,6 +64,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final CompressionPolicy runCompression;
   private final LaneAnnouncer announcer;
   private final BlockRepair repair;
+  private final TransitTracker transit;
   private final Links links;
   private final boolean isLive;
   private final Counters.Counter repairedBlocks;
@@ -108,6 +109,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
             (source, cut) -> demand(cut, source.id()));
     this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
     this.repair = new BlockRepair(context, this::onRepairRequest);
+    this.transit = new TransitTracker(context, channel);
     this.links = context.require(Links.SERVICE);
     this.isLive = isLive;
     this.repairedBlocks = local.counters().register("blocks_repaired");
@@ -205,6 +207,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     if (roster.isVoter(self.id())) {
       writer.open();
     }
+    transit.updateRoster(roster);
     repair.updateRoster(roster);
   }
 
@@ -330,6 +333,15 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         unstableBlockCount);
   }
 
+  @Override
+  public boolean pollRunsInTransit(Peer writerPeer, long sentNanos) {
+    Lane lane = lanes.get(writerPeer.id());
+    return lane != null
+        && transit.pollWrittenPosition(writerPeer, sentNanos).orElse(Long.MAX_VALUE)
+            > lane.getOrderedPosition()
+        && !transit.isUnreachable(writerPeer);
+  }
+
   public void setBlockLog(BlockLog log) {
     blockLog = log;
   }
@@ -405,6 +417,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       case BlockFrame.Append _ -> writer.append(Block.parse(body));
       case BlockFrame.Push push -> onPush(source, push, body);
       case BlockFrame.Repair _ -> onRepair(source, body);
+      case BlockFrame.Probe probe -> transit.answerProbe(source, probe, writer.flushRuns());
     }
   }
 
@@ -475,7 +488,10 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     for (long sequence : request.sequences()) {
       Lane.Entry entry = findEntry(new BlockId(request.writerId(), sequence));
       if (entry != null
-          && !entry.copies.mayBeInTransit(source, clock.getNanos())
+          && !entry.copies.mayBeInTransit(
+              source,
+              clock.getNanos(),
+              sentNanos -> transit.pollWrittenPosition(source, sentNanos).isEmpty())
           && repair.tryReserveAnswer(source, entry.block.getByteCount())) {
         sendBlock(List.of(source), new BlockFrame.Repair(), entry);
       }

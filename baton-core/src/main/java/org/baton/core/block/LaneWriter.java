@@ -50,6 +50,14 @@ final class LaneWriter {
     return writtenPosition;
   }
 
+  /** Writes the runs that wait for their block, and returns the end of the lane. */
+  long flushRuns() {
+    if (open) {
+      writePendingRuns();
+    }
+    return writtenPosition;
+  }
+
   /** A predecessor has written the blocks up to {@code position}. */
   void continueAfter(long position) {
     writtenPosition = position;

@@ -62,6 +62,13 @@ public interface Lanes {
   Statistics getStatistics();
 
   /**
+   * Tells whether runs that were sent to {@code writer} at {@code sentNanos} may still be queued on
+   * the way to it, or in its unordered blocks. Each call may send a probe, whose answer a later
+   * call uses.
+   */
+  boolean pollRunsInTransit(Peer writer, long sentNanos);
+
+  /**
    * Totals since this member started.
    *
    * @param writtenPosition the last block of this member's lane

@@ -60,6 +60,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
   private @Nullable Current current;
   private Optional<EpochStart.RestartNotice> restartNotice = Optional.empty();
+  private long entryEpoch;
   private long executedSlot;
   private long stableSlot;
 
@@ -88,6 +89,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     if (current == null) {
       executedSlot = start.slotIndex();
       stableSlot = executedSlot;
+      entryEpoch = start.state().getEpoch();
       restartNotice = start.restartNotice();
       stream.publish(new StreamRecord.Entered(start));
       enterEpoch(start);
@@ -129,6 +131,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return stableSlot;
   }
 
+  @Override
+  public long getEntryEpoch() {
+    return entryEpoch;
+  }
+
   /** Called at the end of each turn. */
   public void markPublished() {
     publishedSlot = executedSlot;
@@ -137,7 +144,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
   public SavedState saveState() {
     Current saved = requireNonNull(current);
     return new SavedState(
-        saved.epochStart(), saved.state(), restartNotice, Optional.ofNullable(finalState));
+        entryEpoch,
+        saved.epochStart(),
+        saved.state(),
+        restartNotice,
+        Optional.ofNullable(finalState));
   }
 
   public SavedExecution saveExecution() {
@@ -156,6 +167,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
     executedSlot = execution.executedSlot();
     stableSlot = execution.stableSlot();
     lanePositions.putAll(execution.lanePositions());
+    entryEpoch = saved.entryEpoch();
     restartNotice = saved.restartNotice();
     finalState = saved.finalState().orElse(null);
     filter.restore(execution.filter(), saved.state().membership().voters(), lanes::getBlock);

@@ -24,6 +24,9 @@ public interface Group {
   /** Returns the last slot whose blocks this node need not retain for any other. */
   long getStableSlot();
 
+  /** Returns the epoch that admitted this node, which holds no slot of an earlier one. */
+  long getEntryEpoch();
+
   /** Returns the index of the last message that was ordered. */
   long getOrderedIndex();
 

@@ -44,10 +44,13 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     /** The last batch that was first sent before this one's latest transmission. */
     long precedingSequence;
 
+    long lastSentNanos;
+
     SentBatch(RunBatch batch, long sequence, long sentNanos) {
       this.batch = batch;
       this.sequence = sequence;
       this.sentNanos = sentNanos;
+      this.lastSentNanos = sentNanos;
       this.precedingSequence = sequence;
     }
   }
@@ -172,7 +175,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       // This thread is awake anyway, and the batch can still make the next slot.
       timer.schedule(0);
     }
-    if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())) {
+    if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())
+        && !(hasLargeBatch() && pollInTransit(unorderedBatches.element()))) {
       resendOverdueBatches(unorderedBatches.element());
     }
   }
@@ -212,7 +216,24 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
         oldest.sequence,
         oldest.sentNanos,
         writer == null ? 0 : lanes.getOrderedPosition(writer.id()),
-        () -> isOvertaken(oldest));
+        () -> isOvertaken(oldest) || !pollInTransit(oldest));
+  }
+
+  /**
+   * On a slow link, a large message takes longer than any timeout, and so does whatever is queued
+   * behind it.
+   */
+  private boolean hasLargeBatch() {
+    return unorderedBatches.stream().anyMatch(OutboxModule::isLarge);
+  }
+
+  private static boolean isLarge(SentBatch sent) {
+    return sent.batch.getByteCount() > SealedRun.MAX_BYTES;
+  }
+
+  private boolean pollInTransit(SentBatch sent) {
+    Peer writer = sent.batch.getWriter();
+    return writer != null && lanes.pollRunsInTransit(writer, sent.lastSentNanos);
   }
 
   /** Tells whether a run is in the log that went to the same writer after {@code oldest}. */
@@ -287,6 +308,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       if (writerFilter.test(sent.batch.getWriter())) {
         timeout.restart();
         sent.precedingSequence = lastSequence;
+        sent.lastSentNanos = clock.getNanos();
         resentRuns.add(sent.batch.getRuns().size());
         route.accept(sent.batch);
       }

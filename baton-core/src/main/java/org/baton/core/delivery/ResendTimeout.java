@@ -30,10 +30,9 @@ final class ResendTimeout {
 
   /**
    * @param lanePosition the ordered position of the lane of its writer
-   * @param isOvertaken tells whether a later run to the same writer was ordered
+   * @param isLost tells whether the run is known not to be queued
    */
-  record OldestRun(
-      long lastSequence, long sentNanos, long lanePosition, BooleanSupplier isOvertaken) {}
+  record OldestRun(long lastSequence, long sentNanos, long lanePosition, BooleanSupplier isLost) {}
 
   private final BatchPacer pacer;
   private long minNanos;
@@ -95,7 +94,7 @@ final class ResendTimeout {
     }
     return precedesOutage
         || Math.max(laneStalledNanos, waitedNanos / QUEUED_FACTOR) > limitNanos
-        || oldest.isOvertaken().getAsBoolean();
+        || oldest.isLost().getAsBoolean();
   }
 
   /** Tells whether a run may have been lost in an outage, whichever its writer. */

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A coordinator observes all nodes. Another node does so only as a <b>candidate</b>: the log has
  * stalled, and it reaches a neighbor but no predecessor in the {@link CandidateOrder}. Either opens
- * a round only while it reaches a majority, so a node that cannot win disturbs nobody.
+ * a round only while it reaches a majority, so a node that cannot win disturbs nobody. Nor does a
+ * node that lags: its round would be decided, but it could not execute the opening slot.
  */
 final class RecoveryTrigger {
   private static final long NEVER = Long.MAX_VALUE / 2;
@@ -138,7 +139,7 @@ final class RecoveryTrigger {
 
   private void recoverIfStalled(GroupLog.Progress progress, TimingConfig timing) {
     long nowNanos = clock.getNanos();
-    if (!liveness.hasMajority()) {
+    if (!liveness.hasMajority() || progress.isLagging()) {
       majoritySinceNanos = NEVER;
       return;
     }

@@ -3,6 +3,7 @@ package org.baton.core.failover;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -49,6 +50,7 @@ final class RolePolicy {
         Stream.of(
                 liveness.listSilentNodes().stream(),
                 leaves.listSlowCoordinators().stream(),
+                roster.getCoordinators().stream().skip(1).filter(this::isFarBehind),
                 ineligibleIds.stream().map(id -> requireNonNull(roster.findMember(id))))
             .flatMap(Function.identity())
             .filter(roster::isEligible)
@@ -84,10 +86,22 @@ final class RolePolicy {
   }
 
   private boolean hasCaughtUp(Peer node) {
+    return findLagNanos(node)
+        .filter(it -> it < liveness.getTiming().getRecoveryTimeoutNanos())
+        .isPresent();
+  }
+
+  /** Such a standby could not take the lead, so it is demoted even if no node can succeed it. */
+  private boolean isFarBehind(Peer node) {
+    return !hasCaughtUp(node)
+        && findLagNanos(node)
+            .filter(it -> it > liveness.getTiming().getMaxHealthySilenceNanos())
+            .isPresent();
+  }
+
+  private Optional<Long> findLagNanos(Peer node) {
     return statuses
         .findLastStatus(node)
-        .map(status -> flow.getLag(status.executedSlot(), clock.getNanos()).nanos())
-        .filter(lagNanos -> lagNanos < liveness.getTiming().getRecoveryTimeoutNanos())
-        .isPresent();
+        .map(status -> flow.getLag(status.executedSlot(), clock.getNanos()).nanos());
   }
 }

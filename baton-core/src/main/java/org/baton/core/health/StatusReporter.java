@@ -54,7 +54,7 @@ final class StatusReporter implements FailureDetector.Events {
   private final MulticastGauge multicastGauge;
   private final Set<Long> suspectIds = new LinkedHashSet<>();
   private @Nullable Roster roster;
-  private long entryEpoch;
+
   private long epoch;
   private long multicastInstallationId;
   private long lastNewsNanos;
@@ -81,9 +81,7 @@ final class StatusReporter implements FailureDetector.Events {
   }
 
   void updateState(GroupState state, Roster newRoster) {
-    if (roster == null) {
-      entryEpoch = state.getEpoch();
-    }
+
     roster = newRoster;
     epoch = state.getEpoch();
     long installationId =
@@ -153,7 +151,7 @@ final class StatusReporter implements FailureDetector.Events {
     Lanes.Statistics statistics = lanes.getStatistics();
     multicastGauge.update();
     return new Status(
-        entryEpoch,
+        group.getEntryEpoch(),
         epoch,
         log.getProgress().promisedRound(),
         group.getExecutedSlot(),

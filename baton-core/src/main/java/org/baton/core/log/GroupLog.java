@@ -55,6 +55,8 @@ public interface GroupLog {
    * @param lastProgressNanos the time of the last decision
    * @param lastRecoveryNanos when another member's recovery last entered a new phase
    * @param isLeaderWithoutRound this member leads, but cannot propose until it opens a round
+   * @param isLagging this member has long lacked the blocks of a decided slot, so it could not
+   *     propose
    */
   record Progress(
       Round promisedRound,
@@ -62,7 +64,8 @@ public interface GroupLog {
       long responsibleId,
       long lastProgressNanos,
       long lastRecoveryNanos,
-      boolean isLeaderWithoutRound) {}
+      boolean isLeaderWithoutRound,
+      boolean isLagging) {}
 
   /** The notifications. */
   interface Events {

@@ -17,6 +17,7 @@ import org.baton.core.state.Command;
 import org.baton.core.system.ChannelIds;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.RelayedChannel;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -230,7 +231,11 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
         responsibleId,
         state.getLastProgressNanos(),
         election.getLastRecoveryNanos(),
-        responsibleId == self.id() && !state.ownsPromisedRound());
+        responsibleId == self.id() && !state.ownsPromisedRound(),
+        state
+            .getLog()
+            .wasDecidedBefore(
+                getHeldIndex() + 1, clock.getNanos() - TimingConfig.DEFAULT.getGracePeriodNanos()));
   }
 
   public SavedReplica saveReplica() {

@@ -2,6 +2,7 @@ package org.baton.core.repair;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.baton.api.Peer;
 
 /**
@@ -12,23 +13,36 @@ public final class SentCopies {
   /** A copy may be in transit for as long as it takes at 1 MB/s. */
   private static final long TRANSIT_NANOS_PER_BYTE = 1000;
 
-  private record Copy(List<Peer> destinations, long arrivalNanos) {}
+  /**
+   * A smaller block is repeated without a probe, which would cost its requester another attempt.
+   */
+  private static final int MIN_PROBED_BYTES = 16 << 10;
 
-  private final long transitNanos;
+  private record Copy(List<Peer> destinations, long sentNanos) {}
+
+  private final int byteCount;
   private final List<Copy> copies = new ArrayList<>(0);
 
   public SentCopies(int byteCount) {
-    this.transitNanos = byteCount * TRANSIT_NANOS_PER_BYTE;
+    this.byteCount = byteCount;
   }
 
   public void recordCopy(List<Peer> destinations, long nowNanos) {
-    copies.removeIf(copy -> copy.arrivalNanos() <= nowNanos);
-    copies.add(new Copy(destinations, nowNanos + transitNanos));
+    copies.removeIf(copy -> destinations.equals(copy.destinations()));
+    copies.add(new Copy(destinations, nowNanos));
   }
 
-  public boolean mayBeInTransit(Peer destination, long nowNanos) {
-    return copies.stream()
-        .anyMatch(
-            copy -> copy.arrivalNanos() > nowNanos && copy.destinations().contains(destination));
+  /**
+   * {@code isQueued} tells whether a frame that was sent to {@code destination} at a given time may
+   * still be queued.
+   */
+  public boolean mayBeInTransit(Peer destination, long nowNanos, LongPredicate isQueued) {
+    for (Copy copy : copies.reversed()) {
+      if (copy.destinations().contains(destination)) {
+        return (byteCount >= MIN_PROBED_BYTES && isQueued.test(copy.sentNanos()))
+            || nowNanos - copy.sentNanos() < byteCount * TRANSIT_NANOS_PER_BYTE;
+      }
+    }
+    return false;
   }
 }

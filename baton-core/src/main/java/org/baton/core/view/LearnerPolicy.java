@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.ObservedMember;
@@ -33,7 +33,7 @@ final class LearnerPolicy {
 
   private final Flow flow;
   private final Statuses statuses;
-  private final Map<Peer, Long> readySinceNanos = new HashMap<>();
+  private final Map<Long, Long> readySinceNanos = new HashMap<>();
   private final Map<Long, Progress> progressById = new HashMap<>();
 
   LearnerPolicy(ModuleContext context) {
@@ -45,65 +45,115 @@ final class LearnerPolicy {
 
   List<Removal> listRemovals(Membership membership) {
     progressById.keySet().retainAll(Set.copyOf(DurableView.listIds(membership.learners())));
-    return membership.learners().stream()
-        .flatMap(learner -> statuses.findFreshReport(learner.id()).stream())
-        .flatMap(learner -> findRemoval(learner).stream())
+    return Stream.concat(
+            membership.learners().stream()
+                .flatMap(learner -> statuses.findFreshReport(learner.id()).stream())
+                .flatMap(learner -> findRemoval(learner).stream()),
+            listLaggardRemovals(membership).stream())
         .toList();
   }
 
   /**
-   * Keeps every voter able to catch up from any other: all have reached the epoch that admitted the
-   * newest. Otherwise a majority could survive in which nobody holds the slots that one of them
-   * lacks.
+   * Keeps every voter able to catch up. A learner first waits for all voters to reach its
+   * admission, which keeps them independent of later removals.
    */
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
     List<ObservedMember> learners = listReadyLearners(membership, removedIds);
-    if (learners.isEmpty()) {
+    CatchUpSources sources =
+        learners.isEmpty() ? null : findSources(membership, removedIds).orElse(null);
+    if (sources == null) {
       return List.of();
-    }
-    long minEpoch = Long.MAX_VALUE;
-    long maxEntryEpoch = 0;
-    for (Node node : membership.nodes()) {
-      if (!removedIds.containsAll(node.voterIds())) {
-        Status status = statuses.findLastStatus(node.toPeer()).orElse(null);
-        if (status == null) {
-          return List.of();
-        }
-        minEpoch = Math.min(minEpoch, status.epoch());
-        maxEntryEpoch = Math.max(maxEntryEpoch, status.entryEpoch());
-      }
     }
     List<Long> promotedIds = new ArrayList<>();
     for (ObservedMember learner : learners) {
-      Status status = learner.nodeStatus();
-      if (status.entryEpoch() <= minEpoch && status.epoch() >= maxEntryEpoch) {
+      CatchUpSources next =
+          sources.withVoter(describeVoter(learner.report().memberId(), learner.nodeStatus()));
+      if (next.listLaggards().isEmpty()
+          || (getReadyNanos(learner) > TIMING.getProbationNanos()
+              && next.hasSourceInEveryMajority())) {
         promotedIds.add(learner.report().memberId());
-        minEpoch = Math.min(minEpoch, status.epoch());
-        maxEntryEpoch = Math.max(maxEntryEpoch, status.entryEpoch());
+        sources = next;
       }
     }
     return promotedIds;
   }
 
+  /**
+   * Evicts the laggards for which too few voters are a source, counting the learners that have
+   * waited for long.
+   */
+  private List<Removal> listLaggardRemovals(Membership membership) {
+    CatchUpSources sources = findSources(membership, Set.of()).orElse(null);
+    if (sources == null) {
+      return List.of();
+    }
+    for (ObservedMember learner : listReadyLearners(membership, Set.of())) {
+      if (getReadyNanos(learner) > TIMING.getProgressTimeoutNanos()) {
+        sources =
+            sources.withVoter(describeVoter(learner.report().memberId(), learner.nodeStatus()));
+      }
+    }
+    String reason =
+        "it lags behind the admission of so many nodes that a majority could lack its backlog";
+    return sources.hasSourceInEveryMajority()
+        ? List.of()
+        : sources.listLaggards().stream()
+            .filter(
+                it ->
+                    statuses
+                        .findFreshReport(it.memberId())
+                        .filter(member -> getNodeLagNanos(member) > TIMING.getProbationNanos())
+                        .isPresent())
+            .map(it -> new Removal(it.memberId(), false, reason))
+            .toList();
+  }
+
+  /** The result is empty unless every remaining voter's node has sent a status. */
+  private Optional<CatchUpSources> findSources(Membership membership, Set<Long> removedIds) {
+    List<CatchUpSources.Voter> voters = new ArrayList<>();
+    for (Node node : membership.nodes()) {
+      Status status = statuses.findLastStatus(node.toPeer()).orElse(null);
+      for (long memberId : node.voterIds()) {
+        if (removedIds.contains(memberId)) {
+          continue;
+        }
+        if (status == null) {
+          return Optional.empty();
+        }
+        voters.add(describeVoter(memberId, status));
+      }
+    }
+    return Optional.of(new CatchUpSources(voters));
+  }
+
+  private static CatchUpSources.Voter describeVoter(long memberId, Status status) {
+    return new CatchUpSources.Voter(memberId, status.entryEpoch(), status.epoch());
+  }
+
+  /** Returns the time since the first call for this learner. */
+  private long getReadyNanos(ObservedMember learner) {
+    return clock.getNanos()
+        - readySinceNanos.computeIfAbsent(learner.report().memberId(), _ -> clock.getNanos());
+  }
+
   /** Only fresh reports count, because promoting a crashed learner can cost the majority. */
   private List<ObservedMember> listReadyLearners(Membership membership, Set<Long> removedIds) {
-    readySinceNanos.keySet().retainAll(new HashSet<>(membership.learners()));
+    readySinceNanos.keySet().retainAll(DurableView.collectIds(membership.learners()));
     List<ObservedMember> learners = new ArrayList<>();
     for (Peer learner : membership.learners()) {
       statuses
           .findFreshReport(learner.id())
           .filter(it -> it.isReady() && !removedIds.contains(learner.id()))
-          .filter(it -> hasCaughtUp(learner, it))
+          .filter(this::hasCaughtUp)
           .ifPresent(learners::add);
     }
     return learners;
   }
 
   /** A learner cannot catch up with a group that runs at its capacity, so it waits only briefly. */
-  private boolean hasCaughtUp(Peer learner, ObservedMember member) {
+  private boolean hasCaughtUp(ObservedMember member) {
     long lagNanos = flow.getLag(member.getConsumedSlot(), member.receivedNanos()).nanos();
-    long readyNanos =
-        clock.getNanos() - readySinceNanos.computeIfAbsent(learner, _ -> clock.getNanos());
+    long readyNanos = getReadyNanos(member);
     return lagNanos < TIMING.getGracePeriodNanos() || readyNanos > TIMING.getProbationNanos();
   }
 
@@ -123,11 +173,15 @@ final class LearnerPolicy {
     if (isCatchUpStalled(learner)) {
       return Optional.of(new Removal(memberId, false, "it receives nothing from the archives"));
     }
-    long lagNanos = flow.getLag(status.executedSlot(), learner.receivedNanos()).nanos();
+    long lagNanos = getNodeLagNanos(learner);
     return lagNanos > TIMING.getProgressTimeoutNanos()
         ? Optional.of(
             new Removal(memberId, false, "it lags by " + NANOSECONDS.toMillis(lagNanos) + " ms"))
         : Optional.empty();
+  }
+
+  private long getNodeLagNanos(ObservedMember member) {
+    return flow.getLag(member.nodeStatus().executedSlot(), member.receivedNanos()).nanos();
   }
 
   private boolean isCatchUpStalled(ObservedMember learner) {

@@ -1,0 +1,20 @@
+# Large messages were repeated while their copies were queued
+
+**Found by** model-run tests of stress and of the clients' record.
+
+**How it showed.** One message of 1 MB every 10 s on an uplink of 4 Mbit/s queued up to 689 MiB of copies. In the opposite case, runs that were really lost
+waited 6 s after their links had returned.
+
+**Cause.** Both the outbox and the block repair guessed from elapsed time whether a copy was queued or lost.
+
+**Fix.** `TransitTracker` asks. A probe follows the copy on the bulk connection, and its answer has the end of the writer's lane. A run is under way until the lane is
+ordered up to there, unless the writer ignores pings on the control connection for 1 s. With a large message outstanding, no timeout repeats a run that is under way.
+A run that is known not to be under way no longer gets the tenfold timeout. A block is sent to the same node again only after a probe's answer.
+
+**Tests.** `ResendTest.largeMessageIsNotRepeatedWhileItIsQueuedOnASlowLink` counted 16 to 128 copies of one message without the fix, and allows 12.
+`runsAreRepeatedSoonAfterAnOutageOfTwoLinks` fails for one of its three seeds without the fix.
+
+**Rejected.** The transport's own queue length misses the megabytes in the kernel and in the network. A timeout that grows with the size needs a link speed, which
+is what is unknown.
+
+**Cost.** A lost block of 16 KiB or more takes one more repair attempt if it is requested from the node that sent it. A requester still gets one copy from each source that it asks.
