@@ -56,6 +56,8 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private @Nullable Deployment deployment;
   private @Nullable Roster roster;
   private @Nullable GroupState groupState;
+  private long lastCheckpointNanos;
+  private long healthySinceNanos;
 
   public ReplacementModule(FixedModuleContext context, LocalMember local, ServiceStack stack) {
     this.stack = stack;
@@ -106,7 +108,15 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     running.retire(checkpoint.stableSlot());
-    if (!checkpoint.expectsEviction()) {
+    // A checkpoint that follows a stall of the log may have been proposed before the crash that
+    // caused it.
+    long nowNanos = clock.getNanos();
+    if (checkpoint.expectsEviction()
+        || nowNanos - lastCheckpointNanos > TimingConfig.DEFAULT.getGracePeriodNanos()) {
+      healthySinceNanos = nowNanos;
+    }
+    lastCheckpointNanos = nowNanos;
+    if (nowNanos - healthySinceNanos > TimingConfig.DEFAULT.getStallTimeoutNanos()) {
       stack.endExtendedSuspension();
     }
   }
