@@ -105,11 +105,11 @@ public final class ViewModule implements ProtocolModule, Group.Events {
             .orElseThrow();
     log.submit(
         new Command.Checkpoint(
-            retainsLogForLeavers(roster) ? 0 : stableSlot, !liveness.listSilentNodes().isEmpty()));
+            retainsLogForLeavers() ? 0 : stableSlot, !liveness.listSilentNodes().isEmpty()));
   }
 
   /** A leaver may hold as much as a lagging member: three quarters of any node's limit. */
-  private boolean retainsLogForLeavers(Roster roster) {
+  private boolean retainsLogForLeavers() {
     return departures.hasLeavingNodes()
         && statuses.getFreshStatuses().values().stream()
             .allMatch(status -> status.retention().usage() < 0.75);
