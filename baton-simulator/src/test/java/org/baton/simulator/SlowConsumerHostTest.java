@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -31,6 +32,16 @@ class SlowConsumerHostTest {
 
   @Test
   void hostCatchesUpFromItsOwnMemory() {
+    assertCatchesUp(Duration.ofSeconds(5), Duration.ofSeconds(1));
+  }
+
+  @Test
+  @ExpectedToFail(value = "O10: each member fetches its own copy of the backlog", withExceptions = AssertionError.class)
+  void hostCatchesUpFromTheArchives() {
+    assertCatchesUp(Duration.ofSeconds(9), Duration.ofSeconds(15));
+  }
+
+  private static void assertCatchesUp(Duration duration, Duration catchUpTime) {
     ClusterSettings settings =
         ClusterSettings.of(3 * HOST_COUNT)
             .withHostCount(HOST_COUNT)
@@ -45,23 +56,22 @@ class SlowConsumerHostTest {
                           cluster.getWorld(), COSTS, Collections.nCopies(HOST_COUNT, HOST));
                   cluster.startInitialMembers();
                 },
-                SlowConsumerHostTest::runSlowPeriod);
+                cluster -> runSlowPeriod(cluster, duration, catchUpTime));
 
     assertThat(outcome.violations()).isEmpty();
   }
 
-  private static void runSlowPeriod(Cluster cluster) {
+  private static void runSlowPeriod(Cluster cluster, Duration duration, Duration catchUpTime) {
     RestartScripts.awaitFullArchive(cluster);
     cluster.forbidEvictions();
     cluster.getWorkload().start(LOAD);
     cluster.runFor(Duration.ofSeconds(2));
     List<SimulatedMember> laggards = RestartScripts.listOnNonArchiveHost(cluster);
-    Duration duration = Duration.ofSeconds(5);
     laggards.forEach(it -> cluster.getFaults().slowConsumer(it, MESSAGE_COST, duration));
     cluster.runFor(duration);
     assertThat(countMissingMessages(cluster, laggards)).isGreaterThan(3L * MESSAGES_PER_SECOND);
 
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runFor(catchUpTime);
 
     assertThat(countMissingMessages(cluster, laggards)).isLessThan(MESSAGES_PER_SECOND);
     cluster.getWorkload().stop();

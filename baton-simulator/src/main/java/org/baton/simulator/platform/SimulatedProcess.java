@@ -265,7 +265,7 @@ public final class SimulatedProcess implements Platform, Network {
     handleNetworkEvent(() -> requireNonNull(member).getReceiver().onBulkFramesLost(peer));
   }
 
-  void reportPeerDown(Peer peer) {
+  public void reportPeerDown(Peer peer) {
     if (isListening()) {
       handleNetworkEvent(() -> requireNonNull(member).getReceiver().onPeerDown(peer));
     }

@@ -1,5 +1,7 @@
 package org.baton.simulator.overload;
 
+import org.junit.jupiter.api.Tag;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -22,9 +24,16 @@ final class SlowHostTest {
       Pattern.compile("LOAD delivered (\\d+),.* blocks_written (\\d+), blocks_repaired (\\d+)");
 
   @Test
-  @Disabled("Known miss: the leader is replaced after 470 ms, so the quiet p99 is 270 ms, not 200")
+  @ExpectedToFail(value = "O10: the leader is replaced too late for a quiet p99 of 200 ms", withExceptions = AssertionError.class)
   void othersKeepTheirRateBesideALeaderWithACappedLink() {
     othersKeepTheirRateAndLittleIsRepaired(0, Incident.Resource.LINK, 0.2);
+  }
+
+  @Test
+  @Tag("search")
+  @ExpectedToFail(value = "O10: this seed misses its goodput", withExceptions = AssertionError.class)
+  void overloadSeed120Passes() {
+    assertThat(OverloadRun.runSeed(120, OverloadSettings.draw(120, 0, 0), null).violations()).isEmpty();
   }
 
   @ParameterizedTest
