@@ -101,7 +101,7 @@ final class Handshake {
   }
 
   static Hello decodeHello(ByteBuf frame) throws IOException {
-    boolean isIntact = FrameChecksum.isIntact(frame);
+    checkUndamaged(frame, Unpooled.buffer().writeInt(MAGIC).writeShort(WIRE_VERSION));
     return decodeFrame(
         frame,
         input -> {
@@ -114,11 +114,9 @@ final class Handshake {
           if (purpose >= Purpose.values().length) {
             throw new RefusedException("connection purpose " + purpose + " is unknown");
           }
-          var hello =
+          return
               new Hello(
                   Purpose.values()[purpose], input.readLong(), input.readUTF(), readPeer(input));
-          checkIntact(isIntact);
-          return hello;
         });
   }
 
@@ -142,25 +140,38 @@ final class Handshake {
 
   /** Returns the peer that accepted the connection. */
   static Peer decodeReply(ByteBuf frame) throws IOException {
-    boolean isIntact = FrameChecksum.isIntact(frame);
+    if (!isRefusalWithoutChecksum(frame)) {
+      checkUndamaged(frame, Unpooled.copyInt(MAGIC));
+    }
     return decodeFrame(
         frame,
-        input -> {
-          int status = input.readUnsignedByte();
-          checkIntact(isIntact || status == STATUS_REFUSED);
-          return switch (status) {
+        input -> switch (input.readUnsignedByte()) {
             case STATUS_ACCEPTED -> readPeer(input);
             case STATUS_OTHER_INCARNATION -> throw new PeerAbsentException(input.readUTF());
             default -> throw new RefusedException(input.readUTF());
-          };
-        });
+});
   }
 
-  /** Damage is no refusal, because the next connection can succeed. */
-  private static void checkIntact(boolean isIntact) throws IOException {
-    if (!isIntact) {
-      throw new IOException("the handshake does not match its checksum");
+  /**
+   * Damage is no refusal, because the next connection can succeed. A frame of another protocol or
+   * version passes: it neither starts with {@code prefix}, nor would it be intact if it did.
+   */
+  private static void checkUndamaged(ByteBuf frame, ByteBuf prefix) throws IOException {
+    int prefixBytes = prefix.readableBytes();
+    if (frame.isReadable(prefixBytes) && !FrameChecksum.isIntact(frame)) {
+      ByteBuf repaired = Unpooled.copiedBuffer(frame).setBytes(0, prefix, 0, prefixBytes);
+      if (repaired.equals(frame) || FrameChecksum.isIntact(repaired)) {
+        throw new IOException("the handshake does not match its checksum");
+      }
     }
+  }
+
+  private static boolean isRefusalWithoutChecksum(ByteBuf frame) {
+    ByteBuf fields = frame.duplicate();
+    return fields.isReadable(Integer.BYTES + Byte.BYTES + Short.BYTES)
+        && fields.readInt() == MAGIC
+        && fields.readUnsignedByte() == STATUS_REFUSED
+        && fields.readUnsignedShort() == fields.readableBytes();
   }
 
   private static void writePeer(DataOutput output, Peer peer) throws IOException {

@@ -42,16 +42,16 @@ class DamagedFrameTest {
   }
 
   @Test
-  void noDamagedHelloIsDecoded() {
+  void noDamagedHelloIsDecodedOrRefused() {
     ByteBuf hello = RawClient.createHello(Purpose.CONTROL).skipBytes(FrameDecoder.PREFIX_BYTES);
     for (int bitIndex = 0; bitIndex < hello.readableBytes() * Byte.SIZE; bitIndex++) {
       ByteBuf damaged = flipBit(hello, bitIndex);
-      assertThatThrownBy(() -> Handshake.decodeHello(damaged)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> Handshake.decodeHello(damaged)).isExactlyInstanceOf(IOException.class);
     }
   }
 
   @Test
-  void noDamagedReplyNamesAPeerOrReportsItAbsent() {
+  void noDamagedReplyIsDecoded() {
     for (ByteBuf reply :
         List.of(
             Handshake.encodeAcceptance(RawClient.PEER),
@@ -60,8 +60,7 @@ class DamagedFrameTest {
       for (int bitIndex = 0; bitIndex < reply.readableBytes() * Byte.SIZE; bitIndex++) {
         ByteBuf damaged = flipBit(reply, bitIndex);
         assertThatThrownBy(() -> Handshake.decodeReply(damaged))
-            .isInstanceOf(IOException.class)
-            .isNotInstanceOf(PeerAbsentException.class);
+            .isExactlyInstanceOf(IOException.class);
       }
     }
   }

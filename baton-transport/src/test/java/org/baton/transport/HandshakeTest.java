@@ -44,7 +44,7 @@ class HandshakeTest {
   @Test
   void refusesAnotherWireVersion() throws IOException {
     assertRefused(
-        RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999),
+updateChecksum(RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999)),
         "wire version 999 differs from the member's, " + Handshake.WIRE_VERSION);
   }
 
@@ -57,13 +57,13 @@ class HandshakeTest {
   @Test
   void refusesTruncatedHello() throws IOException {
     assertRefused(
-        RawClient.createHello(Purpose.CONTROL).setInt(0, 10).writerIndex(14),
+        updateChecksum(RawClient.createHello(Purpose.CONTROL).setInt(0, 14).writerIndex(18)),
         "the handshake is malformed");
   }
 
   @Test
   void ignoresFrameThatFollowsRefusedHello() throws IOException {
-    ByteBuf hello = RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999);
+    ByteBuf hello = updateChecksum(RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999));
     assertRefused(hello.writeBytes(RawClient.createHello(Purpose.CONTROL)), "wire version 999");
     assertThat(server.getCounter("connections_established")).isZero();
   }
@@ -108,6 +108,28 @@ class HandshakeTest {
 
     assertThat(channel.isOpen()).isFalse();
     assertThat(outcomes).isEmpty();
+  }
+
+  @Test
+  void exchangesRefusalsWithWireVersion6() throws IOException {
+    ByteBuf hello = RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 6);
+    assertRefused(removeChecksum(hello), "wire version 6 differs");
+
+    ByteBuf reply = removeChecksum(Handshake.encodeRejection(new RefusedException("version 7")));
+    assertThatThrownBy(() -> Handshake.decodeReply(reply.skipBytes(FrameDecoder.PREFIX_BYTES)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessage("version 7");
+  }
+
+  private static ByteBuf removeChecksum(ByteBuf frame) {
+    frame.writerIndex(frame.writerIndex() - FrameChecksum.BYTES);
+    return frame.setInt(0, frame.writerIndex() - FrameDecoder.PREFIX_BYTES);
+  }
+
+  private static ByteBuf updateChecksum(ByteBuf frame) {
+    int start = FrameDecoder.PREFIX_BYTES;
+    int end = frame.writerIndex() - FrameChecksum.BYTES;
+    return frame.setInt(end, FrameChecksum.computeChecksum(frame.nioBuffer(start, end - start)));
   }
 
   private void assertRefused(ByteBuf hello, String reason) throws IOException {
