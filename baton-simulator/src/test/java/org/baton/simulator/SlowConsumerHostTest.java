@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -16,6 +15,7 @@ import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * All three applications of a host consume 30% of the load for a while. The load is 5 MB/s after
@@ -36,7 +36,9 @@ class SlowConsumerHostTest {
   }
 
   @Test
-  @ExpectedToFail(value = "O10: each member fetches its own copy of the backlog", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "O10: each member fetches its own copy of the backlog",
+      withExceptions = AssertionError.class)
   void hostCatchesUpFromTheArchives() {
     assertCatchesUp(Duration.ofSeconds(9), Duration.ofSeconds(15));
   }

@@ -184,7 +184,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       verifiedAuthorities = authorities;
       Instant validityStart = LoadedCredentials.getValidityStart(peerCertificates);
       tls.closeUnlessTrusted(
-          peerCertificates, Role.MEMBER, group, validityStart, () -> isRevoked = true);
+          trust -> trust.verifyChain(peerCertificates, Role.MEMBER, group, validityStart),
+          () -> isRevoked = true);
     }
   }
 

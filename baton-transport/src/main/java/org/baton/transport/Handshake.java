@@ -114,9 +114,8 @@ final class Handshake {
           if (purpose >= Purpose.values().length) {
             throw new RefusedException("connection purpose " + purpose + " is unknown");
           }
-          return
-              new Hello(
-                  Purpose.values()[purpose], input.readLong(), input.readUTF(), readPeer(input));
+          return new Hello(
+              Purpose.values()[purpose], input.readLong(), input.readUTF(), readPeer(input));
         });
   }
 
@@ -145,11 +144,12 @@ final class Handshake {
     }
     return decodeFrame(
         frame,
-        input -> switch (input.readUnsignedByte()) {
-            case STATUS_ACCEPTED -> readPeer(input);
-            case STATUS_OTHER_INCARNATION -> throw new PeerAbsentException(input.readUTF());
-            default -> throw new RefusedException(input.readUTF());
-});
+        input ->
+            switch (input.readUnsignedByte()) {
+              case STATUS_ACCEPTED -> readPeer(input);
+              case STATUS_OTHER_INCARNATION -> throw new PeerAbsentException(input.readUTF());
+              default -> throw new RefusedException(input.readUTF());
+            });
   }
 
   /**

@@ -37,6 +37,10 @@ final class TlsContexts {
 
   record Contexts(LoadedCredentials source, SslContext client, SslContext server) {}
 
+  interface TrustCheck {
+    void verifyWith(LoadedCredentials trust) throws CertificateException;
+  }
+
   TlsContexts(ReloadingCredentials credentials) {
     this.credentials = credentials;
     contexts = buildContexts(credentials.get());
@@ -78,23 +82,22 @@ final class TlsContexts {
 
   /** Closes {@code channel} if its operator could no longer connect. Does not block. */
   void closeUnlessOperator(Channel channel, String group) {
-    closeUnlessTrusted(
-        getPeerCertificates(channel), Role.OPERATOR, group, Instant.now(), channel::close);
+    List<X509Certificate> chain = getPeerCertificates(channel);
+    closeUnlessTrusted(trust -> trust.verifyChain(chain, Role.OPERATOR, group), channel::close);
   }
 
   List<X509Certificate> getAuthorities() {
     return contexts.source().authorities();
   }
 
-  /** Runs {@code close} on another thread, unless {@code chain} grants the role at {@code time}. */
-  void closeUnlessTrusted(
-      List<X509Certificate> chain, Role role, String group, Instant time, Runnable close) {
+  /** Runs {@code check} on another thread, and then {@code close} if it has thrown. */
+  void closeUnlessTrusted(TrustCheck check, Runnable close) {
     Workers.HANDSHAKES.execute(
         () -> {
           try {
-            contexts.source().verifyChain(chain, role, group, time);
+            check.verifyWith(contexts.source());
           } catch (CertificateException e) {
-            LOGGER.warn("Closing a connection of the role {}: {}", role, e.getMessage());
+            LOGGER.warn("Closing a connection: {}", e.getMessage());
             close.run();
           }
         });

@@ -46,7 +46,8 @@ class DamagedFrameTest {
     ByteBuf hello = RawClient.createHello(Purpose.CONTROL).skipBytes(FrameDecoder.PREFIX_BYTES);
     for (int bitIndex = 0; bitIndex < hello.readableBytes() * Byte.SIZE; bitIndex++) {
       ByteBuf damaged = flipBit(hello, bitIndex);
-      assertThatThrownBy(() -> Handshake.decodeHello(damaged)).isExactlyInstanceOf(IOException.class);
+      assertThatThrownBy(() -> Handshake.decodeHello(damaged))
+          .isExactlyInstanceOf(IOException.class);
     }
   }
 

@@ -44,7 +44,7 @@ class HandshakeTest {
   @Test
   void refusesAnotherWireVersion() throws IOException {
     assertRefused(
-updateChecksum(RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999)),
+        updateChecksum(RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999)),
         "wire version 999 differs from the member's, " + Handshake.WIRE_VERSION);
   }
 
@@ -63,7 +63,8 @@ updateChecksum(RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 9
 
   @Test
   void ignoresFrameThatFollowsRefusedHello() throws IOException {
-    ByteBuf hello = updateChecksum(RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999));
+    ByteBuf hello =
+        updateChecksum(RawClient.createHello(Purpose.CONTROL).setShort(VERSION_OFFSET, 999));
     assertRefused(hello.writeBytes(RawClient.createHello(Purpose.CONTROL)), "wire version 999");
     assertThat(server.getCounter("connections_established")).isZero();
   }

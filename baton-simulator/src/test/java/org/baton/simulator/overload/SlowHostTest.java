@@ -1,7 +1,5 @@
 package org.baton.simulator.overload;
 
-import org.junit.jupiter.api.Tag;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,10 +9,11 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cost.Host;
-import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Eight hosts carry 100,000 messages/s, a third of their links. Host 0 has the leader. */
 final class SlowHostTest {
@@ -24,16 +23,21 @@ final class SlowHostTest {
       Pattern.compile("LOAD delivered (\\d+),.* blocks_written (\\d+), blocks_repaired (\\d+)");
 
   @Test
-  @ExpectedToFail(value = "O10: the leader is replaced too late for a quiet p99 of 200 ms", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "O10: the leader is replaced too late for a quiet p99 of 200 ms",
+      withExceptions = AssertionError.class)
   void othersKeepTheirRateBesideALeaderWithACappedLink() {
     othersKeepTheirRateAndLittleIsRepaired(0, Incident.Resource.LINK, 0.2);
   }
 
   @Test
   @Tag("search")
-  @ExpectedToFail(value = "O10: this seed misses its goodput", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "O10: this seed misses its goodput",
+      withExceptions = AssertionError.class)
   void overloadSeed120Passes() {
-    assertThat(OverloadRun.runSeed(120, OverloadSettings.draw(120, 0, 0), null).violations()).isEmpty();
+    assertThat(OverloadRun.runSeed(120, OverloadSettings.draw(120, 0, 0), null).violations())
+        .isEmpty();
   }
 
   @ParameterizedTest
