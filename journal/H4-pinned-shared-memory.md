@@ -21,7 +21,7 @@ very block that it needed to shrink the log.
 | `Reserve` | A second member allocates 40 MiB: 16 for any block, 8 for compaction, 8 for the next slot and 8 for the protocol |
 | Compaction | In a shortage the oldest blocks and slots are appended again. One unordered block otherwise retains every later record, and a long partition ended in the same failure |
 
-**Tests.** `RetainedMemoryTest`; all its cases fail without the fix. `NodeMemoryTest` covers the reserve and the capacity.
+**Tests.** `RetainedMemoryTest` and `FullSharedMemoryTest.shortPausesOnlySlowTheGroup`; all their cases fail without the fix. `NodeMemoryTest` covers the reserve and the capacity.
 
 **What went wrong on the way.** The suggested fix, always to accept demanded blocks, was rejected on paper: the block that
 frees the log may be a repeated run that no slot demands yet. The first test of a full directory used the simulator's chunks of 16 KiB,

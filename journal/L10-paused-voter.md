@@ -9,13 +9,14 @@ with "it was silent until its node had discarded the log", and the memory-only g
 full. A group without a majority removes nobody, and then the silent member is exactly the one that it needs.
 
 **Fix.** The log is retained for every living member of the node, by membership and not by time. The timeouts remain only for readers
-outside the group. That alone would trade one failure for another: a stalled node still appends status and election records,
-and the delegate fails when the reserve is exhausted. So a node that has no majority, a silent member and no memory but its reserve
-runs no turns, as if its host were paused, until one of the three changes.
+outside the group. That alone would trade one failure for another: a stalled node still appends its status twice a second,
+and the delegate fails when the reserve is exhausted. So a node with a silent member and no memory but its reserve appends no status, and does not compact.
 
-**Test.** `PausedVoterTest`, with a paused follower or delegate, with and without a full memory, and seed 3501. Four of its five cases
+**Test.** `PausedVoterTest`, with a paused follower or delegate, with and without a full memory, and seed 3501. Four of these five cases
 fail without the fix.
 
-**Cost.** A node that is paused in this way does not notice that a partition has healed. It waits for its silent member, or for free memory.
+**A failed attempt.** The first fix stopped the whole node side in that situation. A model-run review showed on real processes that such a node ignored the end
+of a partition. It had been a guess that a stalled node also writes election records; without a majority it opens no round.
+`FullSharedMemoryTest.nodeWithAPausedMemberNoticesTheEndOfAPartition` covers that.
 
 **Rejected.** Letting the voter catch up from a snapshot would skip messages of a member that is in the view.

@@ -12,13 +12,10 @@ import org.baton.core.memory.InProcessNode;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
-import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -123,36 +120,6 @@ class RetainedMemoryTest {
           assertThat(cluster.sumCounter("history_messages_fetched")).isGreaterThan(500);
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
         });
-  }
-
-  @ParameterizedTest(name = "{0} hosts, {1} messages/s of up to {2} bytes")
-  @CsvSource({"1, 6, 1048576", "2, 6, 1048576", "2, 200, 40000"})
-  void fullDirectoryOnlySlowsTheGroup(int hostCount, int messageRate, int maxPayloadBytes) {
-    var simulation = new Simulation(1, ClusterSettings.of(3).withHostCount(hostCount), null);
-    Outcome outcome =
-        simulation.run(
-            cluster -> {
-              cluster.getWorld().useRealChunks();
-              cluster.startInitialMembers();
-            },
-            cluster -> {
-              cluster.forbidEvictions();
-              getFirstNode(cluster).setFull(true);
-              cluster
-                  .getWorkload()
-                  .start(new Workload.Settings(messageRate, 1, 1, maxPayloadBytes, 0, 0));
-
-              for (int round = 0; round < 10; round++) {
-                cluster
-                    .getFaults()
-                    .pause(cluster.getMembers().get(round % 3), Duration.ofMillis(800));
-                cluster.runFor(Duration.ofMillis(1500));
-              }
-
-              awaitMessages(cluster, 10);
-            });
-
-    assertThat(outcome.violations()).isEmpty();
   }
 
   @Test

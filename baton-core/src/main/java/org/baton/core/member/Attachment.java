@@ -114,7 +114,7 @@ final class Attachment {
   void submit(NodeRequest request) {
     Follower current = follower;
     if (delegation.isDelegate()) {
-      delegation.findRunningNode().ifPresent(node -> node.submit(request));
+      delegation.findNode().orElseThrow().submit(request);
     } else if (current != null) {
       current.submit(request);
     }
@@ -125,7 +125,7 @@ final class Attachment {
     delegation.endTermIfDeposed();
     Follower current = follower;
     if (delegation.isDelegate()) {
-      delegation.findRunningNode().ifPresent(node -> node.onFrame(source, frame));
+      delegation.findNode().orElseThrow().onFrame(source, frame);
     } else if (current != null) {
       links.redirectSender(source, frame, current);
     }

@@ -40,12 +40,6 @@ final class Delegation {
   private final ArrayDeque<FormerTerm> formerTerms = new ArrayDeque<>();
   private volatile @Nullable Term term;
 
-  /**
-   * A node without a majority cannot evict a silent member. If the records for that member fill the
-   * memory, the node side gets no input and runs no turn, as if its host were paused.
-   */
-  private boolean isPaused;
-
   Delegation(LocalMember local, StreamConsumer consumer, MemberPort port, HandlerGuard guard) {
     this.local = local;
     this.consumer = consumer;
@@ -95,11 +89,6 @@ final class Delegation {
     return Optional.ofNullable(term).map(Term::node);
   }
 
-  /** Returns the node side, unless it is paused and its input is to be dropped. */
-  Optional<NodeStack> findRunningNode() {
-    return findNode().filter(_ -> !isPaused);
-  }
-
   /** Runs one turn of the node side. Its frames and records leave only after its commit. */
   void runOnce() {
     endTermIfDeposed();
@@ -111,9 +100,8 @@ final class Delegation {
     if (consumer.hasEntered()) {
       local.platform().setDelegate(current != null);
     }
-    isPaused =
-        current != null && !consumer.hasMajority() && current.log().isBlockedBySilentMember();
-    if (current == null || isPaused) {
+
+    if (current == null) {
       return;
     }
     long startNanos = local.platform().nanoTime();
@@ -150,9 +138,7 @@ final class Delegation {
   long getSleepNanos() {
     Term current = term;
     if (current != null) {
-      return isPaused
-          ? TimingConfig.DEFAULT.getHeartbeatIntervalNanos()
-          : current.node().getSleepNanos();
+      return current.node().getSleepNanos();
     }
     return formerTerms.isEmpty()
         ? Long.MAX_VALUE

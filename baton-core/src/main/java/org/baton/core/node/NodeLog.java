@@ -94,7 +94,7 @@ public final class NodeLog implements BlockLog {
   }
 
   /** Tells whether the memory is full, and cannot be reused until a silent member has read it. */
-  public boolean isBlockedBySilentMember() {
+  boolean isBlockedBySilentMember() {
     return writer.isUsingReserve()
         && memory.listMembers().stream()
             .anyMatch(
@@ -231,7 +231,7 @@ public final class NodeLog implements BlockLog {
   void truncate() {
     hadShortage = hasRefusedBlock || writer.isUsingReserve();
     hasRefusedBlock = false;
-    isCompactionDue = hadShortage;
+    isCompactionDue = hadShortage && !isBlockedBySilentMember();
     long maxSilenceNanos =
         hadShortage ? TimingConfig.DEFAULT.getMaxHealthySilenceNanos() : MAX_READER_SILENCE_NANOS;
     long position = Math.min(getFloorPosition(), recoveryPosition);

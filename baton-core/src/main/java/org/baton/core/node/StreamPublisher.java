@@ -76,7 +76,11 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
     if (isStatusDue) {
       isStatusDue = false;
       log.truncate();
-      records.add(new StreamRecord.Status(throttled, archives.describeMembers()));
+      // A node without a majority cannot evict that member. It appends no other records, so its
+      // reserve lasts.
+      if (!log.isBlockedBySilentMember()) {
+        records.add(new StreamRecord.Status(throttled, archives.describeMembers()));
+      }
     }
     records.addAll(closingRecords);
     closingRecords.clear();
