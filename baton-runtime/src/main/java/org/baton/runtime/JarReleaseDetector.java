@@ -30,6 +30,8 @@ final class JarReleaseDetector implements ModuleLoader {
 
     @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      // ServiceLoader searches this loader. The stack confines it to the handlers of the instance.
+      Thread.currentThread().setContextClassLoader(delegate.getClass().getClassLoader());
       return delegate.create(context, roster, parameters);
     }
   }

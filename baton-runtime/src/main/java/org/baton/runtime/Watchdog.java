@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.HandlerTimeBudget;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.runtime.loader.AbandonedThreads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -126,7 +127,7 @@ final class Watchdog implements Runnable {
         abandonedThreadCount.incrementAndGet();
         Throwable location = new Throwable("the stack of " + thread.getName());
         location.setStackTrace(thread.getStackTrace());
-        thread.interrupt();
+        AbandonedThreads.abandonThread(thread);
         LOG.error(
             "a handler of {} did not return in time; abandoning its thread",
             abandoned.getModuleName(),

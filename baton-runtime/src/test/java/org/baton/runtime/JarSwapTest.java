@@ -11,11 +11,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.ServiceLoader;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
@@ -75,7 +77,24 @@ public class JarSwapTest extends GroupTestBase {
     @Override
     public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
       LAST_USED.set(this);
-      return delegate.create(context, roster, parameters);
+      requireOwnProvider();
+      ProtocolModule module = delegate.create(context, roster, parameters);
+      // Unlike an anonymous class, a proxy needs no further class file in the jar.
+      return (ProtocolModule)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {ProtocolModule.class},
+              (_, method, arguments) -> {
+                requireOwnProvider();
+                return method.invoke(module, arguments);
+              });
+    }
+
+    private void requireOwnProvider() {
+      if (ServiceLoader.load(ModuleFactory.class).stream()
+          .noneMatch(it -> it.type() == getClass())) {
+        throw new IllegalStateException("ServiceLoader does not search the jar");
+      }
     }
   }
 

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.baton.api.Application;
-import org.baton.api.Artifact;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
@@ -35,6 +34,7 @@ import org.baton.core.state.PendingSwap;
 import org.baton.core.state.Transition;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.transfer.JarLibrary;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -49,7 +49,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   private final StoredHistory history;
   private final List<String> jarHashes;
   private final Map<Long, Long> senderSequences = new HashMap<>();
-  private final List<Artifact> jars = new ArrayList<>();
+  private final List<String> verifiedJarHashes = new ArrayList<>();
   private final AtomicLong stepCount = new AtomicLong();
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
   private List<SwapRecord> abortedSwaps = List.of();
@@ -85,8 +85,9 @@ final class ArchiveReplay implements RecoveryPort.Replay {
     return stepCount.get();
   }
 
-  List<Artifact> getJars() {
-    return jars;
+  /** The library reads the jars again, because the heap may not hold all of them. */
+  void addJarsTo(JarLibrary library) {
+    verifiedJarHashes.forEach(hash -> library.addJar(hash, directory::readVerifiedJar));
   }
 
   /** {@code fenced} is the highest record among the members that promised the generation. */
@@ -163,7 +164,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   private void readJars() throws IOException {
     for (String hash : requireNonNull(lastState).deployment().getRetainedJarHashes()) {
       if (jarHashes.contains(hash)) {
-        jars.add(directory.readVerifiedJar(hash));
+        verifiedJarHashes.add(directory.readVerifiedJar(hash).getHash());
       } else {
         LOG.error("no data directory that has answered holds the jar {}", hash);
       }

@@ -128,7 +128,7 @@ public final class Startup {
       terminateToRejoin(reason);
       return;
     }
-    replay.getJars().forEach(library::addJar);
+    replay.addJarsTo(library);
     node.enter(replay.createEpochStart(local.self(), restart, fenced));
   }
 

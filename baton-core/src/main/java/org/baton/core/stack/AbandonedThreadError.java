@@ -4,7 +4,7 @@ package org.baton.core.stack;
 public final class AbandonedThreadError extends Error {
   private static final long serialVersionUID = 1;
 
-  AbandonedThreadError() {
+  public AbandonedThreadError() {
     super("the watchdog has abandoned this thread");
   }
 }

@@ -50,6 +50,10 @@ final class InstalledModule implements FixedModuleContext {
   private @Nullable ProtocolModule instance;
   private volatile HandlerGuard.@Nullable Execution execution;
   private volatile @Nullable ContractViolation threadViolation;
+
+  /** A supervised module's handlers keep the one that its constructor has set. */
+  private @Nullable ClassLoader contextClassLoader = Thread.currentThread().getContextClassLoader();
+
   private int maxListenerIndex = -1;
   private Phase phase = Phase.DECLARING;
 
@@ -194,7 +198,12 @@ final class InstalledModule implements FixedModuleContext {
     HandlerGuard.Execution started = stack.getGuard().begin(this);
     execution = started;
     budget.beginHandler(stack.getNanos(), stack.getRunIndex(), stack.hasDeferredCalls());
+    Thread thread = Thread.currentThread();
+    ClassLoader stackClassLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(contextClassLoader);
     Throwable thrown = call.invoke(target);
+    contextClassLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(stackClassLoader);
     Throwable failure = thrown == null ? null : copyFailure(thrown);
     stack.getGuard().end(started);
     execution = null;

@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import org.baton.spi.ContractViolation;
+import org.baton.spi.service.Run;
 import org.jspecify.annotations.Nullable;
 
 /** Limits the calls and the time of one supervised module, so that it cannot starve the others. */
 final class ModuleBudget {
   private static final int MAX_COST_PER_WINDOW = 200_000;
   private static final int BYTES_PER_COST = 256;
+  private static final int RUN_BYTES_PER_COST = 4096;
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
   private final HandlerTimeBudget sharedTime;
@@ -55,6 +57,8 @@ final class ModuleBudget {
         cost *= Math.max(list.size(), 1);
       } else if (argument instanceof byte[] bytes) {
         cost *= 1 + bytes.length / BYTES_PER_COST;
+      } else if (argument instanceof Run run) {
+        cost *= 1 + Math.max(run.getByteCount(), 0) / RUN_BYTES_PER_COST;
       }
     }
     windowCost += cost;

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.baton.api.Artifact;
@@ -41,11 +42,22 @@ import org.slf4j.Logger;
 public final class JarLibrary implements ProtocolModule {
   private static final Logger LOG = PlainTextLogger.getLogger(JarLibrary.class);
 
+  private static final int MAX_CHUNK_COUNT = Artifact.MAX_BYTES / Spool.CHUNK_BYTES + 1;
+
+  /** Reading a jar briefly takes three copies, and the archive may read it during its load. */
+  private static final int HEAP_BYTES_PER_JAR_BYTE = 6;
+
   /** A module's code, which does not depend on its parameters. */
   private record CodeKey(ModuleKind kind, String name, String hash) {
     static CodeKey of(ModuleSpec spec) {
       return new CodeKey(spec.kind(), spec.name(), spec.artifactHash());
     }
+  }
+
+  /** Reads a jar from the data directory, on a background thread. */
+  @FunctionalInterface
+  public interface ArchiveReader {
+    Artifact readJar(String hash) throws IOException;
   }
 
   private record Waiter(ModuleSpec spec, Results results) {}
@@ -64,6 +76,10 @@ public final class JarLibrary implements ProtocolModule {
   private final Platform platform;
   private final Executor protocolExecutor;
   private final JarStore jars;
+
+  /** One for each chunk on the heap, so that all loads together hold at most the largest jar. */
+  private final Semaphore heapPermits = new Semaphore(MAX_CHUNK_COUNT);
+
   private final Map<CodeKey, Code> codes = new LinkedHashMap<>();
   private final Map<String, List<ModuleSpec>> pinnedModules = new TreeMap<>();
 
@@ -132,8 +148,17 @@ public final class JarLibrary implements ProtocolModule {
   }
 
   /** Adds a jar from the archive, before the group's first state, which must retain it. */
-  public void addJar(Artifact jar) {
-    jars.addJar(jar);
+  public void addJar(String hash, ArchiveReader archive) {
+    jars.addJar(
+        hash,
+        output -> {
+          heapPermits.acquireUninterruptibly(MAX_CHUNK_COUNT);
+          try {
+            archive.readJar(hash).openStream().transferTo(output);
+          } finally {
+            heapPermits.release(MAX_CHUNK_COUNT);
+          }
+        });
   }
 
   /** Holds the jars of a local request until {@link #unpinJars}. */
@@ -141,7 +166,7 @@ public final class JarLibrary implements ProtocolModule {
     pinnedModules.put(request.id(), request.modules());
     for (Artifact jar : request.artifacts()) {
       if (request.modules().stream().anyMatch(it -> it.artifactHash().equals(jar.getHash()))) {
-        jars.addJar(jar);
+        jars.addJar(jar.getHash(), output -> jar.openStream().transferTo(output));
       }
     }
   }
@@ -185,13 +210,19 @@ public final class JarLibrary implements ProtocolModule {
     String hash = code.spec.artifactHash();
     List<SwapRequest> requests = deployment == null ? List.of() : deployment.listJarRequests(hash);
 
+    int chunkCount = jar == null ? 0 : Math.min(jar.getChunkCount(), MAX_CHUNK_COUNT);
     runInBackground(
         () -> {
           ModuleLoader loader = platform.getModuleLoader();
           if (jar != null) {
             loader.verifyJar(hash, requests);
           }
-          return loader.load(code.spec, jar == null ? null : readJar(hash, jar));
+          heapPermits.acquire(chunkCount);
+          try {
+            return loader.load(code.spec, jar == null ? null : readJar(hash, jar));
+          } finally {
+            heapPermits.release(chunkCount);
+          }
         },
         factory -> finishLoading(code, factory),
         failure -> {
@@ -202,7 +233,15 @@ public final class JarLibrary implements ProtocolModule {
         });
   }
 
-  private static Artifact readJar(String hash, Content jar) throws IOException {
+  private static Artifact readJar(String hash, Content jar)
+      throws IOException, ModuleLoader.Refused {
+    long requiredBytes = (long) HEAP_BYTES_PER_JAR_BYTE * jar.getChunkCount() * Spool.CHUNK_BYTES;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (requiredBytes > heapBytes) {
+      throw new ModuleLoader.Refused(
+          "the jar needs a heap of %d MiB, but the member's has %d MiB; raise -Xmx"
+              .formatted(requiredBytes >> 20, heapBytes >> 20));
+    }
     try (InputStream input = jar.openStream(() -> {})) {
       Artifact artifact = new Artifact(input.readNBytes(Artifact.MAX_BYTES));
       if (!artifact.getHash().equals(hash)) {

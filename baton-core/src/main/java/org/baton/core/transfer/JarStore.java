@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import org.baton.api.Artifact;
 import org.baton.api.Peer;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
@@ -89,13 +88,13 @@ final class JarStore implements ChunkTransfer.Owner {
     pendingSwap = newPendingSwap;
   }
 
-  /** Stores a jar that the local application supplied. */
-  void addJar(Artifact artifact) {
-    Jar jar = jars.computeIfAbsent(artifact.getHash(), this::createJar);
+  /** Stores a jar of the local application or archive. */
+  void addJar(String hash, Content.Producer producer) {
+    Jar jar = jars.computeIfAbsent(hash, this::createJar);
     if (!jar.content.isComplete()) {
       jar.awaitsRetry = false;
       transfer.cancelDownload(jar.content);
-      jar.content.produce(output -> output.write(artifact.copyBytes()));
+      jar.content.produce(producer);
     }
   }
 

@@ -41,13 +41,17 @@ public final class DetachedInstance {
             .daemon()
             .name("baton-module-linker")
             .uncaughtExceptionHandler((_, e) -> LOGGER.debug("A module's constructor failed", e))
-            .start(() -> construct(config, spec, factory));
+            .unstarted(() -> construct(config, spec, factory));
+    thread.setContextClassLoader(factory.getClass().getClassLoader());
+    thread.start();
     try {
       thread.join(LINK_TIMEOUT);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {
-      thread.interrupt();
+      if (thread.isAlive()) {
+        AbandonedThreads.abandonThread(thread);
+      }
     }
   }
 }

@@ -55,11 +55,10 @@ final class Factories {
    */
   static Factories loadFromJar(JarContents jar, String hash, Duration timeout) throws Refused {
     jar.requireSpiVersion();
-    var loader = new ModuleClassLoader("module-" + hash.substring(0, 12), jar);
+    String name = "module-" + hash.substring(0, 12);
     var step = new AtomicReference<>("loading the jar");
-    var task = new FutureTask<>(() -> initialize(loader, step));
-    Thread thread = Thread.ofPlatform().daemon().name("baton-" + loader.getName()).unstarted(task);
-    thread.setContextClassLoader(loader);
+    var task = new FutureTask<>(() -> initialize(name, jar, step));
+    Thread thread = Thread.ofPlatform().daemon().name("baton-" + name).unstarted(task);
     thread.start();
     try {
       return task.get(timeout.toNanos(), NANOSECONDS);
@@ -69,6 +68,7 @@ final class Factories {
           : new Refused(step.get() + " failed with an unprintable exception");
     } catch (TimeoutException e) {
       LOGGER.warn("Abandoning the thread {}, which did not return from module code", thread);
+      AbandonedThreads.abandonThread(thread);
       throw new Refused(step.get() + " did not finish within " + timeout.toMillis() + " ms");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -80,13 +80,15 @@ final class Factories {
 
   /** A refusal omits its cause, whose stack trace would keep the jar's classes reachable. */
   @SuppressWarnings("UnusedException")
-  private static Factories initialize(ModuleClassLoader loader, AtomicReference<String> step)
+  private static Factories initialize(String name, JarContents jar, AtomicReference<String> step)
       throws Refused {
     Factories loaded;
     try {
+      var loader = new ModuleClassLoader(name, jar);
+      Thread.currentThread().setContextClassLoader(loader);
       for (String className : loader.listClassNames()) {
         step.set("initializing class " + className);
-        Class.forName(className, true, loader);
+        initializeClass(className, loader);
       }
       step.set("creating the jar's factories");
       loaded = new Factories("the jar", loader);
@@ -98,6 +100,20 @@ final class Factories {
           "the jar lists no factory in META-INF/services/" + ModuleFactory.class.getName());
     }
     return loaded;
+  }
+
+  /**
+   * A library's class may need an optional dependency. It then fails only if the module uses it.
+   */
+  private static void initializeClass(String className, ModuleClassLoader loader)
+      throws ClassNotFoundException {
+    try {
+      Class.forName(className, true, loader);
+    } catch (LinkageError e) {
+      if (loader.isInFactoryPackage(className)) {
+        throw e;
+      }
+    }
   }
 
   List<ModuleDescription> listModules() {

@@ -1,29 +1,41 @@
 package org.baton.runtime.loader;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
+import org.baton.api.Artifact;
 import org.baton.core.platform.ModuleLoader.Refused;
 import org.baton.spi.ModuleFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a jar, decompressed into memory.
- *
- * @param files the content of each entry by name, without directories
+ * The files of a jar. Only {@link #MAX_CACHED_BYTES} of them stay on the heap. The others are read
+ * from an unlinked temporary copy of the jar, which is closed when this object is collected.
  */
-record JarContents(Map<String, byte[]> files, Manifest manifest) {
+final class JarContents {
   static final int MAX_EXPANDED_BYTES = 128 << 20;
   static final int MAX_ENTRY_COUNT = 20_000;
 
+  private static final int MAX_CACHED_BYTES = 1 << 20;
   private static final int MIN_SPI_VERSION = 1;
   private static final String SPI_VERSION_ATTRIBUTE = "Baton-SPI-Version";
 
@@ -32,14 +44,49 @@ record JarContents(Map<String, byte[]> files, Manifest manifest) {
 
   private static final int MAX_END_RECORD_BYTES = 22 + 0xFFFF;
 
-  static JarContents read(byte[] jar) throws Refused {
-    requireEndRecord(jar);
+  private final Set<String> fileNames = new TreeSet<>();
+  private final Map<String, byte[]> cachedFiles = new HashMap<>();
+  private final @Nullable ZipFile temporaryCopy;
+  private final Manifest manifest;
+
+  private JarContents(Artifact jar) throws IOException, Refused {
     try {
-      Map<String, byte[]> files = readFiles(jar);
-      byte[] manifest = files.getOrDefault(JarFile.MANIFEST_NAME, new byte[0]);
-      return new JarContents(files, new Manifest(new ByteArrayInputStream(manifest)));
+      requireEndRecord(jar);
+      scanFiles(jar);
     } catch (IOException | IllegalArgumentException e) {
       throw new Refused("the jar is corrupt: " + e.getMessage(), e);
+    }
+    temporaryCopy = cachedFiles.size() < fileNames.size() ? createTemporaryCopy(jar) : null;
+    manifest = new Manifest(new ByteArrayInputStream(readFile(JarFile.MANIFEST_NAME)));
+  }
+
+  static JarContents read(Artifact jar) throws Refused {
+    try {
+      return new JarContents(jar);
+    } catch (IOException e) {
+      throw new Refused("cannot open the jar: " + e, e);
+    }
+  }
+
+  /** Returns the names of the entries, sorted and without directories. */
+  Set<String> getFileNames() {
+    return Collections.unmodifiableSet(fileNames);
+  }
+
+  /** A missing file is empty. */
+  InputStream openFile(String name) throws IOException {
+    ZipEntry entry =
+        temporaryCopy == null || cachedFiles.containsKey(name)
+            ? null
+            : temporaryCopy.getEntry(name);
+    return entry == null
+        ? new ByteArrayInputStream(cachedFiles.getOrDefault(name, new byte[0]))
+        : requireNonNull(temporaryCopy).getInputStream(entry);
+  }
+
+  byte[] readFile(String name) throws IOException {
+    try (InputStream input = openFile(name)) {
+      return input.readNBytes(MAX_EXPANDED_BYTES);
     }
   }
 
@@ -62,34 +109,52 @@ record JarContents(Map<String, byte[]> files, Manifest manifest) {
   }
 
   /** {@link ZipInputStream} reads foreign or truncated input as an archive with fewer entries. */
-  private static void requireEndRecord(byte[] jar) throws Refused {
-    int length = Math.min(jar.length, MAX_END_RECORD_BYTES);
-    String tail = new String(jar, jar.length - length, length, StandardCharsets.ISO_8859_1);
-    if (!tail.contains(END_RECORD_SIGNATURE)) {
-      throw new Refused("the jar is corrupt: it is truncated, or is not a ZIP archive");
+  private static void requireEndRecord(Artifact jar) throws IOException {
+    try (InputStream input = jar.openStream()) {
+      input.skipNBytes(jar.getByteCount() - MAX_END_RECORD_BYTES);
+      if (!new String(input.readAllBytes(), ISO_8859_1).contains(END_RECORD_SIGNATURE)) {
+        throw new ZipException("it is truncated, or is not a ZIP archive");
+      }
     }
   }
 
-  private static Map<String, byte[]> readFiles(byte[] jar) throws IOException, Refused {
-    Map<String, byte[]> files = new TreeMap<>();
-    int remainingBytes = MAX_EXPANDED_BYTES;
+  private void scanFiles(Artifact jar) throws IOException, Refused {
+    long remainingBytes = MAX_EXPANDED_BYTES;
+    int remainingCacheBytes = MAX_CACHED_BYTES;
     int entryCount = 0;
-    try (var input = new ZipInputStream(new ByteArrayInputStream(jar))) {
+    try (var input = new ZipInputStream(jar.openStream())) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         if (++entryCount > MAX_ENTRY_COUNT) {
           throw new Refused("the jar has more than " + MAX_ENTRY_COUNT + " entries");
         }
         // The sizes that an archive declares can be false, so the limit applies to the bytes read.
-        byte[] content = input.readNBytes(remainingBytes + 1);
-        remainingBytes -= content.length;
+        byte[] prefix = input.readNBytes(remainingCacheBytes + 1);
+        remainingBytes -= prefix.length + input.skip(remainingBytes + 1);
         if (remainingBytes < 0) {
           throw new Refused("the jar expands to more than " + MAX_EXPANDED_BYTES + " bytes");
         }
-        if (!entry.isDirectory() && files.put(entry.getName(), content) != null) {
+        if (entry.isDirectory()) {
+          continue;
+        }
+        if (!fileNames.add(entry.getName())) {
           throw new ZipException("duplicate entry " + entry.getName());
+        }
+        if (prefix.length <= remainingCacheBytes) {
+          cachedFiles.put(entry.getName(), prefix);
+          remainingCacheBytes -= prefix.length;
         }
       }
     }
-    return files;
+  }
+
+  private static ZipFile createTemporaryCopy(Artifact jar) throws IOException {
+    Path path = Files.createTempFile("baton-", ".jar");
+    try (InputStream input = jar.openStream();
+        OutputStream output = Files.newOutputStream(path)) {
+      input.transferTo(output);
+      return new ZipFile(path.toFile(), ZipFile.OPEN_READ | ZipFile.OPEN_DELETE);
+    } finally {
+      Files.deleteIfExists(path);
+    }
   }
 }

@@ -1,7 +1,10 @@
 package org.baton.runtime.loader;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.baton.api.Artifact;
 import org.baton.api.MemberConfig;
@@ -21,6 +24,7 @@ public final class JarModuleLoader implements ModuleLoader {
   private static final Duration INITIALIZATION_TIMEOUT = Duration.ofSeconds(15);
 
   private final MemberConfig config;
+  private final Map<String, WeakReference<JarContents>> contentsByHash = new HashMap<>();
 
   /** Empty if security is disabled. */
   private final Optional<ReloadingCredentials> credentials;
@@ -48,8 +52,7 @@ public final class JarModuleLoader implements ModuleLoader {
    * that run on the author's own jar.
    */
   public static List<ModuleFactory> loadFactories(Artifact jar) throws Refused {
-    return Factories.loadFromJar(
-            JarContents.read(jar.copyBytes()), jar.getHash(), INITIALIZATION_TIMEOUT)
+    return Factories.loadFromJar(JarContents.read(jar), jar.getHash(), INITIALIZATION_TIMEOUT)
         .listFactories();
   }
 
@@ -67,8 +70,20 @@ public final class JarModuleLoader implements ModuleLoader {
     if (artifact == null || !artifact.getHash().equals(spec.artifactHash())) {
       throw new Refused("the jar with hash " + spec.artifactHash() + " is missing");
     }
-    JarContents contents = JarContents.read(artifact.copyBytes());
+    JarContents contents = readContents(artifact);
     return Factories.loadFromJar(contents, artifact.getHash(), INITIALIZATION_TIMEOUT).find(spec);
+  }
+
+  /** The modules of one jar share its temporary copy. */
+  private synchronized JarContents readContents(Artifact jar) throws Refused {
+    contentsByHash.values().removeIf(reference -> reference.refersTo(null));
+    WeakReference<JarContents> known = contentsByHash.get(jar.getHash());
+    JarContents contents = known == null ? null : known.get();
+    if (contents == null) {
+      contents = JarContents.read(jar);
+      contentsByHash.put(jar.getHash(), new WeakReference<>(contents));
+    }
+    return contents;
   }
 
   @Override

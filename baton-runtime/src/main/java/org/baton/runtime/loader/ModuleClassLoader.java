@@ -1,6 +1,8 @@
 package org.baton.runtime.loader;
 
-import java.io.ByteArrayInputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.MalformedURLException;
 import java.net.URI;
@@ -11,31 +13,46 @@ import java.net.URLStreamHandler;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.spi.ModuleFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defines the classes of one jar from memory, so it has no descriptor and needs no closing. Of the
- * member's class path it sees only the shared packages: the jar's copy of any other class is
- * distinct from the member's.
+ * Defines the classes of one jar, and needs no closing. Of the member's class path it sees only the
+ * shared packages: the jar's copy of any other class is distinct from the member's.
  */
 final class ModuleClassLoader extends ClassLoader {
   private static final List<String> SHARED_PACKAGES =
       List.of("org.baton.api.", "org.baton.spi.", "org.jspecify.");
   private static final String CLASS_SUFFIX = ".class";
 
-  private final Map<String, byte[]> files;
+  private final JarContents jar;
+  private final Set<String> factoryPackages;
 
-  ModuleClassLoader(String name, JarContents jar) {
+  ModuleClassLoader(String name, JarContents jar) throws IOException {
     super(name, getPlatformClassLoader());
-    files = jar.files();
+    this.jar = jar;
+    String providers =
+        new String(jar.readFile("META-INF/services/" + ModuleFactory.class.getName()), UTF_8);
+    factoryPackages =
+        providers
+            .lines()
+            .map(line -> line.replaceFirst("#.*", "").strip())
+            .filter(line -> !line.isEmpty())
+            .map(ModuleClassLoader::getPackagePrefix)
+            .collect(Collectors.toSet());
+  }
+
+  /** Tells whether a class is in the package of a factory, and so belongs to no bundled library. */
+  boolean isInFactoryPackage(String className) {
+    return factoryPackages.contains(getPackagePrefix(className));
   }
 
   /** Returns the binary names of the classes that this loader defines. */
   List<String> listClassNames() {
-    return files.keySet().stream()
+    return jar.getFileNames().stream()
         .filter(path -> path.endsWith(CLASS_SUFFIX) && !path.startsWith("META-INF/"))
         .map(path -> path.substring(0, path.length() - CLASS_SUFFIX.length()).replace('/', '.'))
         .filter(name -> !name.endsWith("module-info") && !isShared(name))
@@ -47,24 +64,35 @@ final class ModuleClassLoader extends ClassLoader {
     if (isShared(name)) {
       return Class.forName(name, false, ModuleFactory.class.getClassLoader());
     }
-    byte[] classFile = files.get(name.replace('.', '/') + CLASS_SUFFIX);
-    if (classFile == null) {
+    if (name.equals(AbandonedThreads.class.getName())) {
+      return AbandonedThreads.class;
+    }
+    String path = name.replace('.', '/') + CLASS_SUFFIX;
+    if (!jar.getFileNames().contains(path)) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {
       Class<?> loaded = findLoadedClass(name);
-      return loaded != null ? loaded : defineClass(name, classFile, 0, classFile.length);
+      return loaded != null ? loaded : defineJarClass(name, path);
+    }
+  }
+
+  private Class<?> defineJarClass(String name, String path) throws ClassNotFoundException {
+    try {
+      byte[] classFile = LoopInstrumenter.instrumentClass(jar.readFile(path));
+      return defineClass(name, classFile, 0, classFile.length);
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
     }
   }
 
   @Override
   protected @Nullable URL findResource(String name) {
-    byte[] content = files.get(name);
-    if (content == null) {
+    if (!jar.getFileNames().contains(name)) {
       return null;
     }
     try {
-      return URL.of(new URI("baton-module", "/" + name, null), new MemoryHandler(content));
+      return URL.of(new URI("baton-module", "/" + name, null), new FileHandler(name));
     } catch (URISyntaxException | MalformedURLException e) {
       throw new IllegalArgumentException("resource name '" + name + "' has no URL", e);
     }
@@ -79,11 +107,15 @@ final class ModuleClassLoader extends ClassLoader {
     return SHARED_PACKAGES.stream().anyMatch(className::startsWith);
   }
 
-  private static final class MemoryHandler extends URLStreamHandler {
-    private final byte[] content;
+  private static String getPackagePrefix(String className) {
+    return className.substring(0, className.lastIndexOf('.') + 1);
+  }
 
-    MemoryHandler(byte[] content) {
-      this.content = content;
+  private final class FileHandler extends URLStreamHandler {
+    private final String fileName;
+
+    FileHandler(String fileName) {
+      this.fileName = fileName;
     }
 
     @Override
@@ -93,8 +125,8 @@ final class ModuleClassLoader extends ClassLoader {
         public void connect() {}
 
         @Override
-        public InputStream getInputStream() {
-          return new ByteArrayInputStream(content);
+        public InputStream getInputStream() throws IOException {
+          return jar.openFile(fileName);
         }
       };
     }

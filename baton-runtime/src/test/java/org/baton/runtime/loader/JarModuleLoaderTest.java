@@ -11,8 +11,11 @@ import static org.baton.runtime.loader.TestJars.createManifest;
 import static org.baton.runtime.loader.TestJars.editJar;
 import static org.baton.runtime.loader.TestJars.selectSample;
 
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -20,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,6 +110,37 @@ class JarModuleLoaderTest {
     try (InputStream resource = load(jar).getClass().getResourceAsStream("a table.txt")) {
       assertThat(resource).hasBinaryContent(new byte[] {4, 2});
     }
+  }
+
+  @Test
+  void keepsLargeResourcesOffTheHeap() throws Exception {
+    int byteCount = 100 << 20;
+    Artifact jar = editJar(validJar, files -> files.put("sample/table", new byte[byteCount]));
+    long initialBytes = measureUsedHeapBytes();
+
+    List<ModuleFactory> factories = List.of(load(jar), load(jar));
+
+    assertThat(measureUsedHeapBytes() - initialBytes).isLessThan(byteCount);
+    try (InputStream resource = factories.getLast().getClass().getResourceAsStream("table")) {
+      assertThat(resource.transferTo(OutputStream.nullOutputStream())).isEqualTo(byteCount);
+    }
+  }
+
+  @Test
+  void loadsAJarWhoseLibraryHasOptionalDependencies() throws Exception {
+    Path nettyCommon =
+        Path.of(
+            ReferenceCountUtil.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Map<String, byte[]> libraryFiles = new HashMap<>();
+    editJar(new Artifact(Files.readAllBytes(nettyCommon)), libraryFiles::putAll);
+
+    ClassLoader classes =
+        load(editJar(validJar, files -> libraryFiles.forEach(files::putIfAbsent)))
+            .getClass()
+            .getClassLoader();
+
+    assertThat(Class.forName(LongObjectHashMap.class.getName(), true, classes).getClassLoader())
+        .isSameAs(classes);
   }
 
   @Test
@@ -231,13 +266,20 @@ class JarModuleLoaderTest {
         compileJar(
             directory,
             "static { while (Boolean.getBoolean(\"%s\")) Thread.yield(); }".formatted(property));
-    JarContents contents = JarContents.read(jar.copyBytes());
+    JarContents contents = JarContents.read(jar);
     System.setProperty(property, "true");
     try {
       assertThatThrownBy(
               () -> Factories.loadFromJar(contents, jar.getHash(), Duration.ofSeconds(1)))
           .isInstanceOf(Refused.class)
           .hasMessageEndingWith("did not finish within 1000 ms");
+      String threadName = "baton-module-" + jar.getHash().substring(0, 12);
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () ->
+                  Thread.getAllStackTraces().keySet().stream()
+                      .noneMatch(thread -> thread.getName().equals(threadName)));
     } finally {
       System.clearProperty(property);
     }
@@ -260,6 +302,11 @@ class JarModuleLoaderTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static long measureUsedHeapBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   private static long countDescriptors() throws IOException {

@@ -29,6 +29,11 @@ final class ContractRun {
   private static final int MAX_FRAMES_PER_MEMBER_PER_SECOND = 5000;
   private static final Workload.Settings LOAD = new Workload.Settings(50, 4, 2, 1000, 0, 0);
 
+  /** Gives one instance thousands of blocks, which is affordable in small groups. */
+  private static final Workload.Settings BUSY_LOAD = Workload.Settings.steady(2000);
+
+  private static final int MAX_BUSY_GROUP_SIZE = 8;
+
   /** Just below the silence at which the stack evicts, and so replaces the instance. */
   private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -100,6 +105,13 @@ final class ContractRun {
     swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(builtIn)));
     swap(cluster.createSwap(SwapRequest.Mode.ROLLBACK, List.of()));
     checkHealthyPeriod("after a swap back to it", Duration.ofSeconds(1));
+    if (groupSize <= MAX_BUSY_GROUP_SIZE) {
+      cluster.getWorkload().stop();
+      cluster.getWorkload().start(BUSY_LOAD);
+      // The limits of a healthy period assume the light load.
+      cluster.runFor(Duration.ofSeconds(5));
+      checkNoRollback();
+    }
   }
 
   private void checkPause() {

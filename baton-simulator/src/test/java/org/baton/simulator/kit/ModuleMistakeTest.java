@@ -35,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each mistake fails only its module, whatever the module's kind, in a dry run and when active. */
 final class ModuleMistakeTest {
@@ -98,8 +99,9 @@ final class ModuleMistakeTest {
         "roles");
   }
 
-  @Test
-  void routeWithACycleFailsOnlyItsModule() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void routeWithACycleFailsOnlyItsModule(boolean includesSelf) {
     assertContained(
         "direct",
         (context, roster) ->
@@ -120,7 +122,7 @@ final class ModuleMistakeTest {
               private void forwardBlock(BlockId block, int attempt) {
                 store.forward(
                     block,
-                    ModuleMistake.listOthers(roster),
+                    includesSelf ? roster.getMembers() : ModuleMistake.listOthers(roster),
                     new BlockRoute(attempt, 0, attempt, BlockRoute.RoleRanks.of(roster)),
                     relay);
               }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleKind;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.platform.ModuleCatalog;
@@ -16,6 +18,8 @@ import org.baton.spi.ModuleFactory;
 import org.baton.spi.Parameters;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Agreement;
+import org.baton.spi.service.RunRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -66,6 +70,33 @@ final class ModuleVerifierTest {
             findBrokenContract(
                 FaultyModule.findBuiltIn("sequencer"), Map.of("interval_us", "100000")))
         .isIn("bounded_latency", "no_runs_resent");
+  }
+
+  @Test
+  void failsAModuleThatThrowsAfterThousandsOfBlocks() {
+    ModuleFactory factory =
+        new ModuleFactory() {
+          @Override
+          public ModuleDescription describe() {
+            return new ModuleDescription(ModuleKind.TOTAL_ORDER, "late", 1000);
+          }
+
+          @Override
+          public ProtocolModule create(
+              ModuleContext context, Roster roster, Parameters parameters) {
+            Agreement.Events output = context.getNotifier(Agreement.SERVICE);
+            AtomicInteger blockCount = new AtomicInteger();
+            context.provide(
+                Agreement.SERVICE,
+                block -> {
+                  Objects.checkIndex(blockCount.getAndIncrement(), 4096);
+                  output.onAgreed(List.of(RunRange.ofBlock(block.getId())));
+                });
+            return new ProtocolModule() {};
+          }
+        };
+
+    assertThat(findBrokenContract(factory, Map.of())).isEqualTo("no_rollback");
   }
 
   @Test

@@ -50,8 +50,8 @@ public final class CredentialGenerator {
   private static final Duration MIN_AUTHORITY_VALIDITY = Duration.ofDays(3650);
   private static final Duration MAX_VALIDITY = Duration.ofDays(36_500);
 
-  /** Certificates are backdated by this much, for hosts whose clocks are behind. */
-  private static final Duration CLOCK_SKEW = Duration.ofHours(1);
+  /** A certificate is valid at once, however far behind the clock of a host is. */
+  private static final Instant VALIDITY_START = Instant.EPOCH;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -144,7 +144,7 @@ public final class CredentialGenerator {
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, RANDOM),
-            Date.from(now.minus(CLOCK_SKEW)),
+            Date.from(VALIDITY_START),
             Date.from(now.plus(validity)),
             subject,
             keys.getPublic())

@@ -3,6 +3,7 @@ package org.baton.transport.security;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -63,6 +64,16 @@ class CredentialsTest {
     assertThatThrownBy(
             () -> loaded.verifyChain(loaded.certificateChain(), Role.MEMBER, GROUP, later))
         .hasMessageContaining("is valid only from");
+  }
+
+  @Test
+  void newCertificateIsValidOnAHostWhoseClockIsBehind() {
+    LoadedCredentials loaded = LoadedCredentials.load(member);
+    Instant slowTime = Instant.now().minus(Duration.ofDays(400));
+
+    assertThatNoException()
+        .isThrownBy(
+            () -> loaded.verifyChain(loaded.certificateChain(), Role.MEMBER, GROUP, slowTime));
   }
 
   @Test

@@ -1,0 +1,25 @@
+# H12: correct jars within the documented size exhausted the heap
+
+A model-run test of swaps installed three releases of a jar of 45 MiB (110 MiB expanded), with three modules each. Members exited with an
+`OutOfMemoryError`. Six smaller jars swapped well, and then blocked the restart from disk.
+
+## Cause
+
+Each module kept its own expanded copy of the jar on the heap. All loads ran at once, each with several copies of the jar, and a
+restart held all jars in a list.
+
+## Fix
+
+| Option | Outcome |
+| --- | --- |
+| Share the expanded jar, and refuse above a share of the heap | Not built. It refuses documented sizes, and an embedded member does not know what its application needs |
+| Read entries from the transfer's spool | Not built. The JDK has random access only for files, and a scan for each resource is too slow |
+| Keep 1 MiB of entries, and read the others from an unlinked copy with `ZipFile` | Built |
+
+Concurrent loads now hold at most 64 MiB of jars, and a restart reads its jars one at a time. A member refuses a jar above a sixth of its maximum heap.
+
+## Test and cost
+
+`JarModuleLoaderTest.keepsLargeResourcesOffTheHeap`. A large jar takes its size once more in the temporary directory, and one
+descriptor, until its classes are collected. A restart reads each jar once more. The member that an operator contacts still
+receives the whole jar on its heap before it can refuse it.
