@@ -36,6 +36,9 @@ do not share a partial file.
 
 With all of this, the larger suite takes 12 min 10 s on the same two cores.
 
+On 32 cores, the searches later took longer than the tests on real time: `SeedTest` alone needed 530 s with four threads. They now
+get a third of the cores, and the model check runs beside them.
+
 Not done: running the tests on real time in parallel with each other. They check time bounds, and two
 cores cannot carry two groups. The tests of the core, the transport and the runtime keep C2, because its
 reorderings can expose data races.
