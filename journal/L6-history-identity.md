@@ -1,7 +1,8 @@
 # Histories had no identity
 
 **Found by** a model-run test of storage. A model-labelled reading of the code added two leads: segments without
-a view record could be pooled, and foreign history could reach a lagging member.
+a view record could be pooled, and foreign history could reach a lagging member. Later model-run tests confirmed
+the first, and showed that a joiner with an abandoned record of a higher revision was never promoted, and got no error.
 
 **How it showed.** Four of five directories were restored from a backup, and the group ran again. At the next restart,
 the fifth directory replaced the new history, or was spliced into it: about 1,000 accepted messages were lost without a
@@ -29,5 +30,5 @@ now blocks a restart until it is emptied.
 **What remains.** Two histories that were both written in formats 2 or 3 have no ids to compare. History that is more
 than 32 restarts old is printed on request without the check.
 
-**Tests.** `LineageTest`, and `ForeignHistoryTest`, whose four cases fail if every founder id is 0.
+**Tests.** `LineageTest`, and `ForeignHistoryTest`, whose four tests fail if every founder id is 0.
 The random runs do not inject foreign files.

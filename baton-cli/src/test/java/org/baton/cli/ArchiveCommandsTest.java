@@ -104,6 +104,14 @@ class ArchiveCommandsTest {
   }
 
   @Test
+  void readsTheMessagesBesideACorruptViewRecord() throws IOException {
+    closeMembers();
+    Files.write(directory.resolve("a/view"), new byte[100]);
+
+    assertThat(readArchive().assertExitCode(0).output()).hasLineCount(3);
+  }
+
+  @Test
   void readsARebuiltArchiveBesideTheDamagedOne() throws Exception {
     Files.write(listFiles(".segment").getLast(), new byte[0]);
     members.get("b").multicast("fourth".getBytes(UTF_8)).get();

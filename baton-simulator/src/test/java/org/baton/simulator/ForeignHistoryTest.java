@@ -22,6 +22,8 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data directories with the files of another group, or of an abandoned history of this one. */
 final class ForeignHistoryTest {
@@ -65,7 +67,7 @@ final class ForeignHistoryTest {
 
   @Test
   void restartWaitsUntilTheAbandonedHistoryIsRemoved() {
-    SimulatedDisk abandoned = createAbandonedDirectory();
+    SimulatedDisk abandoned = createAbandonedDirectory(1);
     runScript(
         FIVE_ARCHIVES,
         cluster -> {
@@ -82,9 +84,10 @@ final class ForeignHistoryTest {
         });
   }
 
-  @Test
-  void directoryWithAnAbandonedHistoryDoesNotJoin() {
-    SimulatedDisk abandoned = createAbandonedDirectory();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void directoryWithAnAbandonedHistoryDoesNotJoin(int restartCount) {
+    SimulatedDisk abandoned = createAbandonedDirectory(restartCount);
     Outcome outcome =
         new Simulation(1, FIVE_ARCHIVES, null)
             .run(
@@ -123,12 +126,14 @@ final class ForeignHistoryTest {
   /**
    * Runs with one seed are identical up to the first power loss, which is the time of the backup.
    */
-  private static SimulatedDisk createAbandonedDirectory() {
+  private static SimulatedDisk createAbandonedDirectory(int restartCount) {
     SimulatedDisk files = new SimulatedDisk();
     runScript(
         FIVE_ARCHIVES,
         cluster -> {
-          restartAll(cluster);
+          for (int count = 0; count < restartCount; count++) {
+            restartAll(cluster);
+          }
           cluster.runFor(Duration.ofSeconds(10));
           files.restore(cluster.getDirectories().getFiles(cluster.getMembers().getLast()));
         });

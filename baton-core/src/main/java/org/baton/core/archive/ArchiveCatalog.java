@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.baton.api.Artifact;
@@ -133,6 +134,15 @@ public record ArchiveCatalog(Disk disk) {
       }
     }
     return true;
+  }
+
+  /** Retires the archives whose generation number meets {@code condition}. */
+  void retireGenerations(LongPredicate condition, long epochSeconds) throws IOException {
+    for (Archive archive : listArchives()) {
+      if (condition.test(getGeneration(archive).number())) {
+        archive.retire(epochSeconds);
+      }
+    }
   }
 
   public void writeJar(Artifact jar) throws IOException {

@@ -14,6 +14,7 @@ import org.baton.core.archive.storage.ArchiveWriter;
 import org.baton.core.archive.storage.AtomicOutputStream;
 import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
+import org.baton.core.state.Durability;
 import org.baton.core.state.Generation;
 import org.baton.core.system.LocalMember;
 import org.jspecify.annotations.Nullable;
@@ -66,14 +67,15 @@ final class ArchiveFiles {
   private volatile boolean onlyArchive;
 
   /** Creates an empty archive that starts at {@code start}. */
-  ArchiveFiles(Disk directory, Generation generation, ArchivePosition start, LocalMember local)
+  ArchiveFiles(Disk directory, Durability durability, ArchivePosition start, LocalMember local)
       throws IOException {
-    this.generation = generation;
+    generation = durability.identifyGeneration();
     endMarks = new EndMark.Writer(directory);
     disk = new AuditedDisk(directory);
     catalog = new ArchiveCatalog(disk);
     archive = catalog.createArchive(generation, local);
     retention = new HistoryRetention(local);
+    catalog.retireGenerations(durability::isSupersededAttempt, retention.getEpochSeconds());
     retention.trimHistory(0);
     usableBytes = disk.getUsableBytes();
     writer =

@@ -2,11 +2,14 @@ package org.baton.core.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.baton.api.ArchiveMember;
+import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.node.OwnNode;
 import org.baton.core.replacement.SwapPreparation;
@@ -34,6 +37,8 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final SyncReporter reporter;
   private final HeldEntryTransfer heldEntries;
   private final Timer leaveTimer;
+  private final Timer retirementTimer;
+  private boolean mayHaveArchives = true;
   private @Nullable Termination pendingLeave;
   private @Nullable DurabilityGate gate;
   private @Nullable Roster roster;
@@ -66,6 +71,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             this::reconcileArchiver);
     this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);
     this.leaveTimer = new Timer(context, this::terminateIfSynced);
+    this.retirementTimer = new Timer(context, this::retireFormerArchives);
     context.subscribe(OwnNode.SERVICE, this);
   }
 
@@ -121,8 +127,13 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     Durability previous = durability;
     durability = state.durability().orElse(null);
     isArchiving = state.isArchiving(local.self().id());
-    if (!isArchiving) {
+    if (isArchiving) {
+      mayHaveArchives = true;
+    } else {
       archiver.closeSession();
+      if (mayHaveArchives && durability != null) {
+        scheduleRetirement();
+      }
     }
     if (durability != null
         && !durability.equals(previous)
@@ -179,6 +190,36 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     }
   }
 
+  private void scheduleRetirement() {
+    retirementTimer.scheduleIfIdle(Archiver.RETRY_DELAY_NANOS);
+  }
+
+  /** A restart needs a former archive member's files until its successors have snapshots. */
+  private void retireFormerArchives() {
+    if (!isArchiving) {
+      mayHaveArchives =
+          !areSuccessorsSynced(requireNonNull(durability))
+              || !archiver.retireArchives(this::scheduleRetirement);
+      if (mayHaveArchives) {
+        scheduleRetirement();
+      }
+    }
+  }
+
+  /** A learner's generation may be a forced one that is reverted, so only a voter can tell. */
+  private boolean areSuccessorsSynced(Durability current) {
+    List<Peer> synced =
+        node.getStatus().archiveMembers().stream()
+            .filter(it -> it.state() == ArchiveMember.State.SYNCED)
+            .map(ArchiveMember::member)
+            .toList();
+    return current.established()
+        && !current.prepared()
+        && current.record().hasVoter(local.self().id())
+        && records.getSyncedRevision() == current.getRevision()
+        && synced.containsAll(current.getArchiveMembers());
+  }
+
   private void reconcileArchiver() {
     if (durability == null || !isArchiving) {
       return;
@@ -208,6 +249,10 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     if (own == null || groupDurability.isEmpty()) {
       return Optional.empty();
     }
+    if (own.divergesFrom(groupDurability.get().record())) {
+      return createFailure(
+          "the history in its data directory diverges from the group's, as after an incomplete return to a backup; to abandon that history and join, empty the directory");
+    }
     long generation = groupDurability.get().getGeneration();
     if (own.version().generation() > generation) {
       String detail =
@@ -215,12 +260,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
               .formatted(generation, own.version().generation());
       return Optional.of(new Termination(Termination.Cause.RESTARTED, detail));
     }
-    if (own.findCommittedHead()
-        .filter(groupDurability.get().record().lineage()::divergesFrom)
-        .isPresent()) {
-      return createFailure(
-          "the history in its data directory diverges from the group's, as after an incomplete return to a backup; to abandon that history and join, empty the directory");
-    }
+
     return Optional.empty();
   }
 

@@ -6,13 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.baton.api.Member;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.block.Block;
 import org.baton.core.platform.Disk;
-import org.baton.core.state.Generation;
+import org.baton.core.state.Durability;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.service.Clock;
@@ -26,8 +25,10 @@ import org.slf4j.Logger;
 final class ArchiveSession {
   private static final Logger LOG = PlainTextLogger.getLogger(ArchiveSession.class);
 
-  /** An application may need a while before its first bytes. */
-  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+  /** A batch has what the disk last wrote in this time, so that a backlog is delivered in steps. */
+  private static final Duration BATCH_DURATION = Duration.ofSeconds(2);
+
+  private static final long MIN_BATCH_LIMIT_BYTES = 1 << 20;
 
   /** An estimate of what an entry adds to its blocks. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
@@ -59,6 +60,8 @@ final class ArchiveSession {
   private long nextAuditNanos;
   private long lastRequiredBytes;
   private long roomNanos;
+  private long batchLimitBytes = MIN_BATCH_LIMIT_BYTES;
+  private boolean lastSnapshotFailed;
   private boolean takingSnapshot;
   private boolean hasSnapshot;
   private boolean closed;
@@ -67,24 +70,24 @@ final class ArchiveSession {
   ArchiveSession(
       LocalMember local,
       Clock clock,
-      Executor protocolExecutor,
+      ArchiveQueues queues,
       SpaceReserve reserve,
       Runnable onProgress) {
     this.local = local;
     this.clock = clock;
     this.reserve = reserve;
     this.onProgress = onProgress;
-    this.entryQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
-    this.snapshotQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
-    this.auditQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    this.entryQueue = queues.entries();
+    this.snapshotQueue = queues.snapshots();
+    this.auditQueue = queues.audits();
     this.roomNanos = clock.getNanos();
     this.nextAuditNanos = roomNanos + AuditedDisk.INTERVAL_NANOS;
   }
 
-  void open(Generation generation, ArchivePosition start) {
+  void open(Durability durability, ArchivePosition start) {
     Disk disk = local.platform().getDisk().orElseThrow();
     entryQueue.run(
-        () -> new ArchiveFiles(disk, generation, start, local),
+        () -> new ArchiveFiles(disk, durability, start, local),
         created -> {
           files = created;
           syncedPosition = start;
@@ -161,6 +164,7 @@ final class ArchiveSession {
   void abortSnapshot(Throwable cause) {
     LOG.error("{} cannot archive a snapshot: {}", local.self(), cause.toString());
     takingSnapshot = false;
+    lastSnapshotFailed = true;
     bytesUntilSnapshot = 0;
     nextSnapshotNanos = clock.getNanos() + Archiver.RETRY_DELAY_NANOS;
     local.counters().register("archive_snapshot_failures").increment();
@@ -184,19 +188,18 @@ final class ArchiveSession {
     return backlogBytes;
   }
 
-  /** Tells whether entries have long waited for room, with no snapshot being written to free it. */
-  boolean isOutOfSpace() {
-    return clock.getNanos() - roomNanos > DiskQueue.WRITE_TIMEOUT.toNanos() && isFull();
+  /** Describes the entry that has long waited for room, unless a snapshot is about to free it. */
+  Optional<String> findSpaceShortage() {
+    return clock.getNanos() - roomNanos > DiskQueue.WRITE_TIMEOUT.toNanos() && isFull()
+        ? Optional.of(
+            "its data directory needs "
+                + reserve.getRequiredBytes(entries.element().byteCount())
+                + " free bytes")
+        : Optional.empty();
   }
 
   /** Returns why this session cannot continue, or null. */
   @Nullable String getFailure() {
-    if (entryQueue.isHung(DiskQueue.WRITE_TIMEOUT) || auditQueue.isHung(DiskQueue.WRITE_TIMEOUT)) {
-      return "a write has not returned for " + DiskQueue.WRITE_TIMEOUT.toSeconds() + " s";
-    }
-    if (snapshotQueue.isHung(SNAPSHOT_TIMEOUT)) {
-      return "a snapshot has written nothing for " + SNAPSHOT_TIMEOUT.toSeconds() + " s";
-    }
     return failure;
   }
 
@@ -211,11 +214,6 @@ final class ArchiveSession {
     entries.clear();
     jars.clear();
     startTasks();
-  }
-
-  /** Tells whether a closed session has stopped using the disk. */
-  boolean isIdle() {
-    return !entryQueue.isBusy() && !snapshotQueue.isBusy() && !auditQueue.isBusy();
   }
 
   void startTasks() {
@@ -233,7 +231,7 @@ final class ArchiveSession {
             cause -> LOG.debug("cannot close the archive", cause));
       }
     } else if (failure == null) {
-      if (!isFull() || snapshotQueue.isBusy()) {
+      if (!isFull() || (snapshotQueue.isBusy() && !lastSnapshotFailed)) {
         roomNanos = clock.getNanos();
       }
       startCommit(open);
@@ -267,7 +265,9 @@ final class ArchiveSession {
     long availableBytes = entries.isEmpty() ? 0 : getAvailableBytes(open);
     List<PendingEntry> batchEntries = new ArrayList<>();
     long byteCount = 0;
-    while (!entries.isEmpty() && byteCount + entries.element().byteCount() <= availableBytes) {
+    while (!entries.isEmpty()
+        && byteCount < batchLimitBytes
+        && byteCount + entries.element().byteCount() <= availableBytes) {
       byteCount += entries.element().byteCount();
       batchEntries.add(entries.remove().entry());
     }
@@ -281,9 +281,16 @@ final class ArchiveSession {
     lastBatch = batch;
     jars.clear();
     long estimatedBytes = byteCount;
+    long startNanos = clock.getNanos();
     entryQueue.run(
         () -> open.commit(batch),
-        commit -> onCommitted(commit, estimatedBytes, batch.jars().size()),
+        commit -> {
+          long durationNanos = Math.max(clock.getNanos() - startNanos, 1);
+          double bytesPerNano = (double) estimatedBytes / durationNanos;
+          batchLimitBytes =
+              Math.max((long) (bytesPerNano * BATCH_DURATION.toNanos()), MIN_BATCH_LIMIT_BYTES);
+          onCommitted(commit, estimatedBytes, batch.jars().size());
+        },
         this::fail);
   }
 
@@ -315,6 +322,7 @@ final class ArchiveSession {
   private void onSnapshotWritten(long byteCount) {
     takingSnapshot = false;
     hasSnapshot = true;
+    lastSnapshotFailed = false;
     lastRequiredBytes = 0;
     bytesUntilSnapshot += Math.max(byteCount - local.config().snapshotIntervalBytes(), 0);
     reserve.commitSnapshot(byteCount);

@@ -3,12 +3,12 @@ package org.baton.core.archive;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.baton.api.ArchiveMember.State;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.replacement.SwapPreparation;
 import org.baton.core.state.Durability;
-import org.baton.core.state.Generation;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -33,7 +33,7 @@ final class Archiver {
   private static final long MAX_BACKLOG_LIMIT_BYTES = 256 << 20;
 
   private final LocalMember local;
-  private final Executor protocolExecutor;
+  private final ArchiveQueues queues;
   private final JarLibrary library;
   private final SnapshotScheduler snapshots;
   private final SyncReporter reporter;
@@ -46,7 +46,7 @@ final class Archiver {
   private @Nullable ArchivedJars jars;
 
   private @Nullable ArchiveSession session;
-  private @Nullable ArchiveSession closedSession;
+  private boolean isBlocked;
   private long highestReportedSlot;
   private long lastOpenNanos;
   private long nextOpenNanos = Long.MIN_VALUE;
@@ -62,12 +62,13 @@ final class Archiver {
       SyncReporter reporter,
       Runnable onProgress) {
     this.local = local;
-    this.protocolExecutor = protocolExecutor;
+
     this.library = library;
     this.snapshots = snapshots;
     this.reporter = reporter;
     this.onProgress = onProgress;
     this.clock = context.require(Clock.SERVICE);
+    this.queues = new ArchiveQueues(() -> new DiskQueue(local.platform(), clock, protocolExecutor));
 
     this.failureCount = local.counters().register("archive_failures");
     this.backlogLimitBytes =
@@ -99,11 +100,10 @@ final class Archiver {
     if (session != null) {
       closeIfFailed(session, gate);
     }
-    if (session == null
-        && clock.getNanos() >= nextOpenNanos
-        && (closedSession == null || closedSession.isIdle())) {
-      openSession(gate, durability.identifyGeneration());
+    if (session == null && clock.getNanos() >= nextOpenNanos && queues.isIdle()) {
+      openSession(gate, durability);
     }
+    updateBlockage();
     ArchivePosition synced = session == null ? null : session.getSyncedPosition();
     if (session == null || synced == null) {
       reporter.report(
@@ -125,32 +125,69 @@ final class Archiver {
     session.setDurablePosition(gate.getArchivedPosition());
     snapshots.reconcile(session, gate, durability);
     session.startTasks();
+    State state = session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT;
     reporter.report(
-        jars.limitPosition(synced),
-        session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT,
-        snapshots.needsTurn(session));
+        jars.limitPosition(synced), isBlocked ? State.FAILED : state, snapshots.needsTurn(session));
   }
 
   boolean hasFailed() {
-    return clock.getNanos() < failureEndNanos
-        || (session != null && session.isOutOfSpace())
-        || (closedSession != null && closedSession.getFailure() != null && !closedSession.isIdle());
+    return clock.getNanos() < failureEndNanos || findBlockage().isPresent();
+  }
+
+  /** A blocked archive should be replaced, but stays open: a new one would repeat its writes. */
+  private Optional<String> findBlockage() {
+    return queues
+        .findTimeout()
+        .or(() -> session == null ? Optional.empty() : session.findSpaceShortage());
+  }
+
+  private void updateBlockage() {
+    Optional<String> blockage = findBlockage();
+    if (blockage.isPresent() && !isBlocked) {
+      LOG.error("{} cannot archive: {}", local.self(), blockage.get());
+      failureCount.increment();
+    }
+    isBlocked = blockage.isPresent();
+  }
+
+  /**
+   * Turns all archives into history, on a member that no longer archives. Returns false if the disk
+   * is busy.
+   */
+  boolean retireArchives(Runnable onFailure) {
+    if (!queues.isIdle()) {
+      return false;
+    }
+    ArchiveCatalog catalog = new ArchiveCatalog(local.platform().getDisk().orElseThrow());
+    queues
+        .entries()
+        .run(
+            () -> {
+              catalog.retireGenerations(_ -> true, new HistoryRetention(local).getEpochSeconds());
+              return catalog;
+            },
+            _ -> {},
+            cause -> {
+              LOG.debug("cannot retire the former archives", cause);
+              onFailure.run();
+            });
+    return true;
   }
 
   void closeSession() {
     if (session != null) {
       session.close();
-      closedSession = session;
+
       session = null;
       reporter.invalidate();
     }
   }
 
-  private void openSession(DurabilityGate gate, Generation generation) {
+  private void openSession(DurabilityGate gate, Durability durability) {
     LOG.info("{} starts to archive after {}", local.self(), gate.getArchivedPosition());
     lastOpenNanos = clock.getNanos();
-    session = new ArchiveSession(local, clock, protocolExecutor, reserve, onProgress);
-    session.open(generation, gate.getArchivedPosition());
+    session = new ArchiveSession(local, clock, queues, reserve, onProgress);
+    session.open(durability, gate.getArchivedPosition());
     jars = new ArchivedJars(library, session, gate.getArchivedPosition(), gate.getState());
     gate.getEarlierEntries().forEach(session::append);
     gate.getHeldEntries().forEach(this::append);

@@ -65,6 +65,11 @@ final class AuditedDisk implements Disk {
   }
 
   @Override
+  public long getUsableFileCount() throws IOException {
+    return disk.getUsableFileCount();
+  }
+
+  @Override
   public File createFile(String name) throws IOException {
     CountingFile file = new CountingFile(disk.createFile(name));
     temporaryFiles.put(name, file);

@@ -18,6 +18,11 @@ public final class DiskQueue {
   private long progressNanos;
   private volatile boolean progressed;
 
+  /** Doubles after each task that timed out but ended, so that a slow disk stops looking hung. */
+  private long timeoutFactor = 1;
+
+  private long nextTimeoutFactor = 1;
+
   /** Timeouts use {@code clock}, which leaves out a pause of the whole process. */
   public DiskQueue(Platform platform, Clock clock, Executor protocolExecutor) {
     this.clock = clock;
@@ -31,6 +36,8 @@ public final class DiskQueue {
       throw new IllegalStateException("a disk task is already running");
     }
     busy = true;
+    timeoutFactor = nextTimeoutFactor;
+    nextTimeoutFactor = 1;
     progressNanos = clock.getNanos();
     platform
         .getDiskExecutor()
@@ -58,7 +65,12 @@ public final class DiskQueue {
       progressed = false;
       progressNanos = clock.getNanos();
     }
-    return busy && clock.getNanos() - progressNanos > timeout.toNanos();
+    long waitNanos = busy ? clock.getNanos() - progressNanos : 0;
+    boolean isHung = waitNanos > timeoutFactor * timeout.toNanos();
+    if (waitNanos > timeout.toNanos()) {
+      nextTimeoutFactor = Math.max(nextTimeoutFactor, isHung ? 2 * timeoutFactor : timeoutFactor);
+    }
+    return isHung;
   }
 
   private <T> void finish(Consumer<T> callback, T result) {

@@ -27,6 +27,9 @@ public final class HistoryRetention {
 
   private static final long RECENT_SECONDS = 60;
 
+  /** Inodes for the segments, snapshots and records that are created between two audits. */
+  private static final int RESERVED_FILE_COUNT = 8;
+
   private record Entry(String fileName, long generation, HistoryFile file, long byteCount) {}
 
   private static final Comparator<Entry> OLDEST_FIRST =
@@ -71,12 +74,16 @@ public final class HistoryRetention {
     double reserveBytes = extraBytes + computeReserveBytes(fileNames);
     long historyBytes = entriesByName.values().stream().mapToLong(Entry::byteCount).sum();
     double spaceBytes = (double) disk.getUsableBytes() + historyBytes;
+    long missingFileCount = RESERVED_FILE_COUNT - disk.getUsableFileCount();
     for (Entry oldest : listInDeletionOrder()) {
-      if (historyBytes <= Math.min(getLimitBytes(oldest, spaceBytes), spaceBytes - reserveBytes)) {
+      if (missingFileCount <= 0
+          && historyBytes
+              <= Math.min(getLimitBytes(oldest, spaceBytes), spaceBytes - reserveBytes)) {
         break;
       }
       RecordFiles.delete(disk, oldest.fileName());
       historyBytes -= oldest.byteCount();
+      missingFileCount = Math.max(missingFileCount - 1, 0);
     }
     return historyBytes;
   }

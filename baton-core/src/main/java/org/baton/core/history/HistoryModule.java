@@ -9,6 +9,7 @@ import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.archive.HistoryRetention;
+import org.baton.core.archive.storage.Archive;
 import org.baton.core.node.OwnNode;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Generation;
@@ -165,7 +166,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     isTrimming = !isArchiving;
     if (isTrimming) {
       trimQueue.run(
-          () -> retention.trimHistory(0) > 0,
+          () -> {
+            // Former archives become history later.
+            boolean hasArchives =
+                !Archive.listAll(local.platform().getDisk().orElseThrow()).isEmpty();
+            return retention.trimHistory(0) > 0 || hasArchives;
+          },
           this::onTrimmed,
           cause -> {
             LOG.warn("{} cannot delete old history: {}", local.self(), cause.toString());

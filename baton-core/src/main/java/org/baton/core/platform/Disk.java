@@ -18,6 +18,11 @@ public interface Disk {
   /** Returns the free space that this member may use. */
   long getUsableBytes() throws IOException;
 
+  /** Returns how many more files the file system has inodes for. */
+  default long getUsableFileCount() throws IOException {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Creates an empty file for appending, or throws {@link
    * java.nio.file.FileAlreadyExistsException}.

@@ -193,6 +193,17 @@ final class DataDirectory {
     return new Inventory(List.of(inspectArchive(archive)), List.of());
   }
 
+  /** An interrupted snapshot may have left no room for the records and the tail of a restart. */
+  void deleteTemporaryFiles() {
+    try {
+      for (Archive archive : catalog.listArchives()) {
+        archive.deleteTemporaryFiles();
+      }
+    } catch (IOException e) {
+      LOG.warn("data directory {}: cannot delete an incomplete file: {}", disk, e.toString());
+    }
+  }
+
   void deleteArchives(List<Extent> extents) throws IOException {
     for (Extent extent : extents) {
       getArchive(extent).delete();

@@ -74,6 +74,7 @@ record DirectoryContents(
     }
     if (record.isPresent()) {
       checkGroup(record.get(), local);
+      directory.deleteTemporaryFiles();
       return revertIfInterrupted(directory, inventory, record.get())
           .withMarkedVersion(markedVersion);
     }

@@ -51,6 +51,19 @@ public record Durability(
     return record.views().subList(0, record.views().size() - (prepared ? 1 : 0));
   }
 
+  /**
+   * Tells whether {@code generation} is an interrupted restart that no later one can restore. Each
+   * restores the last inherited view's generation or a later one, and the first is the fallback of
+   * a forced restart.
+   */
+  public boolean isSupersededAttempt(long generation) {
+    List<DurableView> inherited = getBaseViews();
+    return !inherited.isEmpty()
+        && generation > inherited.getFirst().generation()
+        && generation != inherited.getLast().generation()
+        && generation < getGeneration();
+  }
+
   public Optional<DurableView> getPreparedView() {
     return prepared ? Optional.of(record.views().getLast()) : Optional.empty();
   }

@@ -85,6 +85,13 @@ public record ViewRecord(
                     lineage.getGeneration(it.generation()), lineage.lastForcedNumber()));
   }
 
+  /** See {@link Lineage#divergesFrom}. */
+  public boolean divergesFrom(ViewRecord other) {
+    return other.version.isAfter(version)
+        ? other.divergesFrom(this)
+        : other.findCommittedHead().filter(lineage::divergesFrom).isPresent();
+  }
+
   public List<Peer> listVoters() {
     return views.stream().flatMap(view -> view.voters().stream()).distinct().toList();
   }

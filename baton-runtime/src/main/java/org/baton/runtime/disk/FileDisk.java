@@ -1,10 +1,8 @@
 package org.baton.runtime.disk;
 
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.EOFException;
@@ -13,12 +11,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
@@ -28,28 +25,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Stream;
 import org.baton.core.platform.Disk;
+import org.baton.runtime.memory.Linux;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} in one directory, which at most one member at a time can open for writing. */
 public final class FileDisk implements Disk, Closeable {
-  private static final String LOCK_FILE = "lock";
-
-  /** A process loses its POSIX lock when it closes any descriptor of the file, so it opens one. */
-  private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
-
   private final Path directory;
   private final FileStore fileStore;
-  private final @Nullable FileChannel lock;
-  private final boolean isWritable;
+  private final @Nullable DirectoryLock lock;
   private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
   private final StampedLock runningCalls = new StampedLock();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private FileDisk(Path directory, @Nullable FileChannel lock, boolean isWritable)
-      throws IOException {
-    this.isWritable = isWritable;
+  private FileDisk(Path directory, @Nullable DirectoryLock lock, FileStore fileStore) {
     this.directory = directory;
-    this.fileStore = Files.getFileStore(directory);
+    this.fileStore = fileStore;
     this.lock = lock;
   }
 
@@ -60,38 +50,16 @@ public final class FileDisk implements Disk, Closeable {
   public static FileDisk open(Path directory) throws IOException {
     createDurably(directory.toAbsolutePath());
     Path realPath = requireDirectory(directory);
-    if (!LOCKED_DIRECTORIES.add(realPath)) {
-      throw createInUseError(directory);
-    }
-    FileChannel lock = null;
-    try {
-      Path lockPath = realPath.resolve(LOCK_FILE);
-      boolean isWritable = true;
-      try {
-        lock = FileChannel.open(lockPath, CREATE, WRITE);
-      } catch (FileSystemException e) {
-        if (e instanceof AccessDeniedException || !Files.isRegularFile(lockPath)) {
-          throw e;
-        }
-        lock = FileChannel.open(lockPath, READ);
-        isWritable = false;
-      }
-      if (lock.tryLock(0, Long.MAX_VALUE, !isWritable) == null) {
-        throw createInUseError(directory);
-      }
-      return new FileDisk(realPath, lock, isWritable);
-    } catch (IOException e) {
-      try (FileChannel _ = lock) {
-        throw e;
-      } finally {
-        LOCKED_DIRECTORIES.remove(realPath);
-      }
-    }
+    FileStore fileStore = Files.getFileStore(realPath);
+    return new FileDisk(
+        realPath,
+        DirectoryLock.acquire(/* configuredPath= */ directory, /* directory= */ realPath),
+        fileStore);
   }
 
   /** Takes no lock, so a member may be using the directory. */
   public static FileDisk openReadOnly(Path directory) throws IOException {
-    return new FileDisk(requireDirectory(directory), null, false);
+    return new FileDisk(requireDirectory(directory), null, Files.getFileStore(directory));
   }
 
   private static Path requireDirectory(Path directory) throws IOException {
@@ -102,11 +70,12 @@ public final class FileDisk implements Disk, Closeable {
     return directory.toRealPath();
   }
 
-  private static IOException createInUseError(Path directory) {
-    return new IOException("data directory " + directory + " is in use by another member");
+  /** Returns what identifies the file's inode. */
+  static Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
-  private static void createDurably(Path directory) throws IOException {
+  static void createDurably(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (parent != null && !Files.exists(directory)) {
       createDurably(parent);
@@ -125,25 +94,32 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public List<String> listFiles() throws IOException {
-    try (Call _ = beginCall();
+    try (Call _ = beginDirectoryCall();
         Stream<Path> paths = Files.list(directory)) {
       return paths
           .map(path -> String.valueOf(path.getFileName()))
-          .filter(name -> !name.equals(LOCK_FILE))
+          .filter(name -> !name.equals(DirectoryLock.FILE_NAME))
           .toList();
     }
   }
 
   @Override
   public long getUsableBytes() throws IOException {
-    try (Call _ = beginCall()) {
+    try (Call _ = beginDirectoryCall()) {
       return fileStore.getUsableSpace();
     }
   }
 
   @Override
+  public long getUsableFileCount() throws IOException {
+    try (Call _ = beginDirectoryCall()) {
+      return Linux.countFreeInodes(directory);
+    }
+  }
+
+  @Override
   public File createFile(String name) throws IOException {
-    try (Call _ = beginCall()) {
+    try (Call _ = beginDirectoryCall()) {
       // Without APPEND, a write that races with a truncation would restore the size, and hide it.
       return new ChannelFile(FileChannel.open(resolveForWriting(name), CREATE_NEW, APPEND));
     }
@@ -151,41 +127,43 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public File openFile(String name) throws IOException {
-    try (Call _ = beginCall()) {
-      return new ChannelFile(GradualDeletion.openForReading(resolveName(name)));
+    try (Call _ = beginDirectoryCall()) {
+      Path path = resolveName(name);
+      return new ChannelFile(
+          lock == null ? SharedReaders.openFile(path) : GradualDeletion.openForReading(path));
     }
   }
 
   @Override
   public void renameFile(String source, String target) throws IOException {
-    try (Call _ = beginCall()) {
+    try (Call _ = beginDirectoryCall()) {
       Files.move(resolveName(source), resolveForWriting(target), StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
-    try (Call _ = beginCall()) {
+    try (Call _ = beginDirectoryCall()) {
       GradualDeletion.deleteIfExists(resolveForWriting(name));
     }
   }
 
   @Override
   public void syncDirectory() throws IOException {
-    try (Call _ = beginCall()) {
+    try (Call _ = beginDirectoryCall()) {
       syncPath(directory);
     }
   }
 
   private Path resolveForWriting(String name) throws IOException {
-    if (!isWritable) {
+    if (lock == null || !lock.isWritable()) {
       throw new IOException("data directory " + directory + " is open read-only");
     }
     return resolveName(name);
   }
 
   private Path resolveName(String name) {
-    if (!name.matches("\\w[\\w.-]*") || name.equals(LOCK_FILE)) {
+    if (!name.matches("\\w[\\w.-]*") || name.equals(DirectoryLock.FILE_NAME)) {
       throw new IllegalArgumentException("'" + name + "' is not a data file name");
     }
     return directory.resolve(name);
@@ -195,6 +173,20 @@ public final class FileDisk implements Disk, Closeable {
   private interface Call extends AutoCloseable {
     @Override
     void close();
+  }
+
+  /** Begins a call that uses the directory's names, which requires the lock. */
+  private Call beginDirectoryCall() throws IOException {
+    Call call = beginCall();
+    try {
+      if (lock != null) {
+        lock.restoreIfDeleted();
+      }
+      return call;
+    } catch (Throwable e) {
+      call.close();
+      throw e;
+    }
   }
 
   private Call beginCall() throws IOException {
@@ -223,12 +215,16 @@ public final class FileDisk implements Disk, Closeable {
     runningCalls.writeLock();
     try (lock) {
       for (FileChannel channel : openChannels) {
-        channel.close();
+        closeChannel(channel);
       }
-    } finally {
-      if (lock != null) {
-        LOCKED_DIRECTORIES.remove(directory);
-      }
+    }
+  }
+
+  private void closeChannel(FileChannel channel) throws IOException {
+    if (lock == null) {
+      SharedReaders.closeFile(channel);
+    } else {
+      channel.close();
     }
   }
 
@@ -285,7 +281,7 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void close() throws IOException {
       openChannels.remove(channel);
-      channel.close();
+      closeChannel(channel);
     }
   }
 }

@@ -27,6 +27,9 @@ public final class Linux {
   private static final int F_OFD_GETLK = 36;
   private static final int F_OFD_SETLK = 37;
   private static final int FLOCK_BYTES = 32;
+  private static final int STATFS_BYTES = 120;
+  private static final int STATFS_FILES_OFFSET = 40;
+  private static final int STATFS_FFREE_OFFSET = 48;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
   private static final int MADV_DONTDUMP = 16;
@@ -60,6 +63,7 @@ public final class Linux {
     CLOSE(3, 57),
     MADVISE(28, 233),
     FCNTL(72, 25),
+    STATFS(137, 43),
     GETTID(186, 178),
     FUTEX(202, 98),
     OPENAT(257, 56),
@@ -113,6 +117,22 @@ public final class Linux {
         attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, SHORT_TIME_SLICE_NANOS);
         SystemCall.SCHED_SETATTR.invoke(0, attributes.address(), 0, 0);
       }
+    }
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if the file system of {@code path} has no known limit. */
+  public static long countFreeInodes(Path path) {
+    if (!IS_AVAILABLE) {
+      return Long.MAX_VALUE;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment statfs = arena.allocate(STATFS_BYTES, Long.BYTES);
+      long name = arena.allocateFrom(path.toString()).address();
+      boolean isLimited =
+          SystemCall.STATFS.invoke(name, statfs.address(), 0, 0) == 0
+              && statfs.get(JAVA_LONG, STATFS_FILES_OFFSET) > 0
+              && statfs.get(JAVA_LONG, STATFS_FFREE_OFFSET) >= 0;
+      return isLimited ? statfs.get(JAVA_LONG, STATFS_FFREE_OFFSET) : Long.MAX_VALUE;
     }
   }
 

@@ -96,6 +96,31 @@ class FileDiskTest {
   }
 
   @Test
+  void deletedDirectoryIsCreatedAndLockedAgain() throws Exception {
+    Path data = directory.resolve("data");
+    try (FileDisk disk = FileDisk.open(data)) {
+      Files.delete(data.resolve("lock"));
+      Files.delete(data);
+
+      RecordFiles.write(disk, "view", new byte[] {1});
+
+      assertThat(openInOtherProcess(data)).contains("is in use by another member");
+    }
+  }
+
+  @Test
+  void replacedLockFileIsLockedAgain() throws Exception {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      Files.delete(directory.resolve("lock"));
+      Files.createFile(directory.resolve("lock"));
+
+      assertThat(disk.listFiles()).isEmpty();
+
+      assertThat(openInOtherProcess(directory)).contains("is in use by another member");
+    }
+  }
+
+  @Test
   void appendDoesNotHideTruncation() throws IOException {
     try (FileDisk disk = FileDisk.open(directory);
         Disk.File file = disk.createFile("log")) {

@@ -82,6 +82,8 @@ class GradualDeletionTest {
     static void main(String[] arguments) throws IOException {
       try (FileDisk disk = FileDisk.openReadOnly(Path.of(arguments[0]));
           Disk.File file = disk.openFile("snapshot")) {
+        // A second reader must not release the lock of the first.
+        disk.openFile("snapshot").close();
         System.out.println(file.getSize());
         System.in.readAllBytes();
         System.out.println(file.getSize());

@@ -30,6 +30,7 @@ public final class SimulatedDisk implements Disk {
   private final NavigableMap<String, Content> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, Content>>> unsyncedOperations = new ArrayList<>();
   private long capacityBytes = Long.MAX_VALUE;
+  private long maxFileCount = Long.MAX_VALUE;
   private long remainingOperations = Long.MAX_VALUE;
   private long operationCount;
   private long interruptedOperation = Long.MAX_VALUE;
@@ -56,6 +57,11 @@ public final class SimulatedDisk implements Disk {
   /** Appends fail, after a partial write, once all files together have this size. */
   public void setCapacityBytes(long value) {
     capacityBytes = value;
+  }
+
+  /** Limits the inodes. */
+  public void setMaxFileCount(long value) {
+    maxFileCount = value;
   }
 
   /** Makes every change and sync fail after {@code count} more, until a power loss. */
@@ -202,9 +208,17 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long getUsableFileCount() {
+    return maxFileCount - files.size();
+  }
+
+  @Override
   public File createFile(String name) throws IOException {
     if (files.containsKey(name)) {
       throw new FileAlreadyExistsException(name);
+    }
+    if (getUsableFileCount() <= 0) {
+      throw new IOException("No space left on device");
     }
     var content = new Content();
     changeDirectory(directory -> directory.put(name, content));

@@ -68,6 +68,18 @@ class HistoryRetentionTest {
     }
   }
 
+  @Test
+  void oldestSegmentsYieldTheirInodes() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk();
+    disk.setMaxFileCount(20);
+
+    for (long slot = 0; slot < 40; slot++) {
+      addSegment(disk, slot, 0);
+    }
+
+    assertThat(disk.listFiles()).hasSize(12);
+  }
+
   private void addSegment(SimulatedDisk disk, long slot, long nowSeconds) throws IOException {
     var file = new HistoryFile("g000000000001_000000001", new ArchivePosition(slot, 0), nowSeconds);
     disk.setContent(file.getName(), new byte[SEGMENT_BYTES]);
