@@ -18,6 +18,8 @@ slots that it lacked. And a `RemovalNotice` closed it at once, with `LEFT` taken
 **Options that were rejected on paper.** A handshake before the removal cannot work: messages are ordered until the removal's own slot. A list of leavers on
 the node side is lost in a takeover, and takeovers are the rule when a whole group leaves. So the list is on the member side.
 
+**A regression.** A model-run attempt to break the fix found that a leaver with a hung disk delayed the last leave by 6 s. A leaver that waits only for its disk now says so.
+
 **Cost.** Blocks are retained for a poll or two after each leave, and the last leave waits as long. A leaver waits for one or two syncs.
 
 **Tests.** `DepartureTest.leaverThatMissesItsRemovalReceivesItsLastMessages` and the two after it. `LeaveCheck` now compares every `LEFT` with its removal's index, in every checked run.

@@ -103,7 +103,7 @@ final class DepartureTest {
   /** A socket client that has asked to leave takes no snapshot. */
   @Test
   void allMembersLeaveWithoutAnotherSnapshot() {
-    for (int seed = 1; seed <= 10; seed++) {
+    for (int seed = 1; seed <= 30; seed++) {
       assertNoViolations(
           seed,
           createSettings(5 + seed % 3, true).withHostCount(1 + seed % 5),
@@ -202,6 +202,23 @@ final class DepartureTest {
 
           assertThat(awaitTermination(cluster, members.getLast()).cause())
               .isEqualTo(Termination.Cause.LEFT);
+        });
+  }
+
+  @Test
+  void leaverThatWaitsForItsHungDiskDelaysNoOtherLeave() {
+    assertNoViolations(
+        1,
+        createSettings(3, true),
+        cluster -> {
+          SimulatedMember hung = cluster.listCoordinators().getLast();
+          cluster.getFaults().hangDisk(hung, FOREVER);
+          cluster.getFaults().leave(hung);
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, hung), TIMEOUT);
+          cluster.listActive().forEach(cluster.getFaults()::leave);
+
+          awaitCondition(cluster, () -> cluster.listRunning().equals(List.of(hung)), TIMEOUT);
+          assertAllLeave(cluster);
         });
   }
 

@@ -15,14 +15,17 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Resolution;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
+import org.baton.api.View;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
@@ -190,6 +193,31 @@ final class FinalAnswerTest {
           cluster.getFaults().liftAll();
           awaitCondition(cluster, () -> Scripts.isRemoved(cluster, sender), TIMEOUT);
           assertThat(observer.getStatus().departures()).hasSize(1);
+        });
+  }
+
+  @Test
+  void statusFollowsTheReplayOfTheArchive() {
+    runScript(
+        3,
+        cluster -> {
+          SwapRecord swap = Scripts.swap(cluster, SWIM);
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+          View lastView = cluster.listActive().getLast().getApplication().getView();
+          losePower(cluster, cluster.listRunning());
+          List<MemberStatus> statuses = new ArrayList<>();
+          cluster.setObserver(
+              (milestone, member) -> {
+                if (milestone == Milestone.VIEW_INSTALLED
+                    && member.getApplication().getView().equals(lastView)) {
+                  statuses.add(member.getStatus());
+                }
+              });
+          restartAll(cluster);
+
+          assertThat(statuses).extracting(MemberStatus::view).containsExactly(lastView);
+          assertThat(statuses.getFirst().swaps()).containsExactly(swap);
+          assertThat(statuses.getFirst().orderedIndex()).isGreaterThanOrEqualTo(lastView.index());
         });
   }
 

@@ -82,7 +82,7 @@ public abstract class AdminCommand implements Callable<Integer> {
       console.printError(
           "%s is waiting to restart the group from disk; %s. %s"
               .formatted(report.member(), consequence, describeRestartSteps(pending)));
-    } else if (report.status().view().members().isEmpty()) {
+    } else if (report.status().archive().generation() == 0) {
       console.printError(report.member() + " has not joined a group; " + consequence);
     } else {
       console.printError(report.member() + " cannot reach a majority; " + consequence);

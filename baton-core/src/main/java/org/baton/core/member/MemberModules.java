@@ -108,7 +108,8 @@ record MemberModules(
                       deliveryQueue,
                       joinClient,
                       terminator,
-                      library);
+                      library,
+                      status);
               return new RestartModule(
                   context, local, protocolExecutor, startup, joinClient, archive, stateTransfer);
             });

@@ -11,7 +11,9 @@ import org.baton.api.Roles;
 import org.baton.api.View;
 import org.baton.core.archive.LogEntry;
 import org.baton.core.delivery.EpochStart;
+import org.baton.core.delivery.SlotEvent;
 import org.baton.core.node.OwnNode;
+import org.baton.core.restart.ReplayObserver;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
@@ -21,7 +23,7 @@ import org.baton.spi.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the stack's status to where any thread can read it. */
-final class StatusPublisher implements ProtocolModule, OwnNode.Events {
+final class StatusPublisher implements ProtocolModule, OwnNode.Events, ReplayObserver {
   /** The counters change without a notification. */
   private static final long MAX_AGE_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
@@ -41,6 +43,8 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   private final SendResolver resolver = new SendResolver();
   private volatile MemberStatus status = INITIAL_STATUS;
 
+  private volatile View replayedView = INITIAL_STATUS.view();
+  private volatile @Nullable GroupState replayedState;
   private volatile long orderedIndex;
 
   private volatile boolean hasMajority;
@@ -66,6 +70,21 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   @Override
   public void onExecuted(LogEntry entry, Map<Long, Long> senderSequences) {
     stale |= entry.slot().archivesState();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A replay repeats one object until the state changes.
+  public void onReplay(long lastIndex, GroupState next, List<SlotEvent> eventsBefore) {
+    orderedIndex = lastIndex;
+    if (!next.isProvisional() && next != replayedState) {
+      replayedState = next;
+      finalState.setDurableState(next);
+    }
+    for (SlotEvent event : eventsBefore) {
+      if (event instanceof SlotEvent.ViewEvent(View replayed)) {
+        replayedView = replayed;
+      }
+    }
   }
 
   void setMajority(boolean value) {
@@ -115,9 +134,10 @@ final class StatusPublisher implements ProtocolModule, OwnNode.Events {
   /** Thread-safe. */
   MemberStatus getStatus() {
     MemberStatus published = status;
+    GroupState replayed = published.view().members().isEmpty() ? replayedState : null;
     return new MemberStatus(
-        published.view(),
-        published.roles(),
+        replayed == null ? published.view() : replayedView,
+        replayed == null ? published.roles() : replayed.membership().roles(),
         finalState.getModules(),
         hasMajority && !published.view().members().isEmpty(),
         Math.max(published.orderedIndex(), orderedIndex),

@@ -54,11 +54,16 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
   private List<SwapRecord> abortedSwaps = List.of();
   private @Nullable GroupState lastState;
+  private ReplayObserver observer = (_, _, _) -> {};
 
   ArchiveReplay(Disk disk, StoredHistory history, List<String> jarHashes) {
     this.jarHashes = jarHashes;
     this.directory = new DataDirectory(disk);
     this.history = history;
+  }
+
+  void setObserver(ReplayObserver value) {
+    observer = value;
   }
 
   @Override
@@ -125,12 +130,16 @@ final class ArchiveReplay implements RecoveryPort.Replay {
       lastState = header.state();
       withheldSwaps = header.withheldSwaps();
       senderSequences.putAll(header.senderSequences());
+      observer.onReplay(extent.start().lastIndex(), header.state(), List.of());
       application.restore(extent.start().lastIndex(), new ProgressInputStream(input));
       finishCallbacks();
     }
   }
 
   private void replaySlot(ArchivedSlot slot, long previousIndex, Application application) {
+    GroupState before = requireNonNull(lastState);
+    GroupState after = slot.state().orElse(before);
+    observer.onReplay(previousIndex + slot.countMessages(), after, slot.eventsBefore());
     slot.replayTo(application, previousIndex);
     finishCallbacks();
     for (DeliveredRun run : slot.runs()) {
@@ -138,9 +147,8 @@ final class ArchiveReplay implements RecoveryPort.Replay {
       senderSequences.put(
           run.sender().id(), firstSequence + run.block().getMessageCount(run.runIndex()) - 1);
     }
-    GroupState before = requireNonNull(lastState);
-    lastState = slot.state().orElse(before);
-    withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, lastState);
+    lastState = after;
+    withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, after);
   }
 
   /** An interrupt status that a callback has left set would close the next file channel. */

@@ -38,6 +38,7 @@ public final class Startup {
   private final JoinClient joinClient;
   private final Consumer<Termination> terminator;
   private final JarLibrary library;
+  private final ReplayObserver replayObserver;
   private final OwnNode node;
   private final DiskQueue diskQueue;
   private boolean awaitingGroup;
@@ -50,13 +51,15 @@ public final class Startup {
       RecoveryPort application,
       JoinClient joinClient,
       Consumer<Termination> terminator,
-      JarLibrary library) {
+      JarLibrary library,
+      ReplayObserver replayObserver) {
     this.local = local;
     this.protocolExecutor = protocolExecutor;
     this.application = application;
     this.joinClient = joinClient;
     this.terminator = terminator;
     this.library = library;
+    this.replayObserver = replayObserver;
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.node = context.require(OwnNode.SERVICE);
@@ -94,6 +97,7 @@ public final class Startup {
   void restartGroup(ArchiveReplay replay, Restart restart, ViewRecord fenced) {
     LOG.info("{} restarts the group from its archive: {}", local.self(), restart);
     joinClient.stopApplying();
+    replay.setObserver(replayObserver);
     application.replay(
         target -> {
           try {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.baton.api.Peer;
+import org.baton.api.Termination;
 import org.baton.core.admission.SeedAddresses;
 import org.baton.core.archive.Archives;
 import org.baton.core.archive.LogEntry;
@@ -52,6 +53,9 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     /** Asks for a {@link Query}. */
     record Poll() implements RemovalMessage {}
 
+    /** The polled member has all of its slots, and waits only for its own disk. */
+    record Finished() implements RemovalMessage {}
+
     /** {@code groupId} and {@code generation} are 0 in a memory-only group. */
     record Query(long groupId, long generation, long epoch, long nodeId, List<Long> memberIds)
         implements RemovalMessage {}
@@ -73,6 +77,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private long epochBoundarySlot;
   private boolean isInLeadingNode;
   private boolean isRemoved;
+  private boolean hasLeft;
 
   public RemovalModule(ModuleContext context, LocalMember local, BooleanSupplier isDelegate) {
     this.self = local.self();
@@ -113,6 +118,11 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onRemoved(LogEntry finalEntry) {
     isRemoved = true;
+  }
+
+  @Override
+  public void onLeft(Termination termination) {
+    hasLeft = true;
   }
 
   private boolean isLeadingDelegate() {
@@ -165,7 +175,9 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
       return;
     }
     switch (message) {
-      case RemovalMessage.Poll _ -> channel.send(source, createQuery(current));
+      case RemovalMessage.Poll _ ->
+          channel.send(source, hasLeft ? new RemovalMessage.Finished() : createQuery(current));
+      case RemovalMessage.Finished _ -> leavingNodes.recordTermination(source);
       case RemovalMessage.Query query -> answerQuery(source, query, current);
       case RemovalMessage.Answer answer ->
           node.submit(new NodeRequest.ApplyRemoval(answer.sourceNode(), answer.notice()));
