@@ -35,7 +35,14 @@ not the group has continued elsewhere. With one more faulty directory, no restar
 With one hung disk of three and one restarted member, the view without the dead identity cannot be recorded. The leader changes only the archives first,
 and evicts that identity together with its successor's promotion.
 
+## A bug that the simulator could not show
+
+On real processes, a learner's archive failed if a copied block was uncompressed and over 1,400 bytes. The copy is on the heap, the archive compressed
+it into direct memory, and the zstd wrapper takes only buffers of one kind. `BlockTest.compressesAHeapCopyWithADirectAllocator` covers it.
+
 ## Cost
+
+Once a learner is a prepared archive member, a restart needs its directory too.
 
 A learner holds the copied slots on its heap until they are durable. Flow control limits them to about one window. After a marker, a restart needs one of the members
 that stored the record.

@@ -241,7 +241,8 @@ public final class Block {
   /** Returns a compressed copy of this uncompressed block. */
   Block compress(Compression algorithm, ByteBufAllocator allocator) {
     int capacity = Compressors.getMaxCompressedBytes(getMessageBytes());
-    ByteBuf scratch = allocator.buffer(capacity, capacity);
+    // A compressor needs two buffers of one kind, and a parsed copy is on the heap.
+    ByteBuf scratch = (view.isDirect() ? allocator : HEAP_ALLOCATOR).buffer(capacity, capacity);
     try {
       scratch.writerIndex(
           Compressors.compress(algorithm, sliceMessages(), scratch.nioBuffer(0, capacity)));

@@ -149,6 +149,17 @@ class BlockTest {
     }
   }
 
+  @Test
+  void compressesAHeapCopyWithADirectAllocator() {
+    String text = "a".repeat(5000);
+    Block compressed =
+        new CompressionPolicy(Compression.ZSTD, new UnpooledByteBufAllocator(true))
+            .compressIfSmaller(Block.parseCopy(wrap(1, 1, text).sliceBytes()));
+
+    assertThat(compressed.isCompressed()).isTrue();
+    assertThat(readText(new BlockReader(), compressed, 0)).isEqualTo(text);
+  }
+
   private static String readText(BlockReader reader, Block block, int runIndex) {
     ByteBuffer messages = reader.readRun(block, runIndex);
     assertThat(messages.getInt()).isEqualTo(messages.remaining());
