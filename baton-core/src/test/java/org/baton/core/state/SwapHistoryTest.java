@@ -14,6 +14,7 @@ import org.baton.api.SwapRecord.State;
 import org.baton.api.SwapRequest;
 import org.baton.spi.codec.Codec;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SwapHistoryTest {
   private final List<SwapProposal> proposals = new ArrayList<>();
@@ -36,6 +37,18 @@ class SwapHistoryTest {
     addRequest(State.ABORTED, 1_000_000);
     for (int expiryMillis = 1; expiryMillis < 1000; expiryMillis++) {
       addRequest(State.ABORTED, expiryMillis);
+    }
+
+    assertThat(history.findRecord(createProposal(1000), 0)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O8: a full history of expiries from a clock that is ahead rejects other signers",
+      withExceptions = AssertionError.class)
+  void manyRequestsOfASignerWhoseClockIsAheadDoNotBlockOthers() {
+    for (int i = 0; i <= SwapHistory.MAX_OTHER_ENTRIES; i++) {
+      addRequest(State.ABORTED, 1_000_000);
     }
 
     assertThat(history.findRecord(createProposal(1000), 0)).isEmpty();

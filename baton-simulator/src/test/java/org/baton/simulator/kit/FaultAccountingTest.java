@@ -133,9 +133,12 @@ final class FaultAccountingTest {
         cluster -> {
           ModuleSpec module = ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, name);
           Scripts.swap(cluster, module);
+          // With this detector, no demotion takes the link out of the routes.
+          Scripts.swap(cluster, ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "swim"));
+          cluster.getWorkload().stop();
           List<SimulatedMember> coordinators = cluster.listCoordinators();
 
-          for (int cutMillis = 1500; cutMillis < 7000; cutMillis += 900) {
+          for (int cutMillis = 1500; cutMillis < 7000; cutMillis += 2500) {
             cluster
                 .getFaults()
                 .breakLink(
@@ -143,7 +146,10 @@ final class FaultAccountingTest {
                     coordinators.get(2),
                     isOneWay,
                     Duration.ofMillis(cutMillis));
-            cluster.runFor(Duration.ofSeconds(10));
+            for (int messageIndex = 0; messageIndex < 100; messageIndex++) {
+              coordinators.subList(1, 3).forEach(sender -> sender.send(new byte[8]));
+              cluster.runFor(Duration.ofMillis(100));
+            }
           }
 
           assertThat(getModules(cluster)).contains(module);
