@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a member ends once it has left, or has been evicted. */
 final class DepartureTest {
@@ -219,6 +220,24 @@ final class DepartureTest {
 
           awaitCondition(cluster, () -> cluster.listRunning().equals(List.of(hung)), TIMEOUT);
           assertAllLeave(cluster);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H33: a node's answer counts for a follower that has just stopped",
+      withExceptions = AssertionError.class)
+  void leaveWaitsForTheRemovalOfAFollowerThatHasJustStopped() {
+    assertNoViolations(
+        1,
+        ClusterSettings.of(3).withHostCount(2),
+        cluster -> {
+          SimulatedMember leaver = cluster.getMembers().get(1);
+          cluster.getFaults().pause(cluster.getMembers().getLast(), FOREVER);
+          cluster.runFor(Duration.ofMillis(5));
+          cluster.getFaults().leave(leaver);
+
+          assertThat(awaitTermination(cluster, leaver).cause()).isEqualTo(Termination.Cause.LEFT);
         });
   }
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delivery waits for the archives, and the archives keep working through their own faults. */
 final class DurabilityTest {
@@ -175,6 +176,22 @@ final class DurabilityTest {
             assertThat(cluster.listActive().getFirst().getStatus().archive().memberStates())
                 .extracting(ArchiveMember::safeToStop)
                 .containsExactly(true, true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H36: a learner whose snapshots fail keeps the only free nomination",
+      withExceptions = AssertionError.class)
+  void secondMemberWhoseSnapshotsFailKeepsNoOtherJoinerOut() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(1).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster -> {
+          cluster.getFaults().failSnapshots(cluster.getFaults().join(), RestartScripts.FOREVER);
+          cluster.runFor(Duration.ofSeconds(1));
+
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+        });
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Joiners repair a running group whose voters have too few working disks. */
 final class FailedDiskRepairTest {
@@ -80,6 +81,28 @@ final class FailedDiskRepairTest {
                   .map(it -> cluster.getFaults().restartAsFounder(it, founders))
                   .toList());
           restart(cluster, joiners);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H35: a directory counts for its former identity only at its former address",
+      withExceptions = AssertionError.class)
+  void movedMemberResumesAGroupOfThreeWithAHungDisk() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          cluster.getFaults().hangDisk(members.getLast(), FOREVER);
+          cluster.getFaults().crash(members.get(1), false);
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster
+              .findDisk(members.size())
+              .orElseThrow()
+              .getFiles()
+              .restore(cluster.getDirectories().copyDirectory(members.get(1)));
+
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
         });
   }
 
