@@ -57,15 +57,18 @@ final class DirectoryIdentityTest {
   }
 
   @Test
-  void movedDirectoryIsNeverInOneViewWithItsFormerIdentity() {
+  void cloneIsNotInOneViewWithAnOriginalThatDoesNotAnswer() {
     runScript(
         RestartScripts.createSettings(6).withHostCount(3),
         cluster -> {
-          SimulatedMember former = cluster.getMembers().getLast();
-          losePower(cluster, List.of(former));
-          SimulatedMember moved = cluster.getDirectories().joinWithClone(former);
-          awaitCondition(cluster, moved::isActive, TIMEOUT);
-          assertThat(moved.getStatus().view().members()).doesNotContain(former.getSelf());
+          SimulatedMember follower =
+              RestartScripts.listOthers(cluster, cluster.listDelegates()).getLast();
+          cluster.getFaults().pause(follower, Duration.ofSeconds(10));
+
+          SimulatedMember clone = cluster.getDirectories().joinWithClone(follower);
+
+          awaitCondition(cluster, clone::isActive, TIMEOUT);
+          assertThat(clone.getApplication().getView().members()).doesNotContain(follower.getSelf());
         });
   }
 

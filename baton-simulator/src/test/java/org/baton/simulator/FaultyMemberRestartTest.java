@@ -14,7 +14,8 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One faulty member does not block the restart of the others. */
 final class FaultyMemberRestartTest {
@@ -69,20 +70,9 @@ final class FaultyMemberRestartTest {
         });
   }
 
-  @Test
-  void candidateOfFiveThatHangsAfterItsReplayIsReplaced() {
-    assertRestartWithHungCandidate(5);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "H5: the terminated candidate never rejoins, and all three must answer",
-      withExceptions = AssertionError.class)
-  void candidateOfThreeThatHangsAfterItsReplayIsReplaced() {
-    assertRestartWithHungCandidate(3);
-  }
-
-  private static void assertRestartWithHungCandidate(int memberCount) {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void candidateThatHangsAfterItsReplayIsReplaced(int memberCount) {
     runScript(
         ClusterSettings.of(memberCount)
             .withArchive(new ClusterSettings.Archive(memberCount, 1 << 20)),

@@ -50,6 +50,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   private final PendingJoiners joiners;
   private @Nullable EpochStart epochStart;
   private @Nullable Membership membership;
+  private boolean isAdmitting = true;
 
   private byte @Nullable [] encodedEpochStart;
 
@@ -72,6 +73,11 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
     return joinClient;
   }
 
+  /** Makes this member answer joiners as it did before it entered its generation. */
+  public void stopAdmitting() {
+    isAdmitting = false;
+  }
+
   @Override
   public void onEpoch(EpochStart start) {
     joinClient.stopApplying();
@@ -91,7 +97,7 @@ public final class Admission implements ProtocolModule, OwnNode.Events {
   }
 
   private void onMessage(Peer source, AdmissionMessage message) {
-    if (membership == null) {
+    if (membership == null || !isAdmitting) {
       joinClient.onMessage(source, message);
       return;
     }

@@ -57,10 +57,9 @@ record MemberModules(
             FixedModule.OWN_NODE,
             context ->
                 new OwnNodeModule(context, local, stack.getServices(), output, port, lifecycle));
-    JoinClient joinClient =
-        stack
-            .install(FixedModule.ADMISSION, context -> new Admission(context, local, terminator))
-            .getJoinClient();
+    Admission admission =
+        stack.install(FixedModule.ADMISSION, context -> new Admission(context, local, terminator));
+    JoinClient joinClient = admission.getJoinClient();
     stack.install(
         FixedModule.STATUS_PUBLISHER,
         context -> {
@@ -111,7 +110,7 @@ record MemberModules(
                       library,
                       status);
               return new RestartModule(
-                  context, local, protocolExecutor, startup, joinClient, archive, stateTransfer);
+                  context, local, protocolExecutor, startup, admission, archive, stateTransfer);
             });
     Delegation delegation = node.getDelegation();
     RemovalModule removal =

@@ -20,6 +20,7 @@ import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.core.archive.ArchivedSlot;
+import org.baton.core.archive.EndMark;
 import org.baton.core.archive.SnapshotHeader;
 import org.baton.core.archive.WithheldSwaps;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -88,6 +89,10 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   /** Returns a count that grows while the application consumes the replay. Thread-safe. */
   long getStepCount() {
     return stepCount.get();
+  }
+
+  EndMark getEndMark() {
+    return new EndMark(history.getGeneration(), history.getEnd().lastIndex());
   }
 
   /** The library reads the jars again, because the heap may not hold all of them. */

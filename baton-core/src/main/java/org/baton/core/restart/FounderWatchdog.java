@@ -2,40 +2,72 @@ package org.baton.core.restart;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Detects that the application of a generation's founder, on which all other members depend, makes
- * no progress. A slow application looks like a hung one, so each failed attempt doubles the
+ * Makes the founder of a generation resign if its application, on which all other members depend,
+ * makes no progress. A slow application looks like a hung one, so each failed attempt doubles the
  * timeout.
  */
 final class FounderWatchdog {
   private static final long FIRST_TIMEOUT_SECONDS = 30;
   private static final int MAX_DOUBLING_COUNT = 20;
 
+  /** A hung application never rejoins, and the next restart may need this member's answer. */
+  private static final long ANSWER_PERIOD_NANOS = SECONDS.toNanos(30);
+
+  private final ArchiveReplay replay;
   private final long timeoutSeconds;
   private OptionalLong lastProgress = OptionalLong.empty();
-  private long progressNanos;
+  private long deadlineNanos;
 
-  FounderWatchdog(long failedAttemptCount) {
+  FounderWatchdog(ArchiveReplay replay, long failedAttemptCount) {
+    this.replay = replay;
     timeoutSeconds = FIRST_TIMEOUT_SECONDS << Math.clamp(failedAttemptCount, 0, MAX_DOUBLING_COUNT);
   }
 
+  boolean isReplayStalled(long nowNanos) {
+    return isStalled(OptionalLong.of(replay.getStepCount()), nowNanos);
+  }
+
   /**
-   * Returns why the founder must give up its generation.
-   *
-   * @param progress changes with each step of the application; empty while nobody waits for it
+   * {@code progress} changes with each step of the application, and is empty while nobody waits for
+   * it.
    */
-  Optional<String> findStall(OptionalLong progress, long nowNanos) {
+  boolean isStalled(OptionalLong progress, long nowNanos) {
     if (progress.isEmpty() || !progress.equals(lastProgress)) {
       lastProgress = progress;
-      progressNanos = nowNanos;
+      deadlineNanos = nowNanos + SECONDS.toNanos(timeoutSeconds);
     }
-    return nowNanos - progressNanos < SECONDS.toNanos(timeoutSeconds)
-        ? Optional.empty()
-        : Optional.of(
-            "its application has made no progress with the replay or a snapshot for %d s, so another member restarts the group"
-                .formatted(timeoutSeconds));
+    return nowNanos - deadlineNanos >= 0;
+  }
+
+  String describeStall() {
+    return "its application has made no progress with the replay or a snapshot for %d s, so another member restarts the group"
+        .formatted(timeoutSeconds);
+  }
+
+  boolean hasAnswerPeriodEnded(long nowNanos) {
+    return nowNanos - deadlineNanos >= ANSWER_PERIOD_NANOS;
+  }
+
+  /**
+   * A founder that has entered its generation cannot promise, so it answers like an unwritable
+   * directory. The end mark keeps the others from restarting without a message that it has
+   * replayed.
+   */
+  RestartStatus createResignedStatus(Optional<RestartStatus.Known> known) {
+    Inventory inventory = new Inventory(List.of(), List.of(), List.of(replay.getEndMark()));
+    return new RestartStatus(
+        RestartStatus.Phase.WAITING,
+        known,
+        Optional.empty(),
+        inventory,
+        true,
+        Optional.empty(),
+        Optional.empty(),
+        true);
   }
 }

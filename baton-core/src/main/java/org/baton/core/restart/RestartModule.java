@@ -13,7 +13,7 @@ import org.baton.api.ArchiveStatus;
 import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
-import org.baton.core.admission.JoinClient;
+import org.baton.core.admission.Admission;
 import org.baton.core.admission.SeedAddresses;
 import org.baton.core.archive.ArchiveModule;
 import org.baton.core.archive.MemberRecord;
@@ -55,11 +55,9 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private record ForceRequest(
       long reportedIndex, Runnable onFounding, Consumer<String> onRefused) {}
 
-  private record Founding(ArchiveReplay replay, FounderWatchdog watchdog) {}
-
   private final Peer self;
   private final Startup startup;
-  private final JoinClient joinClient;
+  private final Admission admission;
   private final OwnNode node;
   private final ArchiveModule archive;
   private final StateTransfer stateTransfer;
@@ -68,18 +66,20 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private final Channel<RestartMessage> channel;
   private final Timer roundTimer;
   private final Contacts contacts;
+  private final CopyProbes copyProbes;
   private final Candidacy candidacy;
   private final HistoryCopier copier;
   private @Nullable StatusTable statuses;
   private @Nullable Durability durability;
   private @Nullable ForceRequest forceRequest;
-  private @Nullable Founding founding;
+  private @Nullable FounderWatchdog watchdog;
   private Optional<Peer> candidate = Optional.empty();
   private Optional<MemberRecord.ForcedRestart> unusedForcedRestart = Optional.empty();
   private boolean participating;
   private boolean readFailed;
   private boolean replaying;
   private boolean entered;
+  private boolean resigned;
   private boolean isCoordinator;
   private int roundCount;
 
@@ -88,12 +88,12 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       LocalMember local,
       Executor protocolExecutor,
       Startup startup,
-      JoinClient joinClient,
+      Admission admission,
       ArchiveModule archive,
       StateTransfer stateTransfer) {
     this.self = local.self();
     this.startup = startup;
-    this.joinClient = joinClient;
+    this.admission = admission;
     this.node = context.require(OwnNode.SERVICE);
     this.archive = archive;
     this.stateTransfer = stateTransfer;
@@ -103,6 +103,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         new Channel<>(context, ChannelIds.RESTART, RestartMessage.class, this::onMessage);
     this.roundTimer = new Timer(context, this::runRound);
     this.contacts = new Contacts(local);
+    this.copyProbes = new CopyProbes(self, channel, this::createStatus);
     this.copier = new HistoryCopier(context, local, protocolExecutor, startup::terminateToRejoin);
     this.candidacy = new Candidacy(self, records, copier, channel);
     context.subscribe(OwnNode.SERVICE, this);
@@ -197,6 +198,11 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   private RestartStatus createStatus() {
+    RestartStatus status = describeDirectory();
+    return resigned ? requireNonNull(watchdog).createResignedStatus(status.known()) : status;
+  }
+
+  private RestartStatus describeDirectory() {
     return new RestartStatus(
         getPhase(),
         records
@@ -240,8 +246,12 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     table.addStatus(self, createStatus(), clock.getNanos());
     candidate = table.findCandidate().map(StatusTable.Entry::member);
     boolean isCandidate = table.findActive().isEmpty() && candidate.equals(Optional.of(self));
+    if (resigned) {
+      runResigned(requireNonNull(watchdog), table);
+      return;
+    }
     if (isCoordinator && durability != null) {
-      announceGroup(durability.record());
+      copyProbes.announceGroup(durability.record());
     }
     switch (getPhase()) {
       case WAITING -> runWaiting(table, isCandidate);
@@ -255,7 +265,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     if (active != null) {
       withdraw(active + " is in a running group");
       if (!startup.isReplayAbandoned()) {
-        joinClient.applyTo(active);
+        admission.getJoinClient().applyTo(active);
       }
     } else if (forceRequest != null && table.getLastIndex() < forceRequest.reportedIndex()) {
       withdraw("the archive with index " + forceRequest.reportedIndex() + " no longer answers");
@@ -292,7 +302,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     if (!decision.restart().forced() && table.selectCandidates().count() > 1) {
       long attemptCount =
           decision.restart().generation() - table.findArchiveGeneration().orElse(0L);
-      founding = new Founding(decision.replay(), new FounderWatchdog(attemptCount - 1));
+      watchdog = new FounderWatchdog(decision.replay(), attemptCount - 1);
     }
     if (forceRequest != null) {
       forceRequest.onFounding().run();
@@ -326,7 +336,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private void runActive(StatusTable table) {
     candidacy.withdraw();
     if (durability != null && durability.established()) {
-      inquireFormerIdentities(durability.record());
+      copyProbes.inquireFormerIdentities(durability.record(), archive.getDiskStatus().formerIds());
       return;
     }
     long generation =
@@ -344,51 +354,50 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
           "the restart as generation "
               + generation
               + " needs a data directory that has lost its view record");
+    } else if (durability != null && hasFounderResigned(durability, table)) {
+      startup.terminateToRejoin("the founder of generation " + generation + " has resigned");
     } else {
       inquire(table, replaying);
-      if (founding != null) {
-        resignIfStalled(founding);
+      if (watchdog != null) {
+        resignIfStalled(watchdog);
       }
     }
   }
 
-  /** A hung application never rejoins, so a founder that has entered nothing keeps answering. */
-  private void resignIfStalled(Founding own) {
-    OptionalLong progress =
-        entered
-            ? stateTransfer.getFirstDonationProgress()
-            : OptionalLong.of(own.replay().getStepCount());
-    String reason = own.watchdog().findStall(progress, clock.getNanos()).orElse(null);
-    if (reason != null && entered) {
-      startup.terminateToRejoin(reason);
-    } else if (reason != null) {
-      LOG.error("{}: {}", self, reason);
-      startup.abandonReplay(reason);
+  private void resignIfStalled(FounderWatchdog own) {
+    if (entered && own.isStalled(stateTransfer.getFirstDonationProgress(), clock.getNanos())) {
+      resigned = true;
+      admission.stopAdmitting();
+    } else if (!entered && own.isReplayStalled(clock.getNanos())) {
       replaying = false;
+      startup.abandonReplay(own.describeStall());
+    } else {
+      return;
+    }
+    LOG.error("{}: {}", self, own.describeStall());
+  }
+
+  private void runResigned(FounderWatchdog own, StatusTable table) {
+    long generation = requireNonNull(durability).getGeneration();
+    if (own.hasAnswerPeriodEnded(clock.getNanos())
+        || !table
+            .listMembers(it -> it.isActive() && it.getFencedGeneration() > generation)
+            .isEmpty()) {
+      startup.terminateToRejoin(own.describeStall());
+    } else {
+      inquire(table, true);
     }
   }
 
-  /** An old copy from a view of one member would otherwise restart beside this group. */
-  private void announceGroup(ViewRecord record) {
-    List<Peer> destinations =
-        record.listAbsentSoleVoterAddresses().stream()
-            .filter(it -> !it.equals(self.address()))
-            .map(SeedAddresses::createDestination)
-            .toList();
-    if (!destinations.isEmpty()) {
-      channel.send(destinations, new RestartMessage.Announcement(createStatus()));
-    }
-  }
-
-  /** An answer proves that this directory was copied from that of a running member. */
-  private void inquireFormerIdentities(ViewRecord record) {
-    List<Long> formerIds = archive.getDiskStatus().formerIds();
-    if (!formerIds.isEmpty()) {
-      channel.send(
-          record.listVoters().stream().filter(it -> formerIds.contains(it.id())).toList(),
-          new RestartMessage.Inquiry(
-              createStatus(), Optional.of(record.version()), Optional.empty(), Optional.empty()));
-    }
+  private static boolean hasFounderResigned(Durability provisional, StatusTable table) {
+    return table
+        .listMembers(
+            it ->
+                it.phase() == Phase.WAITING
+                    && it.recorded().isEmpty()
+                    && it.getFencedGeneration() == provisional.getGeneration())
+        .stream()
+        .anyMatch(it -> it.id() == provisional.identifyGeneration().founderId());
   }
 
   /** Only another restart can give such a directory its former identity again. */
