@@ -21,7 +21,7 @@ The suggested fix was to terminate. That is not enough: a hung application never
 rejoins, and a group of three needs all three directories. A candidate that hangs in the replay therefore goes back to
 answering, and terminates when the replay returns.
 
-My first version still terminated a candidate that hung later, which fixed five members but not three. A socket
+My first version still terminated a candidate that hung later, which fixed five members but not three. A model-run attempt to break the fix found that too (H27). A socket
 client takes that path, because its replay fits into the socket's buffers. Such a candidate has entered its generation, and cannot
 promise. It now stops admitting, and answers for up to 30 s like an unwritable directory, which the quorum already tolerates.
 That would use up the one tolerated fault, so it also states the index that it has replayed, and nobody restarts below it.

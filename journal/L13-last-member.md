@@ -16,6 +16,7 @@ cut off looks like one that ended there.
 | Part | Covers | Cost |
 | --- | --- | --- |
 | A group that has had two archives refuses sends from the preparation of a view of one until a second voter is in the view. Its restart needs a second member too, unless it is forced | An old copy of that view. A forced restart without the directory loses nothing | A group of two takes no sends while one member is away |
+| The view of one is committed only once the last member's queued sends are durable, unless the other disks have stopped. My first version lacked this | Sends from before the refusal | A leave waits for that queue |
 | A leaver syncs its record and its archive before it ends ([L9](L9-leaver-misses-messages.md)) | The messages up to the removal | One sync in each leave |
 | The only archive appends its last index to the file `end` after each sync, and before it reports that sync | A truncated or deleted segment, also of a lone founder or with `archiveMembers` of 1 | Two syncs for each batch, only while there is one archive |
 
@@ -37,8 +38,8 @@ random schedule assumed two voters, and now leaves the only voter's directory al
 
 **An old copy of the only archive.** In the first run, the member loses power at index 100. In the second, its directory
 is copied at index 100, it accepts up to 200, and the copy is restored, end mark included. The first run must restart.
-This remains for a lone founder, for `archiveMembers` of 1, after a force, and for sends that the last member had queued
-before the view of one was prepared and that were ordered after its commit. The last of these could be closed by delaying the commit until that queue is empty, which I did not try.
+This remains for a lone founder, for `archiveMembers` of 1, after a force, and for the last member's queued sends if the
+leaver's disk had stopped.
 
 **Two faulty archives of three.** In the first run, all lose power at index 100. In the second, C's disk stalls at 100, A and B accept
 up to 200, and both are restored to 100. Only a sync on all three for each message would differ, and then one stalled disk stops the group.

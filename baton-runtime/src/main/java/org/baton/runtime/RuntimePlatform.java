@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -197,14 +195,12 @@ final class RuntimePlatform implements Platform {
     return nodeDirectory.attachToNode(nodeId);
   }
 
-  /** On POSIX systems the file is unlinked at once, so even a crash leaves nothing behind. */
   @Override
   public SeekableByteChannel createSpoolFile() throws IOException {
-    return Files.newByteChannel(
-        Files.createTempFile("baton-", ".spool"),
-        StandardOpenOption.READ,
-        StandardOpenOption.WRITE,
-        StandardOpenOption.DELETE_ON_CLOSE);
+    return new SpoolFiles(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            Optional.ofNullable(disk).map(FileDisk::getDirectory))
+        .createFile();
   }
 
   @Override

@@ -5,12 +5,16 @@ import static org.baton.runtime.LocalGroup.TIMEOUT;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Baton;
@@ -19,7 +23,11 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.api.Termination;
+import org.baton.core.member.StackMember;
+import org.baton.core.platform.Disk;
+import org.baton.core.platform.Platform;
 import org.baton.runtime.ApiGuideTest.Total;
+import org.baton.runtime.loader.JarModuleLoader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -82,6 +90,73 @@ class RestartSetupTest {
         join(createBuilder("m2", seed).dataDirectory(directory.resolve("new")).build(), STATELESS);
 
     assertThat(replacement.whenJoined()).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void backupFromBeforeARenameAnswersForItsMember() throws IOException {
+    Member founder = found(createBuilder("m0").build(), STATELESS);
+    Member original = join(createBuilder("m1", founder).build(), STATELESS);
+    original.whenJoined().join();
+    original.leave().join();
+    Path backup = Files.createDirectory(directory.resolve("backup"));
+    try (Stream<Path> files = Files.list(directory.resolve("m1"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, backup.resolve(file.getFileName()));
+      }
+    }
+    join(
+            createBuilder("renamed", founder).dataDirectory(directory.resolve("m1")).build(),
+            STATELESS)
+        .whenJoined()
+        .join();
+    closeMembers();
+    Member waiting = join(createBuilder("m0").build(), STATELESS);
+
+    Member restored =
+        join(createBuilder("renamed", waiting).dataDirectory(backup).build(), STATELESS);
+
+    assertThat(restored.whenJoined()).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void memberWhoseSyncsHangAnswers() {
+    Member founder = found(createBuilder("m0").build(), STATELESS);
+    join(createBuilder("m1", founder).build(), STATELESS).whenJoined().join();
+    closeMembers();
+    Member waiting = join(createBuilder("m0").build(), STATELESS);
+    MemberConfig config = createBuilder("m1", waiting).build();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    try {
+      members.add(
+          RuntimeMember.start(
+              config,
+              JarModuleLoader::new,
+              (self, platform) -> {
+                Disk disk =
+                    overrideMethod(
+                        Disk.class,
+                        platform.getDisk().orElseThrow(),
+                        "syncDirectory",
+                        release::join);
+                return StackMember.join(
+                    self,
+                    config,
+                    STATELESS,
+                    overrideMethod(Platform.class, platform, "getDisk", () -> Optional.of(disk)));
+              }));
+
+      waitUntil(
+          () ->
+              waiting
+                  .getStatus()
+                  .archive()
+                  .pendingRestart()
+                  .filter(it -> it.unmetRequirement().contains("not yet stored by m1"))
+                  .isPresent());
+    } finally {
+      release.complete(null);
+    }
+    assertThat(waiting.whenJoined()).succeedsWithin(TIMEOUT);
   }
 
   @Test
@@ -148,5 +223,22 @@ class RestartSetupTest {
         .name(name)
         .dataDirectory(directory.resolve(name))
         .seeds(Stream.of(seeds).map(it -> it.getSelf().address()).toList());
+  }
+
+  private static <T> T overrideMethod(
+      Class<T> type, T target, String name, Supplier<?> replacement) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              try {
+                return method.getName().equals(name)
+                    ? replacement.get()
+                    : method.invoke(target, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            }));
   }
 }

@@ -12,6 +12,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.core.diagnostics.Stall;
@@ -47,6 +48,27 @@ final class SoleVoterTest {
           awaitCondition(cluster, first::isActive, TIMEOUT);
           assertThat(first.getStatus().archive().restart().orElseThrow().recoveredIndex())
               .isEqualTo(last.getApplication().getLastIndex());
+        });
+  }
+
+  @Test
+  void queuedSendsOfTheLastMemberPrecedeItsViewOfOne() {
+    runScript(
+        ClusterSettings.of(2).withArchive(new ClusterSettings.Archive(2, 1 << 30)),
+        cluster -> {
+          SimulatedMember last = cluster.listRunning().getFirst();
+          cluster.getFaults().slowConsumer(last, Duration.ofMillis(2), FOREVER);
+          long sequence =
+              IntStream.range(0, 500)
+                  .mapToLong(_ -> last.send(new byte[32 << 10]))
+                  .max()
+                  .orElseThrow();
+
+          shrinkToOneMember(cluster);
+
+          awaitCondition(cluster, () -> last.getAcceptedSequence() >= sequence, TIMEOUT);
+          assertThat(last.getStatus().orderedIndex()).isEqualTo(last.getStatus().view().index());
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
         });
   }
 

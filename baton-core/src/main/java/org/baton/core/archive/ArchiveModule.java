@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
@@ -31,6 +32,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
   private final LocalMember local;
   private final OwnNode node;
   private final Consumer<Termination> terminator;
+  private final BooleanSupplier areSendsAccepted;
   private final RecordKeeper records;
   private final Archiver archiver;
   private final SnapshotScheduler snapshots;
@@ -53,10 +55,12 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       SnapshotPort application,
       JarLibrary library,
-      Consumer<Termination> terminator) {
+      Consumer<Termination> terminator,
+      BooleanSupplier areSendsAccepted) {
     this.local = local;
     this.node = context.require(OwnNode.SERVICE);
     this.terminator = terminator;
+    this.areSendsAccepted = areSendsAccepted;
     this.records = new RecordKeeper(context, local, protocolExecutor);
     this.reporter = new SyncReporter(context, local.self().id());
     this.snapshots = new SnapshotScheduler(local, protocolExecutor, application);
@@ -108,7 +112,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
         records.listFormerIds(durability.record()),
         records.hasFailed() || archiver.hasFailed(),
         records.getMarkedRevision(durability.getGeneration()),
-        records.isUnwritable());
+        records.isUnwritable(),
+        records.getDirectoryId(),
+        durability.record().lacksSecondCopy() && !areSendsAccepted.getAsBoolean());
   }
 
   @Override

@@ -12,13 +12,18 @@ import java.util.List;
  * @param failed a write has lately failed, or has not returned
  * @param markedRevision the revision of its {@link RecordMarker} in this generation, or 0
  * @param unwritable it can store neither the record nor a marker
+ * @param directoryId the oldest identity of its data directory, or 0
+ * @param isDrainingSends it refuses new sends for lack of a second copy, and earlier ones are not
+ *     durable yet
  */
 public record DiskStatus(
     long recordedRevision,
     List<Long> formerIds,
     boolean failed,
     long markedRevision,
-    boolean unwritable) {
+    boolean unwritable,
+    long directoryId,
+    boolean isDrainingSends) {
 
-  public static final DiskStatus UNUSED = new DiskStatus(0, List.of(), false, 0, false);
+  public static final DiskStatus UNUSED = new DiskStatus(0, List.of(), false, 0, false, 0, false);
 }

@@ -131,7 +131,8 @@ public record MemberRecord(
     if (ids.size() > RECENT_ID_COUNT) {
       List<Long> listedIds = new ArrayList<>(DurableView.listIds(next.listVoters()));
       listedIds.addAll(DurableView.listIds(next.listArchiveMembers()));
-      ids.subList(0, ids.size() - RECENT_ID_COUNT).retainAll(listedIds);
+      // The oldest identity stays, because it identifies the directory and its backups.
+      ids.subList(1, ids.size() - RECENT_ID_COUNT).retainAll(listedIds);
     }
     Optional<ForcedRestart> forced =
         forcedRestart.filter(

@@ -162,6 +162,10 @@ public final class RecordKeeper {
     }
   }
 
+  long getDirectoryId() {
+    return latest == null || latest.memberIds().isEmpty() ? 0 : latest.memberIds().getFirst();
+  }
+
   public boolean hasFailed() {
     return failed || queue.isHung(DiskQueue.WRITE_TIMEOUT);
   }

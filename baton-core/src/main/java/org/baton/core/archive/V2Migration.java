@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -240,7 +241,7 @@ final class V2Migration {
 
   /** The generation is unknown, because a record may have inherited the view. */
   private static DurableView toDurableView(V2.DurableView old) {
-    return new DurableView(toPeers(old.voters()), toPeers(old.archiveMembers()), 0, 0, 0);
+    return new DurableView(toPeers(old.voters()), toPeers(old.archiveMembers()), 0, 0, 0, Map.of());
   }
 
   private static List<Peer> toPeers(List<V2.Peer> old) {

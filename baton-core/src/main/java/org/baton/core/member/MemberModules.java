@@ -83,7 +83,13 @@ record MemberModules(
             FixedModule.ARCHIVE,
             context ->
                 new ArchiveModule(
-                    context, local, protocolExecutor, deliveryQueue, library, terminator));
+                    context,
+                    local,
+                    protocolExecutor,
+                    deliveryQueue,
+                    library,
+                    terminator,
+                    port.sendQueue()::isFullyAccepted));
     Optional<HistoryModule> history =
         local
             .platform()

@@ -236,7 +236,8 @@ final class Candidacy {
               view.archiveMembers(),
               generation,
               view.minIndex(),
-              view.minRevision()));
+              view.minRevision(),
+              view.directoryIds()));
     }
     ViewRecord record =
         new ViewRecord(

@@ -46,10 +46,8 @@ record DirectoryContents(
   }
 
   /** Verifies the files, and blocks. The message of an exception tells an operator what to do. */
-  static DirectoryContents read(Disk disk, LocalMember local) throws IOException {
-    DataDirectory directory = new DataDirectory(disk);
-    // A process that crashed may have left a record that is visible, but not durable.
-    directory.tryRead(disk::syncDirectory);
+  static DirectoryContents read(DataDirectory directory, LocalMember local) throws IOException {
+    Disk disk = local.platform().getDisk().orElseThrow();
     Inventory inventory = directory.inspectFiles();
     Optional<MemberRecord> record;
     Optional<ViewRecord.Version> markedVersion;
@@ -74,7 +72,9 @@ record DirectoryContents(
     }
     if (record.isPresent()) {
       checkGroup(record.get(), local);
-      directory.deleteTemporaryFiles();
+      if (!directory.hasReadFailed()) {
+        directory.deleteTemporaryFiles();
+      }
       return revertIfInterrupted(directory, inventory, record.get())
           .withMarkedVersion(markedVersion);
     }

@@ -20,12 +20,14 @@ import org.baton.core.state.ViewRecord;
  */
 final class DirectoryMatching {
   private final List<Entry> entries;
+  private final Map<Long, Long> directoryIds;
 
   /** The address tells apart the members with such a name. */
   private final Set<String> sharedNames = new HashSet<>();
 
   DirectoryMatching(StatusTable table) {
     entries = table.selectEntries(_ -> true).toList();
+    directoryIds = table.getRecord().collectDirectoryIds();
     for (List<Peer> members : listMemberSets(table.getRecord())) {
       Set<String> names = new HashSet<>();
       members.stream().map(Peer::name).filter(name -> !names.add(name)).forEach(sharedNames::add);
@@ -46,6 +48,20 @@ final class DirectoryMatching {
       }
     }
     return matches;
+  }
+
+  /**
+   * Returns the running members that have the name of one of {@code silent}, but another member's
+   * directory.
+   */
+  List<Peer> listUnmatchedSuccessors(List<Peer> silent) {
+    return entries.stream()
+        .filter(
+            entry ->
+                silent.stream()
+                    .anyMatch(it -> isSuccessor(entry.member(), it) && !canAnswerByName(entry, it)))
+        .map(Entry::member)
+        .toList();
   }
 
   /** See {@link RestartMessage.Proposal#assignedIds}. */
@@ -83,8 +99,19 @@ final class DirectoryMatching {
         && entry
             .status()
             .findOwner()
-            .map(owner -> isSuccessor(owner, member) || hasOtherDirectory(owner, entry))
+            .map(
+                owner ->
+                    isSuccessor(owner, member)
+                        || isOldCopyOf(member, entry)
+                        || hasOtherDirectory(owner, entry))
             .orElse(true);
+  }
+
+  private boolean isOldCopyOf(Peer member, Entry entry) {
+    return entry
+        .status()
+        .getMemberIds()
+        .contains(directoryIds.getOrDefault(member.id(), member.id()));
   }
 
   private boolean hasOtherDirectory(Peer owner, Entry copy) {

@@ -247,8 +247,14 @@ record RestartQuorum(
         it -> !it.readFailed() && !it.inventory().hasLostEnd(generation));
   }
 
-  private static String describeMissing(Tally tally) {
+  private String describeMissing(Tally tally) {
+    List<Peer> unmatched = new DirectoryMatching(table).listUnmatchedSuccessors(tally.silent());
     return (tally.silent().isEmpty() ? "" : "; no answer from " + formatNames(tally.silent()))
+        + (unmatched.isEmpty()
+            ? ""
+            : "; "
+                + formatNames(unmatched)
+                + " has another member's data directory: start the missing directory, or an empty one with that name if it is lost")
         + (tally.faulty().isEmpty()
             ? ""
             : "; empty, outdated, damaged or unwritable: " + formatNames(tally.faulty()));

@@ -13,7 +13,6 @@ import org.baton.core.admission.JoinClient;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.node.OwnNode;
-import org.baton.core.platform.Disk;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.SoleVoters;
@@ -41,6 +40,7 @@ public final class Startup {
   private final ReplayObserver replayObserver;
   private final OwnNode node;
   private final DiskQueue diskQueue;
+  private final DirectoryReader directoryReader;
   private boolean awaitingGroup;
   private volatile @Nullable String abandonmentReason;
 
@@ -60,6 +60,7 @@ public final class Startup {
     this.terminator = terminator;
     this.library = library;
     this.replayObserver = replayObserver;
+    this.directoryReader = new DirectoryReader(context, local, protocolExecutor);
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.node = context.require(OwnNode.SERVICE);
@@ -67,13 +68,11 @@ public final class Startup {
 
   /** With a used data directory, even a founder joins. */
   void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead) {
-    Disk disk = local.platform().getDisk().orElse(null);
-    if (disk == null) {
+    if (local.platform().getDisk().isEmpty()) {
       startAfresh(founder);
       return;
     }
-    diskQueue.run(
-        () -> DirectoryContents.read(disk, local),
+    directoryReader.readContents(
         contents -> {
           onDirectoryRead.accept(contents);
           if (contents.used()) {

@@ -1,6 +1,7 @@
 package org.baton.core.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveMember;
@@ -163,9 +164,15 @@ public sealed interface Command {
   /**
    * Adds the next view to the {@link ViewRecord} with {@code revision}, or replaces a prepared one.
    * Its voters are the current ones, with {@code promotedIds} and without {@code removedIds}.
+   *
+   * @param directoryIds those {@link DurableView#directoryIds} that the record lacks
    */
   record PrepareView(
-      long revision, List<Long> promotedIds, List<Long> removedIds, List<Long> archiveIds)
+      long revision,
+      List<Long> promotedIds,
+      List<Long> removedIds,
+      List<Long> archiveIds,
+      Map<Long, Long> directoryIds)
       implements Command {}
 
   record CancelView(long revision) implements Command {}

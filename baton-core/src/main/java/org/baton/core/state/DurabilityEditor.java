@@ -50,6 +50,11 @@ final class DurabilityEditor {
         DurableView.collectIdsAfter(
             membership.voters(), command.promotedIds(), command.removedIds());
     if (known.keySet().containsAll(voterIds) && known.keySet().containsAll(command.archiveIds())) {
+      Map<Long, Long> directoryIds = state.record().collectDirectoryIds();
+      directoryIds.putAll(command.directoryIds());
+      directoryIds
+          .keySet()
+          .removeIf(id -> !voterIds.contains(id) && !command.archiveIds().contains(id));
       List<DurableView> views = new ArrayList<>(state.getBaseViews());
       views.add(
           new DurableView(
@@ -57,7 +62,8 @@ final class DurabilityEditor {
               command.archiveIds().stream().map(known::get).toList(),
               state.getGeneration(),
               views.stream().mapToLong(DurableView::minIndex).max().orElse(0),
-              0));
+              0,
+              directoryIds));
       revise(state, state.established(), membership, views, true);
     }
   }
@@ -97,7 +103,8 @@ final class DurabilityEditor {
             view.archiveMembers(),
             view.generation(),
             command.durableIndex(),
-            minRevision);
+            minRevision,
+            view.directoryIds());
     revise(state, true, next, List.of(committed), false);
     return next;
   }

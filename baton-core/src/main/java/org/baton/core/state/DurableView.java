@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,13 +15,16 @@ import org.baton.api.Peer;
  * @param generation the generation whose archives {@code archiveMembers} write
  * @param minIndex a message that was durable when the view was recorded
  * @param minRevision a revision of {@code generation} that every voter has synced, or 0
+ * @param directoryIds by member id, the oldest identity of its data directory, if that is an
+ *     earlier member
  */
 public record DurableView(
     List<Peer> voters,
     List<Peer> archiveMembers,
     long generation,
     long minIndex,
-    long minRevision) {
+    long minRevision,
+    Map<Long, Long> directoryIds) {
   public static List<Long> listIds(List<Peer> members) {
     return members.stream().map(Peer::id).toList();
   }

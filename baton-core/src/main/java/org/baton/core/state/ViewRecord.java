@@ -1,7 +1,9 @@
 package org.baton.core.state;
 
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.baton.api.Departure;
@@ -67,6 +69,13 @@ public record ViewRecord(
 
   private boolean isOwnView(DurableView view) {
     return view.generation() == version.generation();
+  }
+
+  /** Returns the {@link DurableView#directoryIds} of all views as a new mutable map. */
+  public Map<Long, Long> collectDirectoryIds() {
+    Map<Long, Long> directoryIds = new LinkedHashMap<>();
+    views.forEach(view -> directoryIds.putAll(view.directoryIds()));
+    return directoryIds;
   }
 
   public boolean hasVoter(long memberId) {

@@ -5,8 +5,10 @@ import static org.baton.core.state.DurableView.hasMajority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -20,6 +22,7 @@ import org.baton.core.health.Statuses;
 import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
+import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.spi.ModuleContext;
@@ -102,6 +105,29 @@ final class ArchivePolicy {
     evictedIds.forEach(syncingIds::remove);
     syncingIds.removeAll(listSilentIds(durability, membership));
     return durability.established() && !hasMajority(durability.getArchiveMembers(), syncingIds);
+  }
+
+  /** The last member's queued sends get their second copy, unless the other disks have stopped. */
+  boolean awaitsLastSends(DurableView prepared, Durability durability, Membership membership) {
+    return prepared.voters().size() == 1
+        && findDiskStatus(prepared.voters().getFirst().id())
+            .filter(DiskStatus::isDrainingSends)
+            .isPresent()
+        && !isDeliveryBlocked(durability, membership, List.of());
+  }
+
+  /** See {@link Command.PrepareView#directoryIds}. */
+  Map<Long, Long> collectNewDirectoryIds(Set<Long> memberIds, Durability durability) {
+    Map<Long, Long> directoryIds = new LinkedHashMap<>();
+    for (long memberId : memberIds) {
+      statuses
+          .findLastReport(memberId)
+          .map(it -> it.getDisk().directoryId())
+          .filter(id -> id != 0 && id != memberId)
+          .ifPresent(id -> directoryIds.put(memberId, id));
+    }
+    directoryIds.keySet().removeAll(durability.record().collectDirectoryIds().keySet());
+    return directoryIds;
   }
 
   /** Returns one list for each data directory. */

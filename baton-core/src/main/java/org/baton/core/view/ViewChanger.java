@@ -235,7 +235,11 @@ final class ViewChanger {
     }
     return Optional.of(
         new Command.PrepareView(
-            durability.getRevision(), change.promoted(), change.listRemovedIds(), archiveIds));
+            durability.getRevision(),
+            change.promoted(),
+            change.listRemovedIds(),
+            archiveIds,
+            policy.collectNewDirectoryIds(listVotersAfter(change, membership), durability)));
   }
 
   /**
@@ -257,7 +261,7 @@ final class ViewChanger {
           ? Optional.of(new Command.MarkRecord(revision))
           : Optional.empty();
     }
-    return areArchivesReady
+    return areArchivesReady && !policy.awaitsLastSends(prepared, durability, membership)
         ? Optional.of(new Command.CommitView(revision, change, durableIndex))
         : Optional.empty();
   }

@@ -228,6 +228,10 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   @Override
   public String toString() {
     return directory.toString();

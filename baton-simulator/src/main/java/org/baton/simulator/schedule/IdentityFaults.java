@@ -68,7 +68,7 @@ final class IdentityFaults {
     runUnderLoad();
   }
 
-  /** Either the old copy is of a late directory, or a stale directory gets its address. */
+  /** Either the old copy is of a late directory, or an early directory gets its address. */
   private void restartWithOldCopy(
       SimulatedMember restored, List<SimulatedMember> stale, List<SimulatedMember> late) {
     boolean reusesAddress = random.nextBoolean(0.5);
@@ -79,8 +79,13 @@ final class IdentityFaults {
     directories.restoreDirectory(restored, backup);
     List<SimulatedMember> absent = new ArrayList<>(late);
     if (reusesAddress) {
-      directories.swapAddresses(stale.getFirst(), late.getFirst());
-      absent.set(0, stale.getFirst());
+      SimulatedMember moved =
+          random.choose(
+              cluster.getMembers().stream()
+                  .filter(it -> it.getIndex() != restored.getIndex() && !late.contains(it))
+                  .toList());
+      directories.swapAddresses(moved, late.getFirst());
+      absent.set(0, moved);
     }
     List.copyOf(cluster.getMembers()).stream()
         .filter(it -> !absent.contains(it) && !it.isRunning())

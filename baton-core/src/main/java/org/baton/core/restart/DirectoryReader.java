@@ -1,0 +1,89 @@
+package org.baton.core.restart;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.baton.core.archive.DiskQueue;
+import org.baton.core.platform.Disk;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
+import org.slf4j.Logger;
+
+/**
+ * Reads the data directory of a starting member. If its sync hangs, it is read without one, and
+ * answers as damaged. Answering before the read would let a slow disk hide the only complete
+ * archive.
+ */
+final class DirectoryReader {
+  private static final Logger LOG = PlainTextLogger.getLogger(DirectoryReader.class);
+  private static final long SYNC_TIMEOUT_SECONDS = 5;
+
+  private final LocalMember local;
+  private final DiskQueue syncedQueue;
+  private final DiskQueue unsyncedQueue;
+  private final Timer syncTimer;
+
+  /** Set by the one of the two reads whose result counts. Only the synced one changes files. */
+  private final AtomicBoolean decided = new AtomicBoolean();
+
+  private Consumer<DirectoryContents> onRead = _ -> {};
+
+  DirectoryReader(ModuleContext context, LocalMember local, Executor protocolExecutor) {
+    Clock clock = context.require(Clock.SERVICE);
+    this.local = local;
+    this.syncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    this.unsyncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    this.syncTimer = new Timer(context, this::readWithoutSync);
+  }
+
+  /** Calls at most one of the callbacks, once. */
+  void readContents(Consumer<DirectoryContents> onSuccess, Consumer<Throwable> onFailure) {
+    onRead = onSuccess;
+    syncTimer.schedule(SECONDS.toNanos(SYNC_TIMEOUT_SECONDS));
+    syncedQueue.run(
+        this::syncAndRead,
+        contents -> {
+          syncTimer.cancel();
+          contents.ifPresent(onRead);
+        },
+        onFailure);
+  }
+
+  private Optional<DirectoryContents> syncAndRead() throws IOException {
+    Disk disk = local.platform().getDisk().orElseThrow();
+    DataDirectory directory = new DataDirectory(disk);
+    // A process that crashed may have left a record that is visible, but not durable.
+    directory.tryRead(disk::syncDirectory);
+    return decided.getAndSet(true)
+        ? Optional.empty()
+        : Optional.of(DirectoryContents.read(directory, local));
+  }
+
+  private void readWithoutSync() {
+    if (decided.get()) {
+      return;
+    }
+    DataDirectory directory = new DataDirectory(local.platform().getDisk().orElseThrow());
+    unsyncedQueue.run(
+        () -> {
+          directory.recordReadFailure(
+              new IOException("a sync has not returned for " + SYNC_TIMEOUT_SECONDS + " s"));
+          return DirectoryContents.read(directory, local);
+        },
+        contents -> {
+          if (contents.record().isPresent() && !decided.getAndSet(true)) {
+            onRead.accept(contents);
+          }
+        },
+        cause ->
+            LOG.error(
+                "{} waits for the sync of its data directory: {}", local.self(), cause.toString()));
+  }
+}
