@@ -109,6 +109,27 @@ final class ForeignHistoryTest {
         .contains("member_failed", "diverges");
   }
 
+  @Test
+  void stalledMemberIgnoresAHigherGenerationOfAnAbandonedHistory() {
+    SimulatedDisk abandoned = createAbandonedDirectory(3);
+    runScript(
+        FIVE_ARCHIVES,
+        cluster -> {
+          SimulatedMember absent = returnToBackup(cluster, abandoned);
+          List<SimulatedMember> members = cluster.listActive();
+          members
+              .subList(1, 4)
+              .forEach(it -> cluster.getFaults().pause(it, Duration.ofSeconds(12)));
+          cluster.runFor(Duration.ofSeconds(6));
+
+          SimulatedMember joiner = cluster.getFaults().restart(absent);
+          cluster.runFor(Duration.ofSeconds(5));
+
+          assertThat(members.getFirst().getApplication().getTermination()).isNull();
+          losePower(cluster, List.of(joiner));
+        });
+  }
+
   private static SimulatedDisk createFilesOfOtherGroup(ClusterSettings settings, String suffix) {
     SimulatedDisk files = new SimulatedDisk();
     Scripts.assertPasses(

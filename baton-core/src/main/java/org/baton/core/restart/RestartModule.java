@@ -315,7 +315,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private void runStalled(StatusTable table, boolean isCandidate) {
     Durability own = requireNonNull(durability);
     long generation = table.getRecord().version().generation();
-    if (generation > own.getGeneration()) {
+    if (generation > own.getGeneration() && !own.record().divergesFrom(table.getRecord())) {
       startup.terminateToRejoin("the group has restarted as generation " + generation);
     } else if (!own.established()) {
       startup.terminateToRejoin(
