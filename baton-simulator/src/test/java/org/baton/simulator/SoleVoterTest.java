@@ -13,6 +13,8 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.core.diagnostics.Stall;
@@ -69,6 +71,34 @@ final class SoleVoterTest {
           awaitCondition(cluster, () -> last.getAcceptedSequence() >= sequence, TIMEOUT);
           assertThat(last.getStatus().orderedIndex()).isEqualTo(last.getStatus().view().index());
           awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L19: the end mark covers messages, but no swaps",
+      withExceptions = AssertionError.class)
+  void restartWaitsIfTheOnlyArchiveHasLostACompletedSwap() {
+    Scripts.assertPasses(
+        1,
+        ONE_FOUNDER,
+        cluster -> {
+          cluster.getWorkload().stop();
+          cluster.runFor(TRAFFIC_TIME);
+          SimulatedMember founder = cluster.getMembers().getFirst();
+          SimulatedDisk before = cluster.getDirectories().copyDirectory(founder);
+          Scripts.swap(cluster, ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos"));
+          losePower(cluster, List.of(founder));
+          before.listFiles().stream()
+              .filter(name -> name.endsWith(".segment"))
+              .forEach(
+                  name ->
+                      cluster.getDirectories().truncateFile(founder, name, before.getSize(name)));
+
+          SimulatedMember truncated = cluster.getFaults().restart(founder);
+
+          assertNoGroupForms(cluster, List.of(truncated));
+          cluster.await(truncated.forceRestart());
         });
   }
 

@@ -87,6 +87,7 @@ public final class PersistentFaultCheck {
 
   private boolean mayLackSecondCopy(View view) {
     return view.members().size() == 1
+        && cluster.getMembers().size() > 1
         && cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent();
   }
 }
