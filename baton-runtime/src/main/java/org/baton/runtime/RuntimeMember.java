@@ -32,6 +32,7 @@ import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.diagnostics.LatencyHistogram;
 import org.baton.core.diagnostics.MessageTap;
 import org.baton.core.member.ManagedMember;
+import org.baton.core.member.PipelinedSender;
 import org.baton.core.member.StackMember;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
@@ -166,6 +167,11 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public long offer(ByteBuffer payload) {
     return member.offer(payload);
+  }
+
+  @Override
+  public PipelinedSender createPipelinedSender(Runnable onAccepted) {
+    return member.createPipelinedSender(onAccepted);
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.baton.api.Restart;
 import org.baton.api.Snapshot;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.core.member.ManagedMember;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -171,7 +172,7 @@ public final class ClientSession implements Application {
 
   private void readFrames(Member member) {
     try {
-      handleRequests(new RequestHandler(member, output, snapshots));
+      handleRequests(new RequestHandler((ManagedMember) member, output, snapshots));
     } catch (IOException e) {
       LOG.debug("Cannot read from the client of {}", member.getSelf(), e);
     } finally {

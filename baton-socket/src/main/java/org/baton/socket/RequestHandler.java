@@ -1,28 +1,30 @@
 package org.baton.socket;
 
 import java.net.ProtocolException;
-import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
-import org.baton.api.SendResult;
+import org.baton.api.Refusal;
+import org.baton.core.member.ManagedMember;
+import org.baton.core.member.PipelinedSender;
 
 /** Turns a client's frames into calls of its member. It never waits for the client or the group. */
 final class RequestHandler {
   private final Member member;
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
-  private final Runnable reportAccepted;
+  private final PipelinedSender sender;
   private long nextSequence = 1;
 
   /** {@code nextSequence} was refused, and the client has not used it again. */
   private boolean refused;
 
-  RequestHandler(Member member, FrameWriter output, SnapshotRequests snapshots) {
+  RequestHandler(ManagedMember member, FrameWriter output, SnapshotRequests snapshots) {
     this.member = member;
     this.output = output;
     this.snapshots = snapshots;
-    reportAccepted = () -> output.reportAccepted(member.getAcceptedSequence());
+    sender =
+        member.createPipelinedSender(() -> output.reportAccepted(member.getAcceptedSequence()));
   }
 
   void onFrame(Frame frame) throws ProtocolException {
@@ -44,7 +46,6 @@ final class RequestHandler {
    * A refusal also covers the sends that the client has pipelined behind it. Otherwise they could
    * overtake the refused message, and would get other ids than the client has recorded.
    */
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void onSend(Frame frame) throws ProtocolException {
     long sequence = frame.getLong();
     if (refused && sequence > nextSequence) {
@@ -53,15 +54,15 @@ final class RequestHandler {
     if (sequence != nextSequence) {
       throw new ProtocolException("SEND has sequence " + sequence + ", expected " + nextSequence);
     }
-    CompletableFuture<SendResult> result = member.multicast(frame.body());
-    if (result.isDone() && result.join() instanceof SendResult.Refused(var reason)) {
+    long result = sender.offer(frame.body());
+    if (result < 0) {
+      Refusal reason = Refusal.fromCode(result);
       refused = true;
       output.addReply(
           new FrameBuilder(FrameType.REFUSED).putLong(sequence).putString(reason.name()));
     } else {
       refused = false;
       nextSequence++;
-      result.thenRun(reportAccepted);
     }
   }
 

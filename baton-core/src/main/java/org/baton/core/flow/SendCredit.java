@@ -79,9 +79,20 @@ public final class SendCredit {
 
   /** An overdue sender claims no share, which would be lost to the senders that can use it. */
   public long getDemand() {
-    return unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS
-        ? 0
-        : queuedCost + unaccepted.getTotalCost() + accepted.getTotalCost();
+    return unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS ? 0 : getBacklogCost();
+  }
+
+  /**
+   * Tells whether the voters would stay within {@code groupCost} if each had this sender's backlog.
+   */
+  public boolean isWithinEqualShareOf(double groupCost) {
+    // The allowance is twice an equal share of the window.
+    double fraction = credit.allowance() / (2.0 * credit.window());
+    return getBacklogCost() <= fraction * groupCost;
+  }
+
+  private long getBacklogCost() {
+    return queuedCost + unaccepted.getTotalCost() + accepted.getTotalCost();
   }
 
   public boolean isQueueFull() {

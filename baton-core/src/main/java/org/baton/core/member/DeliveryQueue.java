@@ -57,7 +57,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
-  private boolean running;
+  private volatile boolean running;
 
   private volatile boolean restored;
   private volatile boolean stopped;
@@ -97,6 +97,11 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   long getConsumedSlot() {
     return backlog.getConsumedSlot();
+  }
+
+  /** Returns a value that changes when a callback has returned for a message or a slot. */
+  long getCallbackPosition() {
+    return running ? getConsumedSlot() + getConsumedIndex() : CallbackWaits.NO_CALLBACK;
   }
 
   long getConsumedIndex() {

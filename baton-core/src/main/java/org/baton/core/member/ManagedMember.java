@@ -9,7 +9,8 @@ import org.baton.core.diagnostics.LatencyHistogram;
 import org.baton.core.diagnostics.MessageTap;
 
 /**
- * A member with the operations that the admin protocol and the monitor need. Thread-safe.
+ * A member with the operations that the admin protocol, the local socket and the monitor need.
+ * Thread-safe.
  *
  * <p>The futures declared here complete on the protocol thread, so that a blocked application
  * cannot delay them. Their dependent actions must not block.
@@ -19,6 +20,13 @@ public interface ManagedMember extends Member {
 
   /** See {@link org.baton.api.Application#permitsOperatorSends}. */
   boolean permitsOperatorSends();
+
+  /**
+   * Returns the sender of the local socket. Called at most once.
+   *
+   * @param onAccepted runs on the result thread after {@link #getAcceptedSequence} has advanced
+   */
+  PipelinedSender createPipelinedSender(Runnable onAccepted);
 
   /** The future fails if the member terminates, and stays incomplete while its stack is stuck. */
   CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage);

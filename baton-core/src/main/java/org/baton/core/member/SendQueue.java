@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  * #throwIfFailed}.
  */
 final class SendQueue implements SendPort {
-  /** What a future counts in the buffer while its result waits for the result thread. */
+  /**
+   * What a future counts in the buffer while its result waits for the result thread. Before that,
+   * it counts towards a separate limit of the same size.
+   */
   static final int RESULT_BYTES = 128;
 
   private static final int RESULTS_PER_WAKEUP = 1024;
@@ -48,6 +51,7 @@ final class SendQueue implements SendPort {
   private final AtomicLong queuedResultCount = new AtomicLong();
   private final Runnable wakeConsumer;
   private final SendCredit credit = new SendCredit();
+  private final CallbackWaits callbackWaits;
   private final RunBuffer runs;
 
   @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
@@ -58,12 +62,11 @@ final class SendQueue implements SendPort {
   private long unacceptedBytes;
   private long lastSequence;
   private long takenSequence;
-  private long lastCallbackSequence;
-  private long awaitedSequence;
   private long lastQueuedResultSequence;
   private long lastScheduledResultSequence;
   private volatile @Nullable Throwable failure;
   private volatile long acceptedSequence;
+  private @Nullable Runnable acceptanceListener;
   private boolean consumerIdle = true;
   private boolean isWaitingForCredit;
   private boolean opened;
@@ -83,32 +86,47 @@ final class SendQueue implements SendPort {
     this.capacityBytes = capacityBytes;
     this.clock = clock;
     this.runs = new RunBuffer(senderId, clock.getAsLong());
-
+    this.callbackWaits = new CallbackWaits(credit, clock);
     this.resultExecutor = resultExecutor;
     this.threadRole = threadRole;
     this.wakeConsumer = wakeConsumer;
   }
 
+  /** See {@link CallbackWaits#watchCallbacks}. */
+  synchronized void watchCallbacks(LongSupplier positionSource, long retentionBytes) {
+    callbackWaits.watchCallbacks(positionSource, retentionBytes);
+  }
+
+  synchronized PipelinedSender createPipelinedSender(Runnable onAccepted) {
+    acceptanceListener = onAccepted;
+    return new PipelinedSender(this, clock);
+  }
+
   long offer(ByteBuffer payload) {
-    return enqueue(payload, null);
+    return enqueue(payload, null, false);
+  }
+
+  long offerDespiteOverload(ByteBuffer payload) {
+    return enqueue(payload, null, true);
   }
 
   CompletableFuture<SendResult> multicast(ByteBuffer payload) {
     CompletableFuture<SendResult> future = new GuardedFuture<>(waitGuard);
-    long result = enqueue(payload, future);
+    long result = enqueue(payload, future, false);
     if (result < 0) {
       future.complete(new SendResult.Refused(Refusal.fromCode(result)));
     }
     return future;
   }
 
-  private long enqueue(ByteBuffer payload, @Nullable CompletableFuture<SendResult> future) {
+  private long enqueue(
+      ByteBuffer payload, @Nullable CompletableFuture<SendResult> future, boolean ignoresOverload) {
     int length = payload.remaining();
     long sequence;
     boolean wasIdle;
     ThreadRole role = threadRole.get();
     synchronized (this) {
-      Refusal refusal = findRefusal(length, role);
+      Refusal refusal = findRefusal(length, role, ignoresOverload);
       if (refusal != null) {
         refusalCounts[refusal.ordinal()]++;
         return refusal.code();
@@ -123,15 +141,15 @@ final class SendQueue implements SendPort {
         if (result != null) {
           pendingResults.add(result);
         }
+        if (role == ThreadRole.DELIVERY) {
+          callbackWaits.recordCallbackSend(sequence);
+        }
       } catch (Throwable thrown) {
         // With a full heap or stack, only an assignment is certain to succeed.
         failure = thrown;
         throw thrown;
       }
       lastSequence = sequence;
-      if (role == ThreadRole.DELIVERY) {
-        lastCallbackSequence = sequence;
-      }
       unacceptedBytes += SealedRun.LENGTH_BYTES + length;
       wasIdle = consumerIdle;
       consumerIdle = false;
@@ -163,15 +181,24 @@ final class SendQueue implements SendPort {
       case RESULT -> throw GuardedFuture.createDeadlockError("multicast");
       case DELIVERY -> {
         synchronized (this) {
-          awaitedSequence = lastSequence;
+          callbackWaits.recordCallbackWait(lastSequence);
         }
         wakeConsumer.run();
       }
-      case OTHER -> {}
+      case OTHER -> {
+        boolean isExempt;
+        synchronized (this) {
+          isExempt = callbackWaits.recordForeignWait(takenSequence, lastSequence);
+        }
+        if (isExempt) {
+          wakeConsumer.run();
+        }
+      }
     }
   }
 
-  private @Nullable Refusal findRefusal(int payloadBytes, ThreadRole role) {
+  private @Nullable Refusal findRefusal(
+      int payloadBytes, ThreadRole role, boolean ignoresOverload) {
     if (payloadBytes > Member.MAX_MESSAGE_BYTES) {
       return Refusal.TOO_LARGE;
     }
@@ -187,15 +214,24 @@ final class SendQueue implements SendPort {
     // An action that waited for the queued results would wait for itself.
     long resultBytes = role == ThreadRole.RESULT ? 0 : queuedResultCount.get() * RESULT_BYTES;
     boolean fits =
-        unacceptedBytes + resultBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes;
-    return fits && !credit.isQueueFull() ? null : Refusal.BACKPRESSURE;
+        unacceptedBytes + resultBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes
+            && pendingResults.size() < capacityBytes / RESULT_BYTES;
+    boolean isOverloaded =
+        credit.isQueueFull() || (role != ThreadRole.DELIVERY && callbackWaits.isCapacityReserved());
+    if (fits && (ignoresOverload || !isOverloaded)) {
+      return null;
+    }
+    if (role == ThreadRole.DELIVERY) {
+      callbackWaits.recordCallbackRefusal(lastSequence);
+    }
+    return Refusal.BACKPRESSURE;
   }
 
   synchronized boolean awaitCapacity(int payloadBytes, Duration timeout)
       throws InterruptedException {
     long remainingNanos = NANOSECONDS.convert(timeout);
     long deadlineNanos = clock.getAsLong() + remainingNanos;
-    while (findRefusal(payloadBytes, threadRole.get()) == Refusal.BACKPRESSURE) {
+    while (findRefusal(payloadBytes, threadRole.get(), false) == Refusal.BACKPRESSURE) {
       if (remainingNanos <= 0) {
         return false;
       }
@@ -220,6 +256,7 @@ final class SendQueue implements SendPort {
       consumerIdle = takenSequence == lastSequence;
       isWaitingForCredit = !consumerIdle;
     } else {
+      callbackWaits.recordRun(takenSequence);
       takenSequence = run.getLastSequence();
       credit.recordSent(run);
     }
@@ -231,22 +268,16 @@ final class SendQueue implements SendPort {
     runs.repeatTakenRuns();
   }
 
-  /**
-   * A message that a callback may wait for needs no credit, because the pace may wait for that
-   * callback.
-   */
   private long getSendableCost() {
-    boolean isAwaited =
-        takenSequence < awaitedSequence
-            || (credit.isPaceStalled() && takenSequence < lastCallbackSequence);
-    return isAwaited ? Long.MAX_VALUE : credit.getAvailableCost();
+    return callbackWaits.isExempt(takenSequence) ? Long.MAX_VALUE : credit.getAvailableCost();
   }
 
   void applyCredit(Command.Credit newCredit, long releasedSequence) {
     boolean resumes;
     synchronized (this) {
-      boolean wasFull = credit.isQueueFull();
+      boolean wasFull = credit.isQueueFull() || callbackWaits.isCapacityReserved();
       credit.applyCredit(newCredit, releasedSequence);
+      callbackWaits.detectBlockedCallback(takenSequence, lastSequence);
       resumes = isWaitingForCredit && getSendableCost() > 0;
       isWaitingForCredit &= !resumes;
       if (wasFull) {
@@ -272,11 +303,15 @@ final class SendQueue implements SendPort {
 
   /** The newly accepted messages are among those from {@code firstIndex} to {@code lastIndex}. */
   synchronized void acceptUpTo(long sequence, long firstIndex, long lastIndex) {
+    callbackWaits.recordAcceptance(acceptedSequence);
     acceptedSequence = sequence;
     unacceptedBytes -= runs.releaseRuns(sequence);
     credit.recordAccepted(sequence, firstIndex, lastIndex);
     runs.trimFreeChunks(clock.getAsLong());
     queueResults(sequence);
+    if (acceptanceListener != null) {
+      resultExecutor.execute(acceptanceListener);
+    }
     notifyAll();
   }
 
@@ -314,7 +349,11 @@ final class SendQueue implements SendPort {
       resultExecutor.execute(() -> completeResults(sequence));
     }
     long completedSequence = 0;
-    while (completedSequence < sequence && (result = queuedResults.poll()) != null) {
+    ThreadRole role = threadRole.get();
+    // A thread that was replaced loses its role, and must not run actions beside its successor.
+    while (completedSequence < sequence
+        && threadRole.get() == role
+        && (result = queuedResults.poll()) != null) {
       MessageId id = result.id();
       completedSequence = id.sequence();
       releaseResultCapacity();

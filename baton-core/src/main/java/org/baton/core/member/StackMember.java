@@ -70,6 +70,7 @@ public final class StackMember implements ManagedMember {
             platform.getDeliveryExecutor(),
             new SnapshotDelay(platform::nanoTime),
             new DeliveryObserver());
+    sendQueue.watchCallbacks(deliveryQueue::getCallbackPosition, local.config().retentionBytes());
     lifecycle = new Lifecycle(local, sendQueue, deliveryQueue);
     driver = new StackDriver(local, sendQueue, deliveryQueue, lifecycle);
     modules = driver.getModules();
@@ -161,6 +162,11 @@ public final class StackMember implements ManagedMember {
   @Override
   public long offer(ByteBuffer payload) {
     return sendQueue.offer(payload);
+  }
+
+  @Override
+  public PipelinedSender createPipelinedSender(Runnable onAccepted) {
+    return sendQueue.createPipelinedSender(onAccepted);
   }
 
   @Override

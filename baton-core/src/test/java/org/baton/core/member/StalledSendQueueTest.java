@@ -1,0 +1,223 @@
+package org.baton.core.member;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.baton.api.Refusal;
+import org.baton.api.SendResult;
+import org.baton.core.block.SealedRun;
+import org.baton.core.platform.Platform.ThreadRole;
+import org.baton.core.state.Command.Credit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One of two senders, without credit, in a group whose applications consume nothing. */
+class StalledSendQueueTest {
+  private static final int CAPACITY_BYTES = 2 << 20;
+  private static final long RETENTION_BYTES = 8 << 20;
+  private static final Credit STALLED = new Credit(0, 0, 0, 1000, 0, 1000, 0, Credit.Load.STALLED);
+
+  private final ByteBuffer payload = ByteBuffer.allocate(1000);
+  private final ArrayDeque<Runnable> resultTasks = new ArrayDeque<>();
+  private ThreadRole role = ThreadRole.OTHER;
+  private long callbackPosition;
+  private long nowNanos;
+  private final SendQueue queue =
+      new SendQueue(7, CAPACITY_BYTES, () -> nowNanos, resultTasks::add, () -> role, () -> {});
+
+  @BeforeEach
+  void exhaustCredit() {
+    queue.watchCallbacks(() -> callbackPosition, RETENTION_BYTES);
+    queue.open();
+    queue.offer(payload);
+    runGroup(100);
+  }
+
+  @Test
+  void refusedCallbackGetsCapacityThatOtherThreadsCannotTake() {
+    long lastSequence = fillQueue();
+    role = ThreadRole.DELIVERY;
+    assertThat(queue.offer(payload)).isEqualTo(Refusal.BACKPRESSURE.code());
+
+    runGroup(100);
+
+    assertThat(queue.offer(payload)).isPositive();
+    role = ThreadRole.OTHER;
+    assertThat(queue.offer(payload)).isEqualTo(Refusal.BACKPRESSURE.code());
+    queue.applyCredit(createLightCredit(lastSequence), 0);
+    assertThat(queue.offer(payload)).isPositive();
+  }
+
+  @Test
+  void callbacksThatWaitForAnotherThreadAreDelayedOnlyOnce() {
+    CompletableFuture<SendResult> first = sendAndWait();
+    runGroup(500);
+    assertThat(first).isNotDone();
+    runGroup(600);
+    assertThat(first).isDone();
+
+    for (callbackPosition = 1; callbackPosition < 100; callbackPosition++) {
+      CompletableFuture<SendResult> next = sendAndWait();
+      acceptRuns();
+      assertThat(next).isDone();
+    }
+  }
+
+  @Test
+  void exemptionsEndWhenCallbacksReturnWithoutTheResult() {
+    var _ = sendAndWait();
+    runGroup(1100);
+    var _ = sendAndWait();
+    callbackPosition++;
+    acceptRuns();
+
+    CompletableFuture<SendResult> result = sendAndWait();
+    runGroup(500);
+
+    assertThat(result).isNotDone();
+  }
+
+  @Test
+  void hungCallbackStopsASenderAfterOneQueue() {
+    long lastSequence = fillQueue();
+    runGroup(2000);
+    assertThat(fillQueue()).isGreaterThan(lastSequence);
+    runGroup(60_000);
+
+    assertThat(queue.getAcceptedSequence()).isEqualTo(lastSequence);
+  }
+
+  @Test
+  void hungCallbackStopsASenderThatWaitsForEachResult() {
+    for (int i = 0; i < 50; i++) {
+      var _ = sendAndWait();
+      runGroup(2000);
+    }
+
+    assertThat(queue.getAcceptedSequence())
+        .isEqualTo(1 + CallbackWaits.MAX_EXEMPTIONS_PER_CALLBACK);
+  }
+
+  @Test
+  void slowCallbacksExemptOnlyAShareOfTheRetention() {
+    assertThat(sendForSlowCallbacks() * payload.remaining())
+        .isBetween(RETENTION_BYTES / 16, RETENTION_BYTES / 8);
+  }
+
+  @Test
+  void idleApplicationExemptsNothing() {
+    callbackPosition = CallbackWaits.NO_CALLBACK;
+    CompletableFuture<SendResult> result = sendAndWait();
+    runGroup(60_000);
+
+    assertThat(result).isNotDone();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H13: beyond the exemptions, a callback that waits for another thread's send hangs",
+      withExceptions = AssertionError.class)
+  void everySendThatACallbackWaitsForGetsAResult() {
+    assertThat(sendForSlowCallbacks()).isEqualTo(queue.peekLastSequence());
+  }
+
+  @Test
+  void pipelinedSenderIsRefusedOnlyAfterASendHasWaited() {
+    var reportedSequence = new AtomicLong();
+    PipelinedSender sender =
+        queue.createPipelinedSender(() -> reportedSequence.set(queue.getAcceptedSequence()));
+    for (long sequence = 2; sequence < 1000; sequence++) {
+      assertThat(sender.offer(payload)).isEqualTo(sequence);
+    }
+    nowNanos += PipelinedSender.MAX_WAIT_NANOS - 1;
+    assertThat(sender.offer(payload)).isEqualTo(1000);
+    nowNanos++;
+    assertThat(sender.offer(payload)).isEqualTo(Refusal.BACKPRESSURE.code());
+
+    queue.applyCredit(createLightCredit(1000), 0);
+    acceptRuns();
+
+    assertThat(reportedSequence).hasValue(1000);
+  }
+
+  @Test
+  void futuresOfTinyMessagesAreLimited() {
+    queue.applyCredit(createLightCredit(0), 0);
+
+    long pendingCount =
+        Stream.generate(() -> queue.multicast(ByteBuffer.allocate(1)))
+            .takeWhile(result -> !result.isDone())
+            .count();
+
+    assertThat(pendingCount).isEqualTo(CAPACITY_BYTES / SendQueue.RESULT_BYTES);
+  }
+
+  @Test
+  void replacedResultThreadLeavesTheLaterFuturesToItsSuccessor() {
+    queue.applyCredit(createLightCredit(1), 0);
+    var _ = queue.multicast(payload).thenRun(() -> role = ThreadRole.OTHER);
+    CompletableFuture<SendResult> second = queue.multicast(payload);
+    queue.acceptUpTo(queue.pollRun().getLastSequence(), 2, 3);
+
+    role = ThreadRole.RESULT;
+    resultTasks.remove().run();
+    assertThat(second).isNotDone();
+
+    role = ThreadRole.RESULT;
+    resultTasks.remove().run();
+    assertThat(second).isDone();
+  }
+
+  private static Credit createLightCredit(long paceIndex) {
+    return new Credit(paceIndex, 0, 0, 10_000, 10_000, 10_000, Long.MAX_VALUE, Credit.Load.LIGHT);
+  }
+
+  /** Sends once for each callback, until a send gets no result. Returns the accepted count. */
+  private long sendForSlowCallbacks() {
+    for (; callbackPosition < 5000 && queue.isFullyAccepted(); callbackPosition++) {
+      var _ = sendAndWait();
+      runGroup(2000);
+    }
+    return queue.getAcceptedSequence();
+  }
+
+  /** Returns the last sequence number. */
+  private long fillQueue() {
+    return LongStream.generate(() -> queue.offer(payload))
+        .takeWhile(it -> it > 0)
+        .max()
+        .orElseThrow();
+  }
+
+  private CompletableFuture<SendResult> sendAndWait() {
+    CompletableFuture<SendResult> result = queue.multicast(payload);
+    assertThatThrownBy(() -> result.get(0, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    return result;
+  }
+
+  private void runGroup(long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+      nowNanos += MILLISECONDS.toNanos(100);
+      queue.applyCredit(STALLED, 0);
+      acceptRuns();
+    }
+  }
+
+  private void acceptRuns() {
+    for (SealedRun run = queue.pollRun(); run != null; run = queue.pollRun()) {
+      queue.acceptUpTo(run.getLastSequence(), run.getFirstSequence(), run.getLastSequence());
+    }
+    while (!resultTasks.isEmpty()) {
+      resultTasks.remove().run();
+    }
+  }
+}
