@@ -3,6 +3,7 @@
 It needs Python 3.11 and nothing else. A Member starts no thread, and is not thread-safe.
 """
 
+import inspect
 import os
 import select
 import socket
@@ -174,12 +175,29 @@ def _encode_string(text: str) -> bytes:
     return _U32.pack(len(encoded)) + encoded
 
 
+def _encode_frame(frame_type: _FrameType, body: bytes) -> bytes:
+    return _HEADER.pack(len(body), frame_type) + body
+
+
+def _is_nested_call() -> bool:
+    """Tell whether this call of the client has interrupted another, as a signal handler's does."""
+    frame = inspect.currentframe()
+    while frame and frame.f_globals is globals():
+        frame = frame.f_back
+    while frame and frame.f_globals is not globals():
+        frame = frame.f_back
+    return frame is not None
+
+
 class _Connection:
     """Frames on a buffered socket.
 
     A signal handler can raise an exception, such as KeyboardInterrupt, between any two statements.
     The state is consistent during each wait, so the next call resumes there. Every change of the
     state lies between begin_update and end_update, where an exception ends the connection.
+
+    A handler can also call the client. CPython runs it only at a call or a loop, so state that it
+    may change is updated by consecutive statements without either.
     """
 
     def __init__(self, connected_socket: socket.socket) -> None:
@@ -190,47 +208,62 @@ class _Connection:
         self._output_poller.register(connected_socket, select.POLLOUT)
         self._input = b""
         self._offset = 0
-        self._output = bytearray()
-        self.is_updating = False
+        self.output = bytearray()
+        self.update_depth = 0
+        self._is_writing = False
+        self._is_shutdown_pending = False
 
     def begin_update(self) -> None:
-        if self.is_updating:
+        if self.update_depth and not _is_nested_call():
             self.abort()
             raise BatonError("INTERRUPTED", "an exception interrupted an earlier call halfway")
-        self.is_updating = True
+        self.update_depth += 1
 
     def end_update(self) -> None:
-        self.is_updating = False
+        self.update_depth -= 1
 
     def abort(self) -> None:
         """End the connection, and make every later call raise INTERRUPTED."""
-        self.is_updating = True
+        self.update_depth += 1
         with suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
 
     def queue_frame(self, frame_type: _FrameType, body: bytes) -> None:
-        self._output += _HEADER.pack(len(body), frame_type) + body
+        self.output += _encode_frame(frame_type, body)
 
     def write_frame(self, frame_type: _FrameType, body: bytes) -> None:
         self.queue_frame(frame_type, body)
         self.flush()
 
     def is_output_full(self) -> bool:
-        return len(self._output) >= _CHUNK_BYTES
+        return len(self.output) >= _CHUNK_BYTES
 
     def flush(self) -> None:
-        while self._output:
+        while self.output:
             self.begin_update()
+            if self._is_writing:
+                # The write that this call has interrupted continues with the new frames.
+                self.end_update()
+                return
+            self._is_writing = True
             try:
-                del self._output[: self._socket.send(self._output, socket.MSG_DONTWAIT)]
+                del self.output[: self._socket.send(self.output, socket.MSG_DONTWAIT)]
             except BlockingIOError:
                 pass
             except ConnectionError:
                 # The frames that remain to be read say why the daemon has closed the connection.
-                self._output.clear()
+                self.output.clear()
+            self._is_writing = False
             self.end_update()
-            if self._output:
+            if self.output:
                 self._output_poller.poll()
+        if self._is_shutdown_pending:
+            self._socket.shutdown(socket.SHUT_WR)
+            self._is_shutdown_pending = False
+
+    def shut_down_output(self) -> None:
+        self._is_shutdown_pending = True
+        self.flush()
 
     def read_frame(self, timeout: float | None) -> tuple[int, bytes] | None:
         """Return the type and the body, or None after `timeout` seconds.
@@ -288,10 +321,13 @@ class Member:
             raise
         self.peer = welcome.read_peer()
         self.has_joined = False
-        self._free_bytes = welcome.read_u32()
+        self._buffer_bytes = welcome.read_u32()
         self._accepted_sequence = 0
         self._last_sequence = 0
-        self._pending_sizes: deque[int] = deque()
+        # The size of all sends up to each sequence number, from the last accepted one.
+        self._cumulative_bytes = {0: 0}
+        # The bounds of the sequence numbers whose result receive_event has yet to return.
+        self._unreported_bounds = 0, 0
         self._unanswered_count = 0
         self._deferred_requests: deque[tuple[_FrameType, bytes]] = deque()
         self._restore_chunks: list[bytes] = []
@@ -316,6 +352,8 @@ class Member:
 
         The call tells the daemon that a preceding Restore or SnapshotRequest has been handled.
         """
+        if self._connection.update_depth and _is_nested_call():
+            raise RuntimeError("receive_event must not be called from a signal handler")
         if self._acknowledgement is not None:
             self._send_acknowledgement(*self._acknowledgement)
         while self._snapshot_request is None and (frame := self._connection.read_frame(timeout)):
@@ -333,7 +371,7 @@ class Member:
                 event = self._decode_event(frame_type, _FieldReader(body))
             if event is not None:
                 # CPython runs no signal handler between an assignment and a return.
-                self._connection.is_updating = False
+                self._connection.update_depth, self._unreported_bounds = 0, (0, 0)
                 return event
             self._connection.end_update()
         if (event := self._snapshot_request) is not None:
@@ -341,12 +379,14 @@ class Member:
             self._connection.begin_update()
             self._snapshot_request = None
             self._acknowledgement = _FrameType.SNAPSHOT_CAPTURED, _U64.pack(event.request_id)
-            self._connection.is_updating = False
+            self._connection.update_depth = 0
         return event
 
     def has_capacity(self, payload_bytes: int) -> bool:
         """Tell whether a send of `payload_bytes` fits into the send buffer."""
-        return payload_bytes + _SEND_OVERHEAD_BYTES <= self._free_bytes
+        totals = self._cumulative_bytes
+        pending_bytes = totals[self._last_sequence] - totals[self._accepted_sequence]
+        return pending_bytes + payload_bytes + _SEND_OVERHEAD_BYTES <= self._buffer_bytes
 
     def send_message(self, payload: bytes, *, flush: bool = True) -> MessageId:
         """Multicast `payload`. Its result is a later Accepted or Refused event.
@@ -360,11 +400,13 @@ class Member:
         size = len(payload) + _SEND_OVERHEAD_BYTES
         content = b"" + payload  # Raises a TypeError before the update.
         self._connection.begin_update()
-        sequence = self._last_sequence + 1
+        sequence = 0
+        while sequence != self._last_sequence + 1:  # Repeats if a signal handler has sent.
+            sequence = self._last_sequence + 1
+            frame = _encode_frame(_FrameType.SEND, _U64.pack(sequence) + content)
+        self._cumulative_bytes[sequence] = self._cumulative_bytes[sequence - 1] + size
         self._last_sequence = sequence
-        self._pending_sizes.append(size)
-        self._free_bytes -= size
-        self._connection.queue_frame(_FrameType.SEND, _U64.pack(sequence) + content)
+        self._connection.output += frame
         self._connection.end_update()
         if flush or self._connection.is_output_full():
             self._connection.flush()
@@ -372,7 +414,9 @@ class Member:
 
     def get_pending_ids(self) -> list[MessageId]:
         """Return the sends without a result. Once the connection has ended, they are unknown."""
-        return [MessageId(self.peer.id, sequence) for sequence in self._get_pending_sequences()]
+        pending = range(self._accepted_sequence + 1, self._last_sequence + 1)
+        sequences = sorted({*pending, *range(*self._unreported_bounds)})
+        return [MessageId(self.peer.id, sequence) for sequence in sequences]
 
     def request_resolution(self, message_id: MessageId) -> None:
         """Request a Resolved event for an unknown send of an earlier connection."""
@@ -405,8 +449,7 @@ class Member:
 
     def leave_group(self) -> None:
         """Send nothing more. Events continue, with the results of all sends, until Terminated."""
-        self._connection.flush()
-        self._socket.shutdown(socket.SHUT_WR)
+        self._connection.shut_down_output()
 
     def fileno(self) -> int:
         """For an event loop. Before each wait, call receive_event(0) until it returns None."""
@@ -477,21 +520,18 @@ class Member:
         self._connection.end_update()
         raise _decode_error(frame_type, fields)
 
-    def _get_pending_sequences(self) -> range:
-        return range(self._accepted_sequence + 1, self._last_sequence + 1)
-
     def _accept_sends(self, last_sequence: int) -> Accepted:
-        for _ in range(self._accepted_sequence, last_sequence):
-            self._free_bytes += self._pending_sizes.popleft()
+        previous_sequence = self._accepted_sequence
+        self._unreported_bounds = previous_sequence + 1, last_sequence + 1
         self._accepted_sequence = last_sequence
+        for sequence in range(previous_sequence, last_sequence):
+            del self._cumulative_bytes[sequence]
         return Accepted(last_sequence)
 
     def _refuse_sends(self, first_sequence: int, reason: str) -> Refused:
-        sequences = range(first_sequence, self._get_pending_sequences().stop)
-        for _ in sequences:
-            self._free_bytes += self._pending_sizes.pop()
+        self._unreported_bounds = first_sequence, self._last_sequence + 1
         self._last_sequence = first_sequence - 1
-        return Refused(sequences, reason)
+        return Refused(range(*self._unreported_bounds), reason)
 
 
 def _decode_error(frame_type: int, fields: _FieldReader) -> BatonError:

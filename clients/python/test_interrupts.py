@@ -56,6 +56,23 @@ def interrupt_at_line(line_count, action):
         sys.settrace(None)
 
 
+def run_handler_at_call(call_count, handler, action):
+    """Run `handler` at a call in the client, as CPython would. Return whether it ran."""
+    counter = itertools.count()
+
+    def profile(frame, event, _):
+        if frame.f_code.co_filename == baton.__file__ and event in ("call", "return", "c_return"):
+            if next(counter) == call_count:
+                handler()
+
+    sys.setprofile(profile)
+    try:
+        action()
+    finally:
+        sys.setprofile(None)
+    return next(counter) > call_count
+
+
 class InterruptTest(unittest.TestCase):
     def setUp(self):
         self.path = Path(self.enterContext(tempfile.TemporaryDirectory()), "member.sock")
@@ -164,6 +181,61 @@ class InterruptTest(unittest.TestCase):
             with suppress(baton.BatonError):
                 self.assertEqual(member.receive_event(0), baton.SnapshotRequest(3))
         self.assertGreater(line_count, 5)
+
+    def test_interrupt_at_any_line_of_a_result_keeps_its_send_pending(self):
+        for frame_type in (FrameType.ACCEPTED, FrameType.REFUSED):
+            for line_count in itertools.count():
+                member, daemon = self.connect_member()
+                member.send_message(b"a")
+                daemon.sendall(encode_frame(frame_type, struct.pack(">QI", 1, 0)))
+                if not interrupt_at_line(line_count, member.receive_event):
+                    break
+                self.assertEqual(member.get_pending_ids(), [(7, 1)])
+            self.assertGreater(line_count, 5)
+
+    def test_signal_handler_can_send_and_leave_at_any_call(self):
+        def send_message(payload):
+            ids[payload] = member.send_message(payload)
+
+        def send_and_leave():
+            member.request_status()
+            send_message(b"cancel all")
+            member.leave_group()
+
+        def send_and_receive():
+            send_message(b"order")
+            self.assertEqual(member.receive_event(), baton.Accepted(1))
+
+        for call_count in itertools.count():
+            member, daemon = self.connect_member()
+            ids = {}
+            send_message(b"first")
+            daemon.sendall(encode_frame(FrameType.ACCEPTED, (1).to_bytes(8)))
+            if not run_handler_at_call(call_count, send_and_leave, send_and_receive):
+                break
+
+            frames = read_frames(daemon)
+            frames.remove((FrameType.GET_STATUS, b""))
+            expected = sorted(it.sequence.to_bytes(8) + payload for payload, it in ids.items())
+            self.assertEqual([body for _, body in frames], expected[: ids[b"cancel all"].sequence])
+            self.assertEqual(sorted(ids.values()), [(7, 1), *member.get_pending_ids()])
+        self.assertGreater(call_count, 20)
+
+    def test_refusal_covers_a_signal_handlers_send_or_precedes_it(self):
+        for call_count in itertools.count():
+            member, daemon = self.connect_member()
+            ids, events = [member.send_message(b"a")], []
+            daemon.sendall(encode_frame(FrameType.REFUSED, struct.pack(">QI", 1, 0)))
+            if not run_handler_at_call(
+                call_count,
+                lambda: ids.append(member.send_message(b"b")),
+                lambda: events.append(member.receive_event()),
+            ):
+                break
+
+            outcome = ids[1].sequence, events[0].sequences, member.get_pending_ids()
+            self.assertIn(outcome, [(2, range(1, 3), []), (1, range(1, 2), [(7, 1)])])
+        self.assertGreater(call_count, 20)
 
     def test_default_timeout_does_not_apply(self):
         self.addCleanup(socket.setdefaulttimeout, None)
