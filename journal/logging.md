@@ -29,4 +29,4 @@ for all events, and an operator needs each of 100 evictions, so it has no limit.
 ## Not covered
 
 Netty logs through a JVM-wide factory, which a library should not replace for its application. Baton handles channel
-errors itself, so that Netty has little to log.
+errors itself, so that Netty has little to log. The daemon [now replaces it](O9-library-versions.md).

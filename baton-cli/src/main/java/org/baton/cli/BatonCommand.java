@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.baton.api.Baton;
+import org.baton.cli.daemon.NettyLogging;
 import org.baton.cli.operator.AdminCommand;
 import org.baton.cli.operator.ArchiveCommand;
 import org.baton.cli.operator.ClusterCommand;
@@ -91,6 +92,9 @@ public final class BatonCommand {
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .filter(type -> type != CommandLine.HelpCommand.class)
             .toList();
+    if (named.contains(MemberCommand.class)) {
+      NettyLogging.installHandler();
+    }
     if (named.stream().anyMatch(AdminCommand.class::isAssignableFrom)) {
       AdminClient.preloadLibraries();
     }

@@ -13,10 +13,8 @@ final class CommandProcess {
 
   /** Returns the command of a founder of the group "orders", without a disk or security. */
   static ProcessBuilder createFounder(Path temporaryDirectory, String... options) {
-    var builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "@" + System.getProperty("baton.home") + "/bin/jvm.options",
+    ProcessBuilder builder =
+        createJvm(
             "-Djava.io.tmpdir=" + temporaryDirectory,
             BatonCommand.class.getName(),
             "member",
@@ -25,8 +23,18 @@ final class CommandProcess {
             "--memory-only",
             "--disable-security");
     builder.command().addAll(List.of(options));
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().put("BATON_GROUP", "orders");
+    return builder;
+  }
+
+  /** Returns a {@code java} command with this JVM's class path. */
+  static ProcessBuilder createJvm(String... arguments) {
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + System.getProperty("baton.home") + "/bin/jvm.options");
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return builder;
   }
 

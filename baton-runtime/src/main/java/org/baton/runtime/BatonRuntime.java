@@ -26,8 +26,22 @@ import org.baton.transport.security.CredentialGenerator;
 public final class BatonRuntime implements Baton.Implementation {
   private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
 
+  /**
+   * Throws {@link IllegalStateException} if the application's dependencies have selected Netty 4.1.
+   */
+  private static void checkNettyVersion() {
+    try {
+      Class.forName("io.netty.channel.IoHandler", false, BatonRuntime.class.getClassLoader());
+    } catch (ClassNotFoundException e) {
+      throw new IllegalStateException(
+          "Baton needs Netty 4.2, but the class path has an older version or none; import io.netty:netty-bom 4.2, or set netty.version in Spring Boot",
+          e);
+    }
+  }
+
   @Override
   public Member found(MemberConfig requested, Application application) {
+    checkNettyVersion();
     MemberConfig config = DirectMemoryLimit.limitRetention(requested);
     config.modules().forEach(spec -> validateFoundingModule(config, spec));
     return RuntimeMember.start(
@@ -38,6 +52,7 @@ public final class BatonRuntime implements Baton.Implementation {
 
   @Override
   public Member join(MemberConfig requested, Application application) {
+    checkNettyVersion();
     MemberConfig config = DirectMemoryLimit.limitRetention(requested);
     if (config.seeds().isEmpty() && config.dataDirectory().isEmpty()) {
       throw new IllegalArgumentException("seeds is empty; a member joins through at least one");
@@ -52,6 +67,7 @@ public final class BatonRuntime implements Baton.Implementation {
   public void warmUp(
       MemberConfig config, Supplier<Application> applications, Supplier<ByteBuffer> payloads)
       throws IOException, InterruptedException {
+    checkNettyVersion();
     WarmUpGroup.warmUp(config, applications, payloads);
   }
 

@@ -129,6 +129,7 @@ final class WarmUpGroup implements AutoCloseable {
         MemberConfig.builder(name, "127.0.0.1:0")
             .name("warm-up-" + members.size())
             .host(host)
+            .sendBufferBytes(template.sendBufferBytes())
             .compression(template.compression());
     if (template.dataDirectory().isPresent()) {
       builder.dataDirectory(directory.resolve("data-" + members.size())).archiveMembers(1);

@@ -22,7 +22,6 @@ import org.baton.transport.security.LoadedCredentials;
 import org.baton.transport.security.Role;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.event.Level;
 
 /** An established connection to one incarnation. Either side sends on it, whichever opened it. */
 final class Connection extends ChannelInboundHandlerAdapter {
@@ -267,9 +266,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void closeAfterFailure(Throwable cause) {
-    LOGGER
-        .atLevel(cause instanceof Error ? Level.ERROR : Level.DEBUG)
-        .log("The {} connection to {} failed: {}", priority, remote, cause.toString());
+    String pattern = "The {} connection to {} failed: {}";
+    if (cause instanceof Error) {
+      LOGGER.error(pattern, priority, remote, cause.toString());
+    } else {
+      LOGGER.debug(pattern, priority, remote, cause.toString());
+    }
     channel.close();
   }
 

@@ -87,17 +87,31 @@ public final class SendCommand extends AdminCommand {
     try {
       return switch (client.sendMessage(sender, payload)) {
         case SendResult.Accepted(MessageId id) ->
-            new Result(Outcome.ACCEPTED, sender, id.sequence(), null);
+            new Result(Outcome.ACCEPTED, identifySender(sender, id), id.sequence(), null);
         case SendResult.Refused(Refusal reason) ->
             new Result(Outcome.REFUSED, sender, null, Console.formatEnum(reason));
         case SendResult.Unknown(MessageId id) ->
-            new Result(Outcome.UNKNOWN, sender, id.sequence(), "the member terminated");
+            new Result(
+                Outcome.UNKNOWN,
+                identifySender(sender, id),
+                id.sequence(),
+                "the member terminated");
       };
     } catch (AdminClient.RefusedException e) {
       return new Result(Outcome.REFUSED, sender, null, e.getMessage());
     } catch (IOException e) {
       return new Result(Outcome.UNKNOWN, sender, null, e.getMessage());
     }
+  }
+
+  /** The send has its own connection, so {@code contacted} may have rejoined with another id. */
+  private static Peer identifySender(Peer contacted, MessageId id) {
+    return new Peer(
+        id.senderId(),
+        contacted.name(),
+        contacted.host(),
+        contacted.address(),
+        contacted.sharedMemoryId());
   }
 
   private static byte[] readPayload(Path file) throws IOException {

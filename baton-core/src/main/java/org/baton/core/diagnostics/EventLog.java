@@ -162,7 +162,7 @@ final class EventLog {
   }
 
   private void addLine(Kind kind, Optional<SwapRecord> swap, String pattern, Object... arguments) {
-    String text = MessageFormatter.basicArrayFormat(pattern, arguments);
+    String text = MessageFormatter.arrayFormat(pattern, arguments).getMessage();
     if (lines.size() == MAX_EVENTS) {
       lines.remove();
     }

@@ -27,7 +27,13 @@ final class LogQueue {
 
   record Line(Logger backend, Level level, String text, @Nullable Throwable error) {
     void write(String suffix) {
-      backend.atLevel(level).setCause(error).log(text + suffix);
+      switch (level) {
+        case TRACE -> backend.trace(text + suffix, error);
+        case DEBUG -> backend.debug(text + suffix, error);
+        case INFO -> backend.info(text + suffix, error);
+        case WARN -> backend.warn(text + suffix, error);
+        case ERROR -> backend.error(text + suffix, error);
+      }
     }
   }
 

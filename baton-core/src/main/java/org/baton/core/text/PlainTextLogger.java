@@ -3,16 +3,13 @@ package org.baton.core.text;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.Marker;
 import org.slf4j.event.Level;
-import org.slf4j.helpers.LegacyAbstractLogger;
-import org.slf4j.helpers.MessageFormatter;
 
 /**
  * The logger of all code that runs in a member. It never waits for its backend, and applies {@link
  * PlainText#escape} to its messages and to their exceptions.
  */
-public final class PlainTextLogger extends LegacyAbstractLogger {
+public final class PlainTextLogger extends PortableLogger {
 
   /** A backend that needs every line on the thread that logs it, as a simulation's trace does. */
   public interface SynchronousBackend extends Logger {}
@@ -28,7 +25,6 @@ public final class PlainTextLogger extends LegacyAbstractLogger {
   PlainTextLogger(Logger delegate, boolean limitsRepeats) {
     this.delegate = delegate;
     this.limitsRepeats = limitsRepeats;
-    name = delegate.getName();
   }
 
   /** Returns a logger that replaces frequent lines of one pattern by their count. */
@@ -49,15 +45,13 @@ public final class PlainTextLogger extends LegacyAbstractLogger {
   }
 
   @Override
-  protected void handleNormalizedLoggingCall(
-      Level level,
-      @Nullable Marker marker,
-      String pattern,
-      Object @Nullable [] arguments,
-      @Nullable Throwable error) {
-    String text = PlainText.escape(MessageFormatter.basicArrayFormat(pattern, arguments));
+  void writeLine(Level level, String pattern, String text, @Nullable Throwable error) {
     var line =
-        new LogQueue.Line(delegate, level, text, error == null ? null : ThrowableCopy.of(error));
+        new LogQueue.Line(
+            delegate,
+            level,
+            PlainText.escape(text),
+            error == null ? null : ThrowableCopy.of(error));
     if (delegate instanceof SynchronousBackend) {
       line.write("");
     } else if (limitsRepeats && level.toInt() >= Level.INFO.toInt()) {
@@ -68,8 +62,8 @@ public final class PlainTextLogger extends LegacyAbstractLogger {
   }
 
   @Override
-  protected String getFullyQualifiedCallerName() {
-    return PlainTextLogger.class.getName();
+  public String getName() {
+    return delegate.getName();
   }
 
   @Override
