@@ -115,6 +115,7 @@ final class RuntimeMember implements ManagedMember {
               loop);
       StackMember stackMember = createMember.apply(self, platform);
       RuntimeMember member = new RuntimeMember(stackMember, network, loop, platform);
+      var _ = stackMember.whenTerminated().thenRun(platform::releaseDeliveryThread);
       network.setAdminHandler(new AdminServer(member));
       network.start(self, stackMember.getReceiver());
       member.watchdog.replaceThreadWhen(jars::pollRelease, loop);

@@ -1,6 +1,7 @@
 package org.baton.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -38,7 +39,6 @@ final class RuntimePlatform implements Platform {
   private static final Logger LOG = PlainTextLogger.getLogger(RuntimePlatform.class);
   private static final Duration DISK_CLOSE_TIMEOUT = Duration.ofSeconds(3);
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 1;
-  private static final long IDLE_DELIVERY_THREAD_TIMEOUT_SECONDS = 10;
   private static final ScopedValue<RuntimePlatform> DELIVERING = ScopedValue.newInstance();
 
   /** bin/member-options sets the property. */
@@ -82,8 +82,8 @@ final class RuntimePlatform implements Platform {
         new ThreadPoolExecutor(
             0,
             1,
-            IDLE_DELIVERY_THREAD_TIMEOUT_SECONDS,
-            SECONDS,
+            Long.MAX_VALUE,
+            NANOSECONDS,
             new LinkedBlockingQueue<>(),
             task -> deliveryThreads.newThread(() -> ScopedValue.where(DELIVERING, this).run(task)));
     resultExecutor =
@@ -106,6 +106,13 @@ final class RuntimePlatform implements Platform {
     return Thread.ofPlatform()
         .priority(Thread.NORM_PRIORITY)
         .name("baton-" + role + "-" + PlainText.escape(self));
+  }
+
+  /**
+   * Called after the last callback. Until then one thread runs them all, for thread-confined state.
+   */
+  void releaseDeliveryThread() {
+    deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
   }
 
   ThreadPriorities getThreadPriorities() {
@@ -207,7 +214,6 @@ final class RuntimePlatform implements Platform {
   public void shutDown() {
     protocolLoop.stop();
     backgroundExecutor.shutdown();
-    deliveryExecutor.setKeepAliveTime(1, MILLISECONDS);
     resultExecutor.stopIdleThreads();
     nodeDirectory.close();
     network.close();

@@ -7,10 +7,17 @@ import static org.baton.runtime.LocalGroup.blockUntil;
 import static org.baton.runtime.LocalGroup.sendMessages;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.baton.api.Member;
 import org.baton.api.Message;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
+import org.baton.api.View;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -65,6 +72,23 @@ class MemberLifecycleTest extends GroupTestBase {
   }
 
   @Test
+  void firstViewCanWaitForASwap() {
+    var swap = new CompletableFuture<SwapRecord>();
+    SwapRequest request = SwapRequest.of(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "swim"));
+
+    group.addMember(
+        new RecordingApplication() {
+          @Override
+          public void onView(View newView) {
+            swap.complete(
+                getMember().swap(request).orTimeout(TIMEOUT.toMillis(), MILLISECONDS).join());
+          }
+        });
+
+    assertThat(swap.join().state()).isEqualTo(SwapRecord.State.COMPLETED);
+  }
+
+  @Test
   void closeOnAnInterruptedThreadWaitsAndKeepsTheInterrupt() {
     group.startMembers(1);
     Member member = group.addPausableMember().getMember();
@@ -75,6 +99,34 @@ class MemberLifecycleTest extends GroupTestBase {
 
     assertThat(Thread.interrupted()).isTrue();
     assertThat(hasThread("watchdog", member)).isFalse();
+  }
+
+  @Test
+  void oneThreadRunsEveryCallbackDespiteALongTimeWithoutAMajority() throws Exception {
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    group.settings = builder -> builder.disableSecurity().disableSharedMemory();
+    RecordingApplication application =
+        group.addMember(
+            new RecordingApplication() {
+              @Override
+              public void onView(View newView) {
+                threads.add(Thread.currentThread());
+              }
+
+              @Override
+              public void onTerminated(Termination cause) {
+                threads.add(Thread.currentThread());
+                super.onTerminated(cause);
+              }
+            });
+    CompletableFuture<Void> resume = group.pauseMember(group.addPausableMember().getMember());
+
+    Thread.sleep(11_000);
+    application.getMember().close();
+    resume.complete(null);
+
+    assertThat(application.termination).succeedsWithin(TIMEOUT);
+    assertThat(threads).hasSize(1);
   }
 
   private static boolean hasThread(String role, Member member) {

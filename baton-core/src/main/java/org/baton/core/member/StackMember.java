@@ -187,7 +187,7 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public CompletableFuture<SwapRecord> swap(SwapRequest request) {
-    return driver.getSwapRequests().add(request, whenJoined());
+    return driver.getSwapRequests().add(request, lifecycle.whenJoining());
   }
 
   @Override
@@ -267,7 +267,7 @@ public final class StackMember implements ManagedMember {
   private final class DeliveryObserver implements DeliveryQueue.Observer {
     @Override
     public void onJoining() {
-      sendQueue.open();
+      lifecycle.beginJoin();
     }
 
     @Override
