@@ -20,6 +20,9 @@ public final class SendCredit {
   /** A sender may queue this many messages, whatever their cost. */
   private static final int MIN_QUEUED_COUNT = 64;
 
+  /** Whole send buffers at once would queue for longer than the timeouts of writers and leaders. */
+  private static final long MAX_EXEMPT_UNACCEPTED_COST = 2 << 20;
+
   /** A run that so many windows have overtaken waits for its own node, not for the group. */
   private static final long OVERDUE_TICKS = 2 * Window.TICKS_PER_WINDOW;
 
@@ -75,6 +78,13 @@ public final class SendCredit {
   public long getAvailableCost() {
     long limit = Math.min(credit.share(), 2 * countedDemand + credit.allowance());
     return Math.max(limit, 1) - unaccepted.getTotalCost() - accepted.getTotalCost();
+  }
+
+  /**
+   * Like {@link #getAvailableCost}, for messages that wait only for acceptance, not for the pace.
+   */
+  public long getExemptCost() {
+    return Math.max(getAvailableCost(), MAX_EXEMPT_UNACCEPTED_COST - unaccepted.getTotalCost());
   }
 
   /** An overdue sender claims no share, which would be lost to the senders that can use it. */

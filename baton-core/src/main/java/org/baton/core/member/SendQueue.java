@@ -269,7 +269,9 @@ final class SendQueue implements SendPort {
   }
 
   private long getSendableCost() {
-    return callbackWaits.isExempt(takenSequence) ? Long.MAX_VALUE : credit.getAvailableCost();
+    return callbackWaits.isExempt(takenSequence)
+        ? credit.getExemptCost()
+        : credit.getAvailableCost();
   }
 
   void applyCredit(Command.Credit newCredit, long releasedSequence) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,6 +57,22 @@ class StalledSendQueueTest {
     assertThat(queue.offer(payload)).isEqualTo(Refusal.BACKPRESSURE.code());
     queue.applyCredit(createLightCredit(lastSequence), 0);
     assertThat(queue.offer(payload)).isPositive();
+  }
+
+  @Test
+  void exemptMessagesDoNotAllLeaveAtOnce() {
+    queue.applyCredit(createLightCredit(0), 0);
+    payload.limit(100);
+    role = ThreadRole.DELIVERY;
+    long lastSequence = fillQueue();
+    queue.applyCredit(STALLED, 0);
+
+    List<SealedRun> runs = Stream.generate(queue::pollRun).takeWhile(Objects::nonNull).toList();
+    assertThat(runs.getLast().getLastSequence()).isLessThan(lastSequence / 2);
+
+    queue.acceptUpTo(runs.getLast().getLastSequence(), 2, lastSequence);
+    runGroup(100);
+    assertThat(queue.isFullyAccepted()).isTrue();
   }
 
   @Test
