@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.RandomRun;
@@ -130,6 +132,29 @@ final class SeedTest {
     assertThat(outcome.totals().get("runs", "majority_crashed")).isEqualTo(1);
     assertThat(outcome.totals().get("checks", "accepted_delivered")).isPositive();
     assertThat(outcome.totals().get("checks", "no_deadlock")).isPositive();
+  }
+
+  /** The last announced view keeps a running majority, but the committed one does not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashAfterAnUnannouncedEvictionIsNoViolation(boolean isSilent) {
+    Outcome outcome =
+        new Simulation(1, ClusterSettings.of(3), null)
+            .run(
+                Scripts.addLoad(
+                    cluster -> {
+                      List<SimulatedMember> members = cluster.listCoordinators();
+                      Duration timeout = Duration.ofSeconds(4);
+                      long deadlineNanos = cluster.getWorld().getNanos() + timeout.toNanos();
+                      cluster.getFaults().pause(members.get(2), timeout);
+                      while (members.getFirst().listExecutedDepartures().isEmpty()) {
+                        assertThat(cluster.getWorld().getNanos()).isLessThan(deadlineNanos);
+                        cluster.runEvents(1, timeout);
+                      }
+                      cluster.getFaults().crash(members.get(1), isSilent);
+                    }));
+    assertThat(outcome.violations()).isEmpty();
+    assertThat(outcome.totals().get("runs", "majority_crashed_after_unannounced_eviction")).isOne();
   }
 
   @Test

@@ -212,7 +212,7 @@ public final class SimulatedMember {
     process.getDisk().ifPresent(disk -> recordedVoterIdsAtCrash = readVoterIds(disk));
   }
 
-  List<Departure> listExecutedDepartures() {
+  public List<Departure> listExecutedDepartures() {
     return member.listExecutedDepartures();
   }
 

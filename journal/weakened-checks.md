@@ -1,0 +1,17 @@
+# Weakened checks
+
+The state of the tests and checks that are known to have lost strength. The reviews are model-labelled. The list is incomplete:
+the excuses in `HistoryCheck` and `RemovalCheck`, and the other changes before 0.3.0, have not been examined.
+
+| Test or check | State |
+| --- | --- |
+| Seeds 9012 and 3501 | Restored as regression tests |
+| The disabled case of `SlowHostTest`, overload seed 120, `SlowConsumerHostTest` with 9 s | They run as expected failures |
+| `MarketOpenTest` | Still off by default. Its four cases had not finished after 14 minutes on shared cores. One missed its quiet p99, with 290 ms |
+| Seeds 14161 and 20598 | They pass only because `FaultyDirectory` spares a sole voter, also from truncation. `SoleVoterTest` scripts those faults instead. Still weaker |
+| `PersistentFaultCheck` | Excuses a view of one that refuses sends, also that of a founder. Still weaker |
+| Four runs of `model/check --large` | Narrowed with `ALL_SNAPSHOTS`; two did not complete without it |
+| `ModuleMistakeTest` | An echo between peers need not abort a dry run. Still weaker than its first version |
+| `DepartureTest`, `LagPolicyTest` | Leaves no longer overlap a removal in one case; the policy test covers only a node's retention |
+| Regression seeds 50710 and 78864 | The search for a timing now uses the settings of 78864. Those of 50710 draw no join: 0 of 100 timings reached the markers, on 0.2.0 too |
+| Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction. None of 80 runs reached it, and each change of timing repeats that search. A script in `SeedTest` reaches it every time |
