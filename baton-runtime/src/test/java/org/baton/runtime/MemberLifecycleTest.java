@@ -2,6 +2,7 @@ package org.baton.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 import static org.baton.runtime.LocalGroup.TIMEOUT;
 import static org.baton.runtime.LocalGroup.blockUntil;
 import static org.baton.runtime.LocalGroup.sendMessages;
@@ -14,6 +15,7 @@ import org.baton.api.Member;
 import org.baton.api.Message;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
@@ -127,6 +129,15 @@ class MemberLifecycleTest extends GroupTestBase {
 
     assertThat(application.termination).succeedsWithin(TIMEOUT);
     assertThat(threads).hasSize(1);
+  }
+
+  @Test
+  void nullSwapRequestFailsOnlyItsCall() {
+    Member member = group.startMembers(1).getFirst().getMember();
+
+    assertThatNullPointerException().isThrownBy(() -> member.swap(null)).withMessage("request");
+
+    assertThat(member.multicast(new byte[1]).join()).isInstanceOf(SendResult.Accepted.class);
   }
 
   private static boolean hasThread(String role, Member member) {

@@ -3,6 +3,7 @@ package org.baton.core.member;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -187,6 +188,7 @@ public final class StackMember implements ManagedMember {
 
   @Override
   public CompletableFuture<SwapRecord> swap(SwapRequest request) {
+    Objects.requireNonNull(request, "request");
     return driver.getSwapRequests().add(request, lifecycle.whenJoining());
   }
 
