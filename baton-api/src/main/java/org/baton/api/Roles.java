@@ -6,7 +6,7 @@ import java.util.List;
  * The members that have, or are excluded from, special duties.
  *
  * @param coordinators the leader, then its standbys. Each is the delegate of its node
- * @param demoted the members of nodes that were recently suspected, and relay nothing
+ * @param demoted the members of nodes that were recently silent or slow, and relay nothing
  */
 public record Roles(List<Peer> coordinators, List<Peer> demoted) {
   public Roles {
