@@ -9,9 +9,7 @@ import java.util.stream.LongStream;
 import org.baton.api.Member;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
-import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.Test;
@@ -149,23 +147,12 @@ class FullSharedMemoryTest {
   }
 
   private static void assertPasses(long seed, ClusterSettings settings, Consumer<Cluster> script) {
-    Consumer<Cluster> fillDirectory =
-        cluster ->
-            cluster
-                .getWorld()
-                .findNode(cluster.getMembers().getFirst().getSelf().id())
-                .orElseThrow()
-                .setFull(true);
-    Outcome outcome =
-        new Simulation(
-                seed, settings, Boolean.getBoolean("baton.trace") ? System.out::println : null)
-            .run(
-                cluster -> {
-                  cluster.getWorld().useRealChunks();
-                  cluster.startInitialMembers();
-                },
-                fillDirectory.andThen(script));
-
-    assertThat(outcome.violations()).as("violations with seed %d", seed).isEmpty();
+    SharedMemoryScripts.assertPasses(
+        seed,
+        settings,
+        cluster -> {
+          SharedMemoryScripts.getFirstNode(cluster).setFull(true);
+          script.accept(cluster);
+        });
   }
 }

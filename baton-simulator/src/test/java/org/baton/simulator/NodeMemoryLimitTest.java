@@ -1,11 +1,11 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.SharedMemoryScripts.getFirstNode;
 
 import java.time.Duration;
 import org.baton.api.Departure;
 import org.baton.core.memory.InProcessNode;
-import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
@@ -75,12 +75,5 @@ class NodeMemoryLimitTest {
               .containsExactly(slow.getSelf());
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
         });
-  }
-
-  private static InProcessNode getFirstNode(Cluster cluster) {
-    return cluster
-        .getWorld()
-        .findNode(cluster.getMembers().getFirst().getSelf().id())
-        .orElseThrow();
   }
 }

@@ -1,0 +1,53 @@
+package org.baton.simulator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.baton.api.Member;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Shared memory runs out on the first of three hosts, which has three of the five members. */
+class SharedMemoryDeadlockTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  @Test
+  @ExpectedToFail(
+      value = "H41: retained blocks leave no space for the blocks of the next slot",
+      withExceptions = AssertionError.class)
+  void groupAcceptsABurstOfLargeMessagesWithAFullDirectory() {
+    assertPasses(
+        cluster -> {
+          int burstLength = 12;
+          List<SimulatedMember> senders = cluster.listActive();
+          SharedMemoryScripts.getFirstNode(cluster).setFull(true);
+          cluster.runFor(Duration.ofSeconds(2));
+
+          for (SimulatedMember sender : senders) {
+            for (int index = 0; index < burstLength; index++) {
+              sender.send(new byte[Member.MAX_MESSAGE_BYTES]);
+            }
+          }
+
+          Scripts.awaitCondition(
+              cluster,
+              () -> senders.stream().allMatch(it -> it.getAcceptedSequence() == burstLength),
+              TIMEOUT);
+        });
+  }
+
+  private static void assertPasses(Consumer<Cluster> script) {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(10).withHostCount(3),
+        cluster -> {
+          // Hosts are assigned round-robin, so members 0, 3 and 9 remain on the first node.
+          cluster.getMembers().subList(4, 9).forEach(cluster.getFaults()::leave);
+          cluster.runFor(Duration.ofSeconds(2));
+          script.accept(cluster);
+        });
+  }
+}
