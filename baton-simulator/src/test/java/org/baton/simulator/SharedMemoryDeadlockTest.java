@@ -7,12 +7,33 @@ import org.baton.api.Member;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shared memory runs out on the first of three hosts, which has three of the five members. */
 class SharedMemoryDeadlockTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  @Test
+  @ExpectedToFail(
+      value = "H40: the log retained for a paused follower blocks the slots before its eviction",
+      withExceptions = AssertionError.class)
+  void groupEvictsAPausedFollowerWhoseBacklogFillsTheMemory() {
+    assertPasses(
+        cluster -> {
+          SimulatedMember follower = cluster.getMembers().getLast();
+          SharedMemoryScripts.getFirstNode(cluster).setLogCapacityBytes(64 << 20);
+          cluster.getWorkload().start(new Workload.Settings(900, 1, 1, 200_000, 0, 0));
+          cluster.runFor(Duration.ofSeconds(2));
+
+          cluster.getFaults().pause(follower, Duration.ofMinutes(1));
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.getWorkload().stop();
+
+          Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, follower), TIMEOUT);
+        });
+  }
 
   @Test
   @ExpectedToFail(
