@@ -35,7 +35,12 @@ final class MutatedStack implements AutoCloseable {
       // Only simulated memory notices the read of an overwritten entry. A file returns wrong bytes.
       boolean readsOverwrittenEntry =
           violations.stream().anyMatch(it -> it.detail().contains("there is no entry at address"));
+      // A member checks no_gap_or_duplicate itself, and fails before its history could show the
+      // gap.
+      boolean skipsIndex =
+          violations.stream().anyMatch(it -> it.detail().contains("the next message has index"));
       return readsOverwrittenEntry
+              || skipsIndex
               || violations.stream()
                   .allMatch(
                       it ->

@@ -62,7 +62,7 @@ enum PlantedBug {
       "loadSegments(head); if (getEnd() > getStart()) { long usedBytes = SEGMENT_HEADER_BYTES + getEnd() - region.readHeader(segmentAddress); appendAddress = segmentAddress + usedBytes; remainingSegmentBytes = region.getChunkBytes() - usedBytes; }"),
   SUCCESSOR_RESUMES_INSTANCES(
       "replacement/ReplacementModule",
-      "!members.isTermRecorded(requireNonNull(membership))",
+      "!members.isTermRecorded(requireNonNull(groupState).membership())",
       "false"),
   SENDER_DOES_NOT_REPEAT_RUNS("member/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
   VOTE_WITHOUT_ACKNOWLEDGEMENT(
