@@ -13,10 +13,13 @@ import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.core.FixedModule;
+import org.baton.core.archive.storage.HistoryFile;
+import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +97,80 @@ final class ArchivedJarTest {
           assertThat(swap.state()).as(swap.reason()).isEqualTo(expectedState);
           assertThat(cluster.sumCounter("archive_failures")).isZero();
         });
+  }
+
+  @Test
+  void jarThatDoesNotFitOnTheDisksDeletesNoHistory() {
+    RestartScripts.runScript(
+        3,
+        cluster -> {
+          // A restart turns the segments of the previous archives into history.
+          RestartScripts.restartAll(cluster);
+          cluster.runFor(Duration.ofSeconds(3));
+          cluster.getWorkload().stop();
+          fillDisks(cluster, 8 << 20);
+          List<String> expectedFiles = listHistoryFiles(cluster);
+          assertThat(expectedFiles).isNotEmpty();
+
+          SwapRecord swap = swapJar(cluster, createJar(cluster, 12 << 20));
+
+          assertThat(swap.state()).isEqualTo(SwapRecord.State.ABORTED);
+          assertThat(swap.reason()).contains("free bytes");
+          assertThat(listHistoryFiles(cluster)).containsAll(expectedFiles);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartNeedsNoSpaceForASecondCopyOfAJar(boolean corruptsJar) {
+    RestartScripts.runScript(
+        3,
+        cluster -> {
+          Artifact jar = createJar(cluster, 8 << 20);
+          assertThat(swapJar(cluster, jar).state()).isEqualTo(SwapRecord.State.COMPLETED);
+          cluster.runFor(Duration.ofSeconds(1));
+          fillDisks(cluster, 7 << 20);
+          var disk = RestartScripts.getDisk(cluster, cluster.getMembers().getFirst()).getFiles();
+          String fileName = "jar_" + jar.getHash();
+          byte[] expectedContent = disk.getContent(fileName);
+          if (corruptsJar) {
+            disk.flipBit(fileName, 1 << 20);
+          }
+
+          RestartScripts.restartAll(cluster);
+
+          assertThat(cluster.sumCounter("archive_failures")).isZero();
+          assertThat(ByteBuffer.wrap(disk.getContent(fileName)))
+              .isEqualTo(ByteBuffer.wrap(expectedContent));
+
+          // The audit also covers a jar that an earlier process wrote.
+          disk.removeFile(fileName);
+          cluster.runFor(Duration.ofSeconds(3));
+          assertThat(cluster.sumCounter("archive_failures")).isPositive();
+        });
+  }
+
+  private static Artifact createJar(Cluster cluster, int byteCount) {
+    return cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories(), byteCount);
+  }
+
+  private static SwapRecord swapJar(Cluster cluster, Artifact jar) {
+    List<ModuleSpec> modules = List.of(jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer"));
+    return cluster.await(
+        Scripts.getLeader(cluster).swap(cluster.createSwap(SwapRequest.Mode.SWAP, modules, jar)));
+  }
+
+  private static void fillDisks(Cluster cluster, long freeBytes) {
+    cluster
+        .getMembers()
+        .forEach(it -> cluster.getFaults().fillDisk(it, freeBytes, RestartScripts.FOREVER));
+  }
+
+  private static List<String> listHistoryFiles(Cluster cluster) {
+    return cluster.getMembers().stream()
+        .flatMap(it -> RestartScripts.getDisk(cluster, it).getFiles().listFiles().stream())
+        .filter(fileName -> fileName.endsWith(HistoryFile.SUFFIX))
+        .toList();
   }
 
   private static boolean isJarFrame(Frame frame) {

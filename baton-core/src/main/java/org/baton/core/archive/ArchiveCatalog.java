@@ -145,8 +145,12 @@ public record ArchiveCatalog(Disk disk) {
     }
   }
 
+  static String getJarFileName(String hash) {
+    return JAR_PREFIX + hash;
+  }
+
   public void writeJar(Artifact jar) throws IOException {
-    RecordFiles.write(disk, JAR_PREFIX + jar.getHash(), jar.copyBytes());
+    RecordFiles.write(disk, getJarFileName(jar.getHash()), jar.copyBytes());
   }
 
   public List<String> listJarHashes() throws IOException {
@@ -160,7 +164,7 @@ public record ArchiveCatalog(Disk disk) {
 
   public Artifact readJar(String hash) throws IOException {
     return new Artifact(
-        RecordFiles.read(disk, JAR_PREFIX + hash)
+        RecordFiles.read(disk, getJarFileName(hash))
             .orElseThrow(() -> new IOException("the file " + JAR_PREFIX + hash + " is missing")));
   }
 

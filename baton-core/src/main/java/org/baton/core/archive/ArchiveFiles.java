@@ -12,6 +12,7 @@ import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveWriter;
 import org.baton.core.archive.storage.AtomicOutputStream;
+import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Durability;
@@ -208,9 +209,17 @@ final class ArchiveFiles {
     return this;
   }
 
-  private void writeJar(Artifact jar, long spareBytes) throws IOException {
+  private void writeJar(Artifact jar, boolean isAccepted, long spareBytes) throws IOException {
+    if (reuseJar(jar.getHash())) {
+      return;
+    }
     long requiredBytes = jar.getByteCount() + spareBytes;
-    freeSpace(requiredBytes);
+    long historyBytes = retention.trimHistory(0);
+    long missingBytes = requiredBytes - disk.getUsableBytes();
+    // For a pending swap, history is deleted only if that frees missingBytes.
+    if (isAccepted || (missingBytes > 0 && missingBytes <= historyBytes)) {
+      freeSpace(requiredBytes);
+    }
     long freeBytes = disk.getUsableBytes();
     if (freeBytes < requiredBytes) {
       throw new IOException(
@@ -218,6 +227,26 @@ final class ArchiveFiles {
               .formatted(requiredBytes, freeBytes));
     }
     catalog.writeJar(jar);
+  }
+
+  /** Returns true if an intact jar with {@code hash} is durable. Deletes a corrupt one. */
+  private boolean reuseJar(String hash) throws IOException {
+    String fileName = ArchiveCatalog.getJarFileName(hash);
+    try {
+      if (!catalog.readJar(hash).getHash().equals(hash)) {
+        return false;
+      }
+    } catch (CorruptFileException _) {
+      disk.deleteFile(fileName);
+      return false;
+    } catch (IOException _) {
+      // The caller replaces a missing or unreadable file.
+      return false;
+    }
+    disk.trackFile(fileName);
+    // The previous writer may have crashed between its rename and its directory sync.
+    disk.syncDirectory();
+    return true;
   }
 
   /** Also ignores {@code close}, which would discard the snapshot before its commit. */

@@ -34,6 +34,14 @@ final class AuditedDisk implements Disk {
     return segmentBytes.get();
   }
 
+  /** Includes the existing file {@code name}, at its current size, in {@link #verifyFiles}. */
+  void trackFile(String name) throws IOException {
+    try (var file = new CountingFile(disk.openFile(name))) {
+      file.byteCount = file.getSize();
+      publishedFiles.put(name, file);
+    }
+  }
+
   /** Throws unless each published file still has the bytes that were appended to it. */
   AuditedDisk verifyFiles() throws IOException {
     for (Map.Entry<String, CountingFile> entry : publishedFiles.entrySet()) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class JarWrite {
   @FunctionalInterface
   interface Writer {
-    /** Throws unless {@code spareBytes} remain free beside the jar. */
-    void writeJar(Artifact jar, long spareBytes) throws IOException;
+    /** Throws unless the jar is already stored, or {@code spareBytes} remain free beside it. */
+    void writeJar(Artifact jar, boolean isAccepted, long spareBytes) throws IOException;
   }
 
   private final Callable<Artifact> source;
@@ -40,7 +40,7 @@ final class JarWrite {
       return;
     }
     try {
-      writer.writeJar(jar, isAccepted ? 0 : spareBytes);
+      writer.writeJar(jar, isAccepted, isAccepted ? 0 : spareBytes);
       isSynced = true;
     } catch (IOException e) {
       failure = String.valueOf(e.getMessage());
