@@ -15,3 +15,5 @@ the excuses in `HistoryCheck` and `RemovalCheck`, and the other changes before 0
 | `DepartureTest`, `LagPolicyTest` | Leaves no longer overlap a removal in one case; the policy test covers only a node's retention |
 | Regression seeds 50710 and 78864 | The search for a timing now uses the settings of 78864. Those of 50710 draw no join: 0 of 100 timings reached the markers, on 0.2.0 too |
 | Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction. None of 80 runs reached it, and each change of timing repeats that search. A script in `SeedTest` reaches it every time |
+| Regression seeds 6777, and 93, 4062 and 17028 | They still run. With the new timing they miss their markers, and one search had not ended after 15 minutes. Seeds 29 and 42 reach them, and were added. Not checked independently |
+| `MutatedStack` | Counts a member's own check of the next index as a detection, because it fails before the checker can see the gap. Not checked independently |
