@@ -71,10 +71,7 @@ final class ChannelSetup implements AutoCloseable {
     var decoder = new FrameDecoder(Handshake.MAX_FRAME_BYTES);
     channel.config().setRecvByteBufAllocator(new ReadBufferSelector(decoder, buffers.socketInput));
     if (tls != null) {
-      boolean accepted = channel.parent() != null;
-      channel
-          .pipeline()
-          .addLast(accepted ? tls.createServerHandler() : tls.createClientHandler(channel.alloc()));
+      tls.addHandler(channel);
     }
     channel.pipeline().addLast(decoder);
   }

@@ -9,8 +9,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.Peer;
@@ -18,8 +16,6 @@ import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.transport.Counters.Counter;
-import org.baton.transport.security.LoadedCredentials;
-import org.baton.transport.security.Role;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -33,13 +29,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   final Peer remote;
   final Priority priority;
   final long establishedAtNanos = System.nanoTime();
+  final SessionCertificates certificates;
 
   private final Channel channel;
   private final FrameDecoder decoder;
   private final EventQueue events;
   private final Counters counters;
   private final SilenceDetector silence;
-  private final List<X509Certificate> peerCertificates;
 
   /** The links that have sent on it: the peer's, and a seed address's if that opened it. */
   private final List<Link> links = new ArrayList<>(1);
@@ -51,8 +47,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean hasReadData;
   private boolean closing;
   private boolean aborted;
-  private List<X509Certificate> verifiedAuthorities = List.of();
-  private volatile boolean isRevoked;
 
   private interface StreamWrite {
     void writeTo(FrameEncoder output) throws IOException;
@@ -66,7 +60,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.events = events;
     this.counters = counters;
     silence = new SilenceDetector(channel.eventLoop(), () -> links.forEach(Link::scheduleFlush));
-    peerCertificates = TlsContexts.getPeerCertificates(channel);
+    certificates = new SessionCertificates(channel);
     decoder = channel.pipeline().get(FrameDecoder.class);
     decoder.setMaxFrameBytes(Network.MAX_FRAME_BYTES);
     SocketBackend.setKeepAlive(channel, KEEP_ALIVE_SECONDS);
@@ -113,9 +107,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Tells whether this connection is silent, or has reached the usage limit of its TLS key. */
+  /** Tells whether this connection is silent, or needs a new TLS key or the renewed certificate. */
   boolean needsReplacement() {
-    return silence.isSilent() || bytesUntilKeyLimit <= 0;
+    return silence.isSilent() || bytesUntilKeyLimit <= 0 || certificates.isReplacementDue();
   }
 
   boolean isClosing() {
@@ -150,10 +144,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /**
    * Starts an orderly close after {@code timeoutNanos} without traffic. This side keeps reading
-   * until the peer closes, so a frame that crosses the notice is not lost. The connection stays if
-   * either side's certificate has expired, because it could not be opened again.
+   * until the peer closes, so a frame that crosses the notice is not lost.
    */
-  void closeIfIdle(long nowNanos, long timeoutNanos, Instant ownCertificateExpiry) {
+  void closeIfIdle(long nowNanos, long timeoutNanos) {
     if (used || (!closing && !channel.isWritable())) {
       used = false;
       idleSinceNanos = nowNanos;
@@ -161,8 +154,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       idleSinceNanos = nowNanos;
       if (closing) {
         channel.close();
-      } else if (!LoadedCredentials.hasExpired(ownCertificateExpiry)
-          && !LoadedCredentials.hasExpired(LoadedCredentials.getExpiry(peerCertificates))) {
+      } else {
         counters.add(Counter.IDLE_TIMEOUTS, 1);
         sendCloseNotice();
       }
@@ -170,21 +162,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Closes this connection if the authority of its peer has been removed. That takes three calls:
-   * to verify, to let a peer with new credentials close without losing a frame, and to close.
+   * Closes this connection at once if a certificate has expired. If the peer's authority was
+   * removed or has expired, the first call lets a peer with new credentials close without losing a
+   * frame, and the second closes.
    */
-  void closeIfRevoked(TlsContexts tls, String group) {
-    List<X509Certificate> authorities = tls.getAuthorities();
-    if (isRevoked && closing) {
+  void closeUnlessTrusted() {
+    if (certificates.hasExpired() || (certificates.isRevoked() && closing)) {
       abort();
-    } else if (isRevoked) {
+    } else if (certificates.isRevoked()) {
       sendCloseNotice();
-    } else if (!authorities.equals(verifiedAuthorities)) {
-      verifiedAuthorities = authorities;
-      Instant validityStart = LoadedCredentials.getValidityStart(peerCertificates);
-      tls.closeUnlessTrusted(
-          trust -> trust.verifyChain(peerCertificates, Role.MEMBER, group, validityStart),
-          () -> isRevoked = true);
     }
   }
 

@@ -168,7 +168,7 @@ final class Connector {
       @Override
       void onFrame(ChannelHandlerContext context, ByteBuf frame) throws IOException {
         if (setup.tls != null) {
-          TlsContexts.checkPeerRole(context.channel(), Role.MEMBER, hello.group());
+          setup.tls.checkPeerRole(context.channel(), Role.MEMBER, hello.group());
         }
         Peer remote = Handshake.decodeReply(frame);
         if (hello.expectedId() != Network.ANY_ID && hello.expectedId() != remote.id()) {

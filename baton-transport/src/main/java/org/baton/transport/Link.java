@@ -105,6 +105,15 @@ final class Link implements Connector.Listener {
     }
   }
 
+  /** Closes {@code outdated}, on which perhaps only the peer sends, once another is established. */
+  void replaceConnection(Connection outdated) {
+    if (connection == null || connection.needsReplacement()) {
+      requestConnection();
+    } else {
+      outdated.sendCloseNotice();
+    }
+  }
+
   /** Starts an attempt without waiting for the backoff, or for one whose SYN was lost. */
   void connectNow() {
     if (connection == null && needsConnection() && !isAttemptQueued && pendingAttemptCount < 2) {

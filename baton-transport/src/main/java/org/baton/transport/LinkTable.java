@@ -3,8 +3,8 @@ package org.baton.transport;
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import io.netty.util.collection.LongObjectHashMap;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -242,14 +242,21 @@ final class LinkTable {
   void closeIdle() {
     long nowNanos = System.nanoTime();
     long timeoutNanos = setup.settings.idleTimeout().toNanos();
-    Instant expiry = setup.tls == null ? Instant.MAX : setup.tls.getExpiry();
-    List.copyOf(connections)
-        .forEach(connection -> connection.closeIfIdle(nowNanos, timeoutNanos, expiry));
+
+    List.copyOf(connections).forEach(connection -> connection.closeIfIdle(nowNanos, timeoutNanos));
     closeLinks(Link::isUnused);
   }
 
-  void closeRevoked(TlsContexts tls) {
-    List.copyOf(connections).forEach(connection -> connection.closeIfRevoked(tls, group));
+  void checkCertificates(TlsContexts tls) {
+    List<X509Certificate> authorities = tls.getUnexpiredAuthorities();
+    for (Connection connection : List.copyOf(connections)) {
+      connection.closeUnlessTrusted();
+      connection.certificates.verifyInBackground(tls, authorities, group);
+      connection.certificates.checkRenewal(tls.getCurrentCertificates());
+      if (connection.certificates.isReplacementDue() && !connection.isClosing()) {
+        getLink(connection.remote, connection.priority).replaceConnection(connection);
+      }
+    }
   }
 
   void setStandbyPeers(List<Peer> peers) {

@@ -10,12 +10,13 @@ import org.baton.core.platform.Network;
 import org.baton.transport.Handshake.Hello;
 import org.baton.transport.Handshake.PeerAbsentException;
 import org.baton.transport.Handshake.RefusedException;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether an inbound connection is accepted, and tells the other side why not. */
 final class ServerHandshake extends HandshakeHandler {
   private final Peer self;
   private final String group;
-  private final boolean tlsRequired;
+  private final @Nullable TlsContexts tls;
   private final Listener listener;
   private boolean isOtherGroup;
 
@@ -26,10 +27,10 @@ final class ServerHandshake extends HandshakeHandler {
     void onRefused(Channel channel, String reason, boolean isOtherGroup);
   }
 
-  ServerHandshake(Peer self, String group, boolean tlsRequired, Listener listener) {
+  ServerHandshake(Peer self, String group, @Nullable TlsContexts tls, Listener listener) {
     this.self = self;
     this.group = group;
-    this.tlsRequired = tlsRequired;
+    this.tls = tls;
     this.listener = listener;
   }
 
@@ -37,8 +38,8 @@ final class ServerHandshake extends HandshakeHandler {
   void onFrame(ChannelHandlerContext context, ByteBuf frame) throws IOException {
     Hello hello = Handshake.decodeHello(frame);
     isOtherGroup = !hello.group().equals(group);
-    if (tlsRequired) {
-      TlsContexts.checkPeerRole(context.channel(), hello.purpose().getRequiredRole(), group);
+    if (tls != null) {
+      tls.checkPeerRole(context.channel(), hello.purpose().getRequiredRole(), group);
     }
     if (isOtherGroup) {
       throw new RefusedException(

@@ -114,9 +114,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
                     .maxMessagesPerRead(setup.getMaxNewChannelsPerPoll()))
             .childHandler(
                 setup.createInitializer(
-                    () ->
-                        new ServerHandshake(
-                            getSession().self(), group, setup.tls != null, listener)))
+                    () -> new ServerHandshake(getSession().self(), group, setup.tls, listener)))
             .bind(host, address.getPort());
     while (!bound.isDone()) {
       loop.runOnce(0);
@@ -272,7 +270,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     getLinks().refreshStandbyLinks();
     if (setup.tls != null) {
       setup.tls.reloadInBackground();
-      getLinks().closeRevoked(setup.tls);
+      getLinks().checkCertificates(setup.tls);
       for (Channel channel : adminChannels) {
         setup.tls.closeUnlessOperator(channel, group);
       }

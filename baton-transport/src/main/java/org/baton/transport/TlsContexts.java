@@ -10,12 +10,14 @@ import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -31,11 +33,14 @@ import org.slf4j.Logger;
 final class TlsContexts {
   private static final Logger LOGGER = PlainTextLogger.getLogger(TlsContexts.class);
 
+  private static final AttributeKey<List<X509Certificate>> OWN_CERTIFICATES =
+      AttributeKey.valueOf(TlsContexts.class, "ownCertificates");
+
   private final ReloadingCredentials credentials;
   private final AtomicBoolean reloading = new AtomicBoolean();
   private volatile Contexts contexts;
 
-  record Contexts(LoadedCredentials source, SslContext client, SslContext server) {}
+  record Contexts(LoadedCredentials source, Instant expiry, SslContext client, SslContext server) {}
 
   interface TrustCheck {
     void verifyWith(LoadedCredentials trust) throws CertificateException;
@@ -75,9 +80,13 @@ final class TlsContexts {
     return credentials;
   }
 
-  /** Returns when the certificates in use expire. */
+  /** Returns when the current certificates, or their authority, expire. */
   Instant getExpiry() {
-    return LoadedCredentials.getExpiry(contexts.source().certificateChain());
+    return contexts.expiry();
+  }
+
+  List<X509Certificate> getCurrentCertificates() {
+    return contexts.source().certificateChain();
   }
 
   /** Closes {@code channel} if its operator could no longer connect. Does not block. */
@@ -86,8 +95,8 @@ final class TlsContexts {
     closeUnlessTrusted(trust -> trust.verifyChain(chain, Role.OPERATOR, group), channel::close);
   }
 
-  List<X509Certificate> getAuthorities() {
-    return contexts.source().authorities();
+  List<X509Certificate> getUnexpiredAuthorities() {
+    return contexts.source().getUnexpiredAuthorities(Instant.now());
   }
 
   /** Runs {@code check} on another thread, and then {@code close} if it has thrown. */
@@ -103,13 +112,26 @@ final class TlsContexts {
         });
   }
 
-  ChannelHandler createClientHandler(ByteBufAllocator allocator) {
-    return createHandler(contexts.client(), allocator);
+  void addHandler(Channel channel) {
+    Contexts current = contexts;
+    boolean isAccepted = channel.parent() != null;
+    channel.attr(OWN_CERTIFICATES).set(current.source().certificateChain());
+    channel
+        .pipeline()
+        .addLast(
+            isAccepted
+                ? createServerHandler(current.server())
+                : createHandler(current.client(), channel.alloc()));
+  }
+
+  /** Returns the chain that this side presents on {@code channel}, which is empty without TLS. */
+  static List<X509Certificate> getOwnCertificates(Channel channel) {
+    return Objects.requireNonNullElse(channel.attr(OWN_CERTIFICATES).get(), List.of());
   }
 
   /** Lets a plaintext hello through, so that {@link #checkPeerRole} can name the mismatch. */
-  ChannelHandler createServerHandler() {
-    return new OptionalSslHandler(contexts.server()) {
+  private static ChannelHandler createServerHandler(SslContext server) {
+    return new OptionalSslHandler(server) {
       @Override
       protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext sslContext) {
         return createHandler(sslContext, context.alloc());
@@ -120,14 +142,14 @@ final class TlsContexts {
   /**
    * Checks that the channel uses TLS, and that the peer's certificate is valid and has the role.
    */
-  static void checkPeerRole(Channel channel, Role role, String group) throws RefusedException {
+  void checkPeerRole(Channel channel, Role role, String group) throws RefusedException {
     List<X509Certificate> chain = getPeerCertificates(channel);
     if (chain.isEmpty()) {
       throw new RefusedException("the member requires TLS with a certificate of the role " + role);
     }
     try {
-      // A resumed session skips the trust manager.
-      LoadedCredentials.checkValidNow(chain);
+      // The trust manager ignores an authority's expiry, and a resumed session skips it.
+      contexts.source().checkValidNow(chain);
       role.checkGranted(chain.getFirst(), group);
     } catch (CertificateException e) {
       throw new RefusedException(String.valueOf(e.getMessage()));
@@ -177,7 +199,8 @@ final class TlsContexts {
     SslContextBuilder server =
         SslContextBuilder.forServer(source.privateKey(), source.certificateChain())
             .clientAuth(ClientAuth.REQUIRE);
-    return new Contexts(source, buildContext(client, source), buildContext(server, source));
+    return new Contexts(
+        source, source.getExpiry(), buildContext(client, source), buildContext(server, source));
   }
 
   private static SslContext buildContext(SslContextBuilder builder, LoadedCredentials source) {

@@ -1,6 +1,7 @@
 package org.baton.transport;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.transport.TestCluster.GROUP;
@@ -10,10 +11,14 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.EOFException;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -24,6 +29,8 @@ import org.baton.transport.Handshake.Purpose;
 import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.LoadedCredentials;
 import org.baton.transport.security.Role;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +71,7 @@ class CertificateExpiryTest {
           }
         };
     cluster.pollDuring(connect);
-    pollUntilExpired(operator, () -> {});
+    pollUntilTime(getNotAfter(operator).plusMillis(10), () -> {});
 
     assertThatThrownBy(() -> cluster.pollDuring(connect)).hasMessageContaining("is valid only");
   }
@@ -108,26 +115,136 @@ class CertificateExpiryTest {
   }
 
   @Test
-  void connectionOutlastsKeyLimitAndIdleTimeoutWhileItCannotBeReplaced() {
-    cluster.maxBytesPerTlsKey = 1 << 20;
-    cluster.idleTimeout = Duration.ofMillis(400);
+  void memberConnectionEndsWhenItsCertificateExpires() throws IOException {
     TestNode valid = cluster.addNode();
     Credentials shortLived = issueShortLived(Role.MEMBER);
     cluster.credentials = Optional.of(shortLived);
     TestNode expired = cluster.addNode();
-    Runnable sendFrame = () -> expired.sendBulk(valid.peer, new byte[1], new byte[0]);
-    pollUntilExpired(shortLived, sendFrame);
+    cluster.exchangeFrame(expired, valid);
 
-    cluster.pollFor(cluster.idleTimeout.multipliedBy(3));
-    for (int frameCount = 1; frameCount <= 3; frameCount++) {
-      valid.sendBulk(expired.peer, new byte[1], new byte[1 << 20]);
-      int expectedCount = frameCount;
-      cluster.pollUntil(() -> expired.frames.size() == expectedCount || !valid.refusals.isEmpty());
+    // The holder of an expired certificate need not cooperate.
+    expired.paused = true;
+    cluster.pollUntil(() -> valid.getCounter("open_connections") == 0);
+    expired.paused = false;
+    cluster.pollUntil(() -> expired.getCounter("open_connections") == 0);
+
+    assertRefused(expired, valid);
+    renewCertificate(shortLived);
+    pollUntilReconnected(expired, valid);
+  }
+
+  @Test
+  void memberConnectionEndsWhenItsAuthorityExpires() throws Exception {
+    Credentials authority = Credentials.inDirectory(directory, "ca");
+    byte[] renewedAuthority = Files.readAllBytes(authority.authorities());
+    Instant expiry = shortenAuthority(authority);
+    TestNode client = cluster.addNode();
+    TestNode server = cluster.addNode();
+    cluster.exchangeFrame(client, server);
+    assertThat(client.getCounter(TcpNetwork.CERTIFICATE_EXPIRY_GAUGE))
+        .isEqualTo(expiry.getEpochSecond());
+
+    cluster.pollUntil(
+        () -> client.getCounter("open_connections") + server.getCounter("open_connections") == 0);
+
+    assertRefused(client, server);
+    assertThat(client.refusals.getFirst()).contains("authority", "expired");
+    Files.write(authority.authorities(), renewedAuthority, APPEND);
+    pollUntilReconnected(client, server);
+  }
+
+  @Test
+  void authorityRenewedInTimeKeepsItsConnections() throws Exception {
+    Credentials authority = Credentials.inDirectory(directory, "ca");
+    byte[] renewedAuthority = Files.readAllBytes(authority.authorities());
+    Instant expiry = shortenAuthority(authority);
+    TestNode client = cluster.addNode();
+    TestNode server = cluster.addNode();
+    cluster.exchangeFrame(client, server);
+
+    Files.write(authority.authorities(), renewedAuthority, APPEND);
+    cluster.pollFor(Duration.between(Instant.now(), expiry.plusSeconds(3)));
+
+    cluster.exchangeFrame(client, server);
+    assertThat(server.getCounter("connections_established")).isOne();
+  }
+
+  @Test
+  void certificateRenewedInTimeLosesNoFrame() throws IOException {
+    Credentials files =
+        CredentialGenerator.issue(directory, "short", Role.MEMBER, GROUP, Duration.ofSeconds(10));
+    Instant expiry = getNotAfter(files);
+    TestNode other = cluster.addNode();
+    cluster.credentials = Optional.of(files);
+    TestNode renewed = cluster.addNode();
+    List<String> expected = new ArrayList<>();
+    Runnable sendFrames =
+        () -> {
+          expected.add("frame " + expected.size());
+          renewed.sendText(other.peer, expected.getLast());
+          other.sendText(renewed.peer, expected.getLast());
+        };
+    sendFrames.run();
+    cluster.pollUntil(() -> renewed.getCounter("connections_established") == 2);
+
+    renewCertificate(files);
+    pollUntilTime(expiry.minusMillis(100), sendFrames);
+    long connectionCount = renewed.getCounter("connections_established");
+    pollUntilTime(expiry.plusMillis(1500), sendFrames);
+
+    assertThat(connectionCount).as("connections before the expiry").isEqualTo(3);
+    assertThat(renewed.getCounter("connections_established")).isEqualTo(3);
+    for (TestNode node : List.of(renewed, other)) {
+      cluster.pollUntil(() -> node.frames.size() >= expected.size());
+      assertThat(node.getTexts()).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(node.getCounter("open_connections")).isOne();
+      assertThat(node.refusals).isEmpty();
     }
+  }
 
-    assertThat(valid.refusals).isEmpty();
-    cluster.pollUntil(() -> valid.getCounter("connect_failures") > 0);
-    assertThat(valid.getCounter("open_connections")).isOne();
+  private void assertRefused(TestNode source, TestNode destination) {
+    int frameCount = destination.frames.size();
+    source.sendText(destination.peer, "refused");
+    cluster.pollUntil(() -> !source.refusals.isEmpty());
+    assertThat(destination.frames).hasSize(frameCount);
+  }
+
+  private void pollUntilReconnected(TestNode source, TestNode destination) {
+    cluster.pollUntil(
+        () -> {
+          source.sendText(destination.peer, "renewed");
+          return destination.getTexts().contains("renewed");
+        });
+    assertThat(source.downPeers).isEmpty();
+    assertThat(destination.downPeers).isEmpty();
+  }
+
+  private void renewCertificate(Credentials files) throws IOException {
+    Files.copy(directory.resolve("member.pem"), files.certificateChain(), REPLACE_EXISTING);
+    Files.copy(directory.resolve("member.key"), files.privateKey(), REPLACE_EXISTING);
+  }
+
+  /** Replaces the authority's certificate with one for the same key, and returns its expiry. */
+  private static Instant shortenAuthority(Credentials files) throws Exception {
+    LoadedCredentials authority = LoadedCredentials.load(files);
+    X509Certificate original = authority.certificateChain().getFirst();
+    TestCertificates.signAndWrite(
+        new JcaX509v3CertificateBuilder(
+                original,
+                original.getSerialNumber(),
+                original.getNotBefore(),
+                Date.from(Instant.now().plusSeconds(4)),
+                original.getSubjectX500Principal(),
+                original.getPublicKey())
+            .copyAndAddExtension(Extension.basicConstraints, true, original)
+            .copyAndAddExtension(Extension.subjectKeyIdentifier, false, original),
+        authority,
+        files);
+    return getNotAfter(files);
+  }
+
+  private static Instant getNotAfter(Credentials files) {
+    return LoadedCredentials.load(files).certificateChain().getFirst().getNotAfter().toInstant();
   }
 
   private Credentials issueShortLived(Role role) {
@@ -145,10 +262,8 @@ class CertificateExpiryTest {
     }
   }
 
-  private void pollUntilExpired(Credentials files, Runnable action) {
-    Instant expiry =
-        LoadedCredentials.load(files).certificateChain().getFirst().getNotAfter().toInstant();
-    while (Instant.now().isBefore(expiry.plusMillis(10))) {
+  private void pollUntilTime(Instant end, Runnable action) {
+    while (Instant.now().isBefore(end)) {
       action.run();
       cluster.pollFor(Duration.ofMillis(10));
     }

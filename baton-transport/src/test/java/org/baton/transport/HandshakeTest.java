@@ -103,7 +103,7 @@ class HandshakeTest {
         };
     var channel =
         new EmbeddedChannel(
-            resetOnFlush, new ServerHandshake(server.peer, TestCluster.GROUP, false, listener));
+            resetOnFlush, new ServerHandshake(server.peer, TestCluster.GROUP, null, listener));
 
     channel.writeInbound(RawClient.createHello(Purpose.BULK).skipBytes(FrameDecoder.PREFIX_BYTES));
 

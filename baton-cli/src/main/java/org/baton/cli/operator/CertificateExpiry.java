@@ -12,7 +12,7 @@ final class CertificateExpiry {
   static void warnIfDue(Console console, Instant expiry) {
     if (expiry.isBefore(Instant.now().plus(WARNING_PERIOD))) {
       console.printError(
-          "warning: the member's certificate is valid only until %s, and no connection opens after that; renew it with 'baton credentials issue'"
+          "warning: the member's certificate is valid only until %s, and its connections close then; renew it with 'baton credentials issue', or its authority if that expires first"
               .formatted(expiry));
     }
   }

@@ -97,7 +97,7 @@ public final class MemberCommand implements Callable<Integer> {
     MemberConfig config = loadSettings();
     config
         .credentials()
-        .map(files -> LoadedCredentials.getExpiry(LoadedCredentials.load(files).certificateChain()))
+        .map(files -> LoadedCredentials.load(files).getExpiry())
         .ifPresent(expiry -> CertificateExpiry.warnIfDue(console, expiry));
     if (checkOnly) {
       printSettings();

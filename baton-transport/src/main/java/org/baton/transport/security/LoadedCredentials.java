@@ -14,6 +14,7 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -95,6 +96,38 @@ public record LoadedCredentials(
         .orElse(Instant.MAX);
   }
 
+  /** Returns when the holder's chain, or the last authority that it leads to, expires. */
+  public Instant getExpiry() {
+    return Collections.min(
+        List.of(getExpiry(certificateChain), getAuthorityExpiry(certificateChain)));
+  }
+
+  /** A renewed authority has several certificates for one key, of which the last counts. */
+  private Instant getAuthorityExpiry(List<X509Certificate> chain) {
+    return authorities.stream()
+        .filter(authority -> chain.stream().anyMatch(it -> isIssuedBy(it, authority)))
+        .map(authority -> authority.getNotAfter().toInstant())
+        .max(Instant::compareTo)
+        .orElse(Instant.MAX);
+  }
+
+  private static boolean isIssuedBy(X509Certificate certificate, X509Certificate issuer) {
+    if (!certificate.getIssuerX500Principal().equals(issuer.getSubjectX500Principal())) {
+      return false;
+    }
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
+  /** Returns the authorities that have not expired at {@code time}. PKIX does not check that. */
+  public List<X509Certificate> getUnexpiredAuthorities(Instant time) {
+    return authorities.stream().filter(it -> !time.isAfter(it.getNotAfter().toInstant())).toList();
+  }
+
   /** Returns the first time at which all of {@code chain} is valid. */
   public static Instant getValidityStart(List<X509Certificate> chain) {
     return chain.stream()
@@ -126,6 +159,7 @@ public record LoadedCredentials(
     }
     X509Certificate holder = chain.getFirst();
     checkValidityPeriod(holder, time);
+    checkAuthorityExpiry(chain, time);
     try {
       buildTrustedPath(holder, chain, time);
     } catch (GeneralSecurityException e) {
@@ -143,7 +177,7 @@ public record LoadedCredentials(
     target.setCertificate(holder);
     var parameters =
         new PKIXBuilderParameters(
-            authorities.stream()
+            getUnexpiredAuthorities(time).stream()
                 .map(authority -> new TrustAnchor(authority, null))
                 .collect(Collectors.toSet()),
             target);
@@ -154,10 +188,26 @@ public record LoadedCredentials(
     CertPathBuilder.getInstance("PKIX").build(parameters);
   }
 
-  /** Checks only the validity periods of {@code chain}. */
-  public static void checkValidNow(List<X509Certificate> chain) throws CertificateException {
+  /** Checks only the validity periods of {@code chain}, and the expiry of its authority. */
+  public void checkValidNow(List<X509Certificate> chain) throws CertificateException {
+    Instant now = Instant.now();
     for (X509Certificate certificate : chain) {
-      checkValidityPeriod(certificate, Instant.now());
+      checkValidityPeriod(certificate, now);
+    }
+    checkAuthorityExpiry(chain, now);
+  }
+
+  /** Verifies no signature unless one of the authorities has expired. */
+  private void checkAuthorityExpiry(List<X509Certificate> chain, Instant time)
+      throws CertificateException {
+    if (getUnexpiredAuthorities(time).size() == authorities.size()) {
+      return;
+    }
+    Instant expiry = getAuthorityExpiry(chain);
+    if (time.isAfter(expiry)) {
+      throw new CertificateException(
+          "the authority of certificate '%s' expired at %s"
+              .formatted(chain.getFirst().getSubjectX500Principal(), expiry));
     }
   }
 
