@@ -1,5 +1,6 @@
 package org.baton.transport;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import io.netty.util.collection.LongObjectHashMap;
@@ -195,9 +196,10 @@ final class LinkTable {
   Connection addConnection(Channel channel, Peer remote, Priority priority) {
     var connection = new Connection(channel, remote, priority, events, counters);
     channel.pipeline().addLast(connection);
-    // Not now, because the TLS handler is still reading the handshake.
-    loop.execute(
-        () -> connection.takeOverStream(setup.buffers, setup.settings.maxBytesPerTlsKey()));
+    // Not now: the TLS handler is still reading the handshake, and may not have written the reply.
+    Runnable takeover =
+        () -> connection.takeOverStream(setup.buffers, setup.settings.maxBytesPerTlsKey());
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> loop.execute(takeover));
     connections.add(connection);
     counters.add(Counter.CONNECTIONS_ESTABLISHED, 1);
     counters.add(Counter.OPEN_CONNECTIONS, 1);

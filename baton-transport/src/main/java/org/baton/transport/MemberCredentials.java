@@ -1,11 +1,13 @@
 package org.baton.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLException;
 import org.baton.api.Credentials;
 import org.baton.transport.security.LoadedCredentials;
 import org.baton.transport.security.ReloadingCredentials;
@@ -30,7 +32,8 @@ public final class MemberCredentials {
       while (transferRecords(client, server)) {
         transferRecords(server, client);
       }
-    } catch (DecoderException e) {
+      writeReply(server);
+    } catch (DecoderException | SSLException e) {
       throw new IllegalArgumentException(
           files.certificateChain()
               + ": no TLS handshake succeeds with this certificate: "
@@ -39,6 +42,16 @@ public final class MemberCredentials {
     } finally {
       client.finishAndReleaseAll();
       server.finishAndReleaseAll();
+    }
+  }
+
+  /** The first write adds session tickets, each of which contains the client's chain. */
+  private static void writeReply(EmbeddedChannel server) throws SSLException {
+    try {
+      server.writeOutbound(Unpooled.wrappedBuffer(new byte[Handshake.MAX_FRAME_BYTES]));
+    } catch (Exception e) { // Netty throws the engine's SSLException undeclared.
+      throw new SSLException(
+          "the first write fails, as with a chain of over 20 kB: " + e.getMessage());
     }
   }
 
