@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param modules the initial modules of a new group; a joining member adopts the group's
  * @param credentials empty if TLS and operator authorization are disabled
  * @param sendBufferBytes the limit on bytes sent but not yet accepted
- * @param retentionBytes the limit on bytes retained for a lagging member before it is evicted
+ * @param retentionBytes the limit on bytes retained for a lagging member. At half of it, the member
+ *     drops its backlog and later reads it from an archive; if it cannot, it is evicted at three
+ *     quarters
  * @param dataDirectory where this member keeps its views and its archive; empty if memory-only
  * @param archiveMembers how many members of a new group archive, or {@link
  *     #AUTOMATIC_ARCHIVE_MEMBERS}; a joiner adopts the group's number
@@ -314,8 +316,8 @@ public record MemberConfig(
 
     /**
      * Makes this member work in ticks, which adds about two intervals of latency and saves most of
-     * its wake-ups. It is off by default, and lets a dozen members share each core; allow 4 ms for
-     * each member per core. See journal/dense-machines.md.
+     * its wake-ups. It is off by default, and lets a dozen nodes share each core; allow 4 ms for
+     * each node per core. See journal/dense-machines.md.
      */
     public Builder batchInterval(Duration value) {
       batchInterval = value;

@@ -3,8 +3,8 @@ package org.baton.api;
 /** Why a send was refused. */
 public enum Refusal {
   /**
-   * The send buffer is full, or its oldest message has waited for about 4 s. See {@link
-   * Member#awaitCapacity}.
+   * The send buffer is full, or the group is overloaded and the message would wait for over 3 s.
+   * See {@link Member#awaitCapacity}.
    */
   BACKPRESSURE(-1),
   /** The payload exceeds {@link Member#MAX_MESSAGE_BYTES}. */

@@ -16,7 +16,7 @@ public record SwapRecord(
     PREPARING,
     /** The modules are active. */
     COMPLETED,
-    /** Every member passed a dry run. Nothing changed. */
+    /** A dry run passed on every node, except a minority that was too slow. Nothing changed. */
     VALIDATED,
     /** A member refused, or the swap timed out. Nothing changed. */
     ABORTED,

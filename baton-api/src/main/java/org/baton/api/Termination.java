@@ -18,7 +18,10 @@ public record Termination(Cause cause, String detail) {
     RESTARTED,
     /** The join was refused, a callback threw, or an internal check failed. */
     FAILED,
-    /** No member answered the joiner for 30 s. Join again, with current seeds. */
+    /**
+     * No member answered the joiner for 30 s. Join again, with current seeds. A founder, or a
+     * member with a used data directory, waits instead.
+     */
     JOIN_TIMED_OUT
   }
 }
