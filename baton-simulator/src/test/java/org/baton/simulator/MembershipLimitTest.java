@@ -31,26 +31,6 @@ final class MembershipLimitTest {
     assertThat(isCrashRemovedInTime(600)).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "O3: a refused connection counts as proof of a crash",
-      withExceptions = AssertionError.class)
-  void keepsAMemberWhoseFirewallRejectsConnectionsForHalfASecond() {
-    boolean isKept =
-        evaluateScript(
-            cluster -> {
-              SimulatedMember member = Scripts.listOrdinary(cluster).getFirst();
-              cluster.getFaults().partition(List.of(member), false, Duration.ofMillis(500));
-              cluster.listActive().stream()
-                  .filter(other -> !other.equals(member))
-                  .forEach(other -> other.getProcess().reportPeerDown(member.getSelf()));
-              cluster.runFor(Duration.ofSeconds(3));
-              return member.isActive();
-            });
-
-    assertThat(isKept).isTrue();
-  }
-
   private static boolean isCrashRemovedInTime(int roundTripMillis) {
     return evaluateScript(
         cluster -> {

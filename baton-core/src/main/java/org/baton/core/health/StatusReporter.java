@@ -190,7 +190,7 @@ final class StatusReporter implements FailureDetector.Events {
     Map<Long, Long> silences = new LinkedHashMap<>();
     for (Peer node : liveness.listSilentNodes()) {
       long silenceNanos = liveness.getSilenceNanos(node);
-      if (liveness.isDown(node) || silenceNanos >= TIMING.getMaxHealthySilenceNanos()) {
+      if (silenceNanos >= TIMING.getMaxHealthySilenceNanos()) {
         silences.put(node.id(), silenceNanos);
       }
     }

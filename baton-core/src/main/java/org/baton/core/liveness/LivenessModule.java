@@ -176,6 +176,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public long getDownNanos(Peer node) {
+    return table.getState(node).getDownNanos();
+  }
+
+  @Override
   public long getSilenceNanos(Peer node) {
     return table.getState(node).getSilenceNanos();
   }

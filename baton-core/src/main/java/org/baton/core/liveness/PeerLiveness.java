@@ -46,6 +46,9 @@ public interface PeerLiveness {
   /** Tells whether {@code node} has refused a connection, and has answered no later message. */
   boolean isDown(Peer node);
 
+  /** Returns the time from the first to the last refusal while {@code node} is down, or 0. */
+  long getDownNanos(Peer node);
+
   /**
    * Returns how long {@code node} has ignored probes while a majority answered theirs. An observer
    * that is slow or isolated therefore finds nobody silent.

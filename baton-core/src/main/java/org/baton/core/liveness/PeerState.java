@@ -22,6 +22,7 @@ final class PeerState {
   // Platform times.
   private long answeredProbeNanos = NEVER;
   private long unansweredProbeNanos = NEVER;
+  private long firstRefusalNanos = NEVER;
   private long downNanos = NEVER;
 
   // Running times.
@@ -63,6 +64,10 @@ final class PeerState {
 
   boolean isDown() {
     return isDown;
+  }
+
+  long getDownNanos() {
+    return isDown ? downNanos - firstRefusalNanos : 0;
   }
 
   boolean isResponsive(long runningNanos, TimingConfig timing) {
@@ -112,6 +117,9 @@ final class PeerState {
   }
 
   void recordDown(long platformNanos) {
+    if (!isDown) {
+      firstRefusalNanos = platformNanos;
+    }
     isDown = true;
     downNanos = platformNanos;
   }

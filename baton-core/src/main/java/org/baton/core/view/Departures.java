@@ -46,6 +46,7 @@ final class Departures implements Group.Events {
   private final Channel<RemovalNotice> channel;
   private final Timer searchTimer;
   private final Timer closeTimer;
+  private final Timer orphanTimer;
   private final GroupLog log;
 
   private @Nullable RemovalNotice pendingNotice;
@@ -68,6 +69,7 @@ final class Departures implements Group.Events {
         new Channel<>(context, ChannelIds.REMOVAL_NOTICES, RemovalNotice.class, this::onNotice);
     this.log = context.require(GroupLog.SERVICE);
     this.closeTimer = new Timer(context, () -> applyNotice(requireNonNull(pendingNotice)));
+    this.orphanTimer = new Timer(context, this::closeIfOrphaned);
     this.searchTimer = new Timer(context, this::probeRandomNode);
     context.subscribe(Group.SERVICE, this);
     context.subscribe(PeerLiveness.SERVICE, this::onProbe);
@@ -190,12 +192,25 @@ final class Departures implements Group.Events {
     searchTimer.schedule(TIMING.getGracePeriodNanos());
   }
 
-  /** Ends a joining or removed node once every voter is known to have stopped. */
+  /** Ends a joining or removed node once every voter has been down for longer than a pause. */
   private void closeIfOrphaned() {
-    if (membership != null
-        && membership.nodes().stream()
-            .allMatch(node -> node.voterIds().isEmpty() || liveness.isDown(node.toPeer()))) {
+    if (membership == null) {
+      return;
+    }
+    List<Peer> voters =
+        membership.nodes().stream()
+            .filter(node -> !node.voterIds().isEmpty())
+            .map(Node::toPeer)
+            .toList();
+    if (!voters.stream().allMatch(liveness::isDown)) {
+      return;
+    }
+    if (voters.stream()
+        .allMatch(node -> liveness.getDownNanos(node) >= TIMING.getMaxHealthySilenceNanos())) {
       closeWithoutVoters();
+    } else if (!orphanTimer.isScheduled()) {
+      liveness.probeNow(voters);
+      orphanTimer.schedule(TIMING.getHeartbeatIntervalNanos());
     }
   }
 

@@ -24,7 +24,8 @@ import org.baton.spi.Roster;
  * silent to the leader has failed if most of its observers, on at least two hosts, find it silent.
  *
  * <p>The failure detector chooses the time between two fixed bounds, so no detector can evict a
- * node that paused for 1 s, or keep one that crashed for 5 s.
+ * node that paused for 1 s, or keep one that crashed for 5 s. A refused connection may come from a
+ * firewall, so it too evicts only after a silence that no tolerated pause explains.
  */
 final class EvictionPolicy {
   private static final int MIN_OBSERVER_COUNT = 2;

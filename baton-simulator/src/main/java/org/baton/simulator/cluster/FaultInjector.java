@@ -1,5 +1,6 @@
 package org.baton.simulator.cluster;
 
+import java.util.function.IntConsumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -157,15 +158,35 @@ public final class FaultInjector {
 
   /** Delays all frames from and to the member's network interface. */
   public void delay(SimulatedMember member, Duration delay, Duration duration) {
+    applyToInterface(
+        "delay",
+        member,
+        duration,
+        node -> network.setExtraDelay(node, delay.toNanos()),
+        node -> network.setExtraDelay(node, 0));
+  }
+
+  /** Refuses all connections from and to the member's network interface, as a firewall may. */
+  public void rejectConnections(SimulatedMember member, Duration duration) {
+    applyToInterface(
+        "rejected_connections",
+        member,
+        duration,
+        node -> network.setRejecting(node, true),
+        node -> network.setRejecting(node, false));
+  }
+
+  private void applyToInterface(
+      String name, SimulatedMember member, Duration duration, IntConsumer start, IntConsumer end) {
     if (member.isRunning()) {
       List<Integer> nodes = listNodesOfInterfaces(List.of(member.getIndex()));
       applyToNodes(
-          "delay",
+          name,
           Effect.DEGRADE,
           nodes,
           duration,
-          () -> nodes.forEach(node -> network.setExtraDelay(node, delay.toNanos())),
-          () -> nodes.forEach(node -> network.setExtraDelay(node, 0)));
+          () -> nodes.forEach(start::accept),
+          () -> nodes.forEach(end::accept));
     }
   }
 

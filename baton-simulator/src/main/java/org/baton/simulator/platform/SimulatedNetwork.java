@@ -39,6 +39,7 @@ public final class SimulatedNetwork {
     @Nullable SimulatedProcess process;
     long extraDelayNanos;
     long bulkDelayNanos;
+    boolean isRejecting;
 
     Node(int index) {
       this.index = index;
@@ -97,6 +98,11 @@ public final class SimulatedNetwork {
   /** Delays the bulk frames to a node, as a queue before a slow link does. */
   public void setBulkDelay(int nodeIndex, long delayNanos) {
     getNode(nodeIndex).bulkDelayNanos = delayNanos;
+  }
+
+  /** Answers every frame from or to a node with a refusal, as a rejecting firewall does. */
+  public void setRejecting(int nodeIndex, boolean isRejecting) {
+    getNode(nodeIndex).isRejecting = isRejecting;
   }
 
   /** Passes each frame through {@code function} as it is sent. */
@@ -186,6 +192,8 @@ public final class SimulatedNetwork {
     if (isBlocked(source, destination)) {
       hold(frame, source.getLink(destination));
     } else if (receiver == null
+        || source.isRejecting
+        || destination.isRejecting
         || !receiver.isListening()
         || (destinationId != Network.ANY_ID && destinationId != receiver.getSelf().id())) {
       refuseConnection(frame.source(), destination, frame.destination());
