@@ -1,5 +1,6 @@
 package org.baton.core.health;
 
+import org.baton.core.timing.EvictionTiming;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -188,9 +189,10 @@ final class StatusReporter implements FailureDetector.Events {
 
   private Map<Long, Long> collectSilences() {
     Map<Long, Long> silences = new LinkedHashMap<>();
+    var timing = new EvictionTiming(liveness.getMinRoundTripNanos());
     for (Peer node : liveness.listSilentNodes()) {
       long silenceNanos = liveness.getSilenceNanos(node);
-      if (silenceNanos >= TIMING.getMaxHealthySilenceNanos()) {
+      if (silenceNanos >= timing.getReportedSilenceNanos()) {
         silences.put(node.id(), silenceNanos);
       }
     }

@@ -191,6 +191,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public long getUnansweredNanos(Peer node) {
+    return table.getState(node).getUnansweredNanos(clock.getNanos());
+  }
+
+  @Override
   public boolean hasMajority() {
     return table.hasMajorityWithout(Set.of());
   }
@@ -223,7 +228,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     long minSilenceNanos =
         transport.getLastHeardNanos(state.getPeer()) < 0
             ? getTiming().getGracePeriodNanos()
-            : getTiming().getResponseTimeoutNanos();
+            : getTiming().getResponseTimeoutNanos() - getMinRoundTripNanos() / 2;
     return state.isDown() || state.getSilenceNanos() >= minSilenceNanos;
   }
 

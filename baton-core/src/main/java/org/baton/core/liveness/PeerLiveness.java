@@ -58,6 +58,9 @@ public interface PeerLiveness {
   /** Returns the nodes that are down, or silent for longer than a healthy one can be. */
   List<Peer> listSilentNodes();
 
+  /** Returns how long a probe of {@code node} has waited for any answer, or 0. */
+  long getUnansweredNanos(Peer node);
+
   /** Tells whether most voters are running members of responsive nodes. */
   boolean hasMajority();
 

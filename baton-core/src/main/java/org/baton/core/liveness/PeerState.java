@@ -75,9 +75,11 @@ final class PeerState {
   }
 
   boolean isOverdue(long runningNanos, TimingConfig timing) {
-    return isDown
-        || (unansweredProbeNanos != NEVER
-            && runningNanos - waitingSinceNanos > timing.getResponseTimeoutNanos());
+    return isDown || getUnansweredNanos(runningNanos) > timing.getResponseTimeoutNanos();
+  }
+
+  long getUnansweredNanos(long runningNanos) {
+    return unansweredProbeNanos == NEVER ? 0 : runningNanos - waitingSinceNanos;
   }
 
   void recordHeartbeat(long sentNanos) {

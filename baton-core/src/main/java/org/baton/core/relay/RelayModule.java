@@ -66,7 +66,7 @@ public final class RelayModule implements ProtocolModule, SlotExchange.Events, G
     this.log = context.require(SlotExchange.SERVICE);
     this.links = context.require(Links.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.RELAY, RelayMessage.class, this::onMessage);
-    this.timeout = new RelayTimeout(context.require(Clock.SERVICE), local.config().batchInterval());
+    this.timeout = new RelayTimeout(context, local.config().batchInterval());
     this.pacer =
         new ProposalPacer(context, local.config().batchInterval(), local.platform().getCrowding());
     this.voteReporter = new VoteReporter(context, self);

@@ -1,5 +1,7 @@
 package org.baton.core.relay;
 
+import org.baton.spi.ModuleContext;
+import org.baton.core.liveness.PeerLiveness;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.time.Duration;
@@ -25,6 +27,7 @@ final class RelayTimeout {
   private static final int RISE_DIVISOR = 16;
 
   private final Clock clock;
+  private final PeerLiveness liveness;
   private final long timerSlackNanos;
   private long minNanos;
   private long queueNanos;
@@ -37,8 +40,9 @@ final class RelayTimeout {
   private long sampleStartNanos;
 
   /** A timer of a node may expire one {@code batchInterval} late. */
-  RelayTimeout(Clock clock, Duration batchInterval) {
-    this.clock = clock;
+  RelayTimeout(ModuleContext context, Duration batchInterval) {
+    this.clock = context.require(Clock.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.timerSlackNanos = batchInterval.toNanos();
   }
 
@@ -55,7 +59,9 @@ final class RelayTimeout {
 
   /** Returns the timeout for the leader, which lengthens every decision once it is slow. */
   long getLeaderNanos() {
-    return minNanos + 2 * Math.min(latencyNanos, lowestLatencyOfRoundNanos) + queueNanos;
+    // A slot that arrives together with its decision is no sample of the round trip.
+    long roundTripNanos = Math.max(Math.min(latencyNanos, lowestLatencyOfRoundNanos), liveness.getMinRoundTripNanos());
+    return minNanos + 2 * roundTripNanos + queueNanos;
   }
 
   /** Returns the interval of reports and checks. */

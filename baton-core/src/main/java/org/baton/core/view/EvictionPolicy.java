@@ -1,5 +1,6 @@
 package org.baton.core.view;
 
+import org.baton.core.timing.EvictionTiming;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -67,12 +68,13 @@ final class EvictionPolicy {
       Peer node = requireNonNull(roster.findMember(entry.getKey()));
       Observers observers = entry.getValue();
       long silenceNanos = liveness.getSilenceNanos(node);
+      long maxSilenceNanos = Math.max(silenceNanos, observers.maxSilenceNanos);
       // The second condition ends the resignations if no node reaches all others.
-      if (isConfirmed(observers, responsiveVoters)
+      if ((maxSilenceNanos >= getEvictionTiming().getConfirmingSilenceNanos() && isConfirmed(observers, responsiveVoters))
           || silenceNanos >= timing.getProgressTimeoutNanos()) {
         failedNodes.add(node);
         isAnyDue =
-            isAnyDue || isDue(node, Math.max(silenceNanos, observers.maxSilenceNanos), reports);
+            isAnyDue || isDue(node, maxSilenceNanos, reports);
       } else if (observers.refutingCount >= Math.max(observers.confirming.size(), 1)) {
         isLeaderFaulty |= silenceNanos >= timing.getMinEvictionSilenceNanos();
       }
@@ -84,6 +86,24 @@ final class EvictionPolicy {
       failedNodes.forEach(node -> removals.addAll(listRemovals(node, membership, roster)));
     }
     return new Assessment(removals, isLeaderFaulty);
+  }
+
+  /**
+   * Returns the removals that are not due, but would miss their deadline unless they were prepared
+   * now. There are none on a network with a short round trip.
+   */
+  List<Removal> listImpendingRemovals(Membership membership, Roster roster) {
+    long minNanos = getEvictionTiming().getPreparationGapNanos();
+    long maxNanos = liveness.getTiming().getMaxEvictionSilenceNanos() + liveness.getMinRoundTripNanos();
+    return minNanos >= maxNanos ? List.of() : roster.getVoters().stream()
+        .filter(node -> liveness.getUnansweredNanos(node) >= minNanos)
+        .filter(node -> liveness.getUnansweredNanos(node) < maxNanos)
+        .flatMap(node -> listRemovals(node, membership, roster).stream())
+        .toList();
+  }
+
+  private EvictionTiming getEvictionTiming() {
+    return new EvictionTiming(liveness.getMinRoundTripNanos());
   }
 
   /** Returns the observers of each node that is silent to the leader, by its id. */
@@ -115,12 +135,10 @@ final class EvictionPolicy {
   }
 
   private boolean isDue(Peer node, long silenceNanos, Map<Peer, Status> reports) {
-    TimingConfig timing = liveness.getTiming();
+    boolean isSuspected =
+        reports.values().stream().anyMatch(status -> status.suspectIds().contains(node.id()));
     return liveness.isDown(node)
-        || silenceNanos >= timing.getMaxEvictionSilenceNanos()
-        || (silenceNanos >= timing.getMinEvictionSilenceNanos()
-            && reports.values().stream()
-                .anyMatch(status -> status.suspectIds().contains(node.id())));
+        || silenceNanos >= getEvictionTiming().getEvictionSilenceNanos(isSuspected);
   }
 
   private List<Removal> listRemovals(Peer node, Membership membership, Roster roster) {

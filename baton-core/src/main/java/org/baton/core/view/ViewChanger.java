@@ -54,17 +54,40 @@ final class ViewChanger {
 
   /** Takes the next step. {@code required} may be empty. */
   void run(Command.ChangeView required, GroupState state) {
+    planCommand(required, state).ifPresent(viewCommand::submit);
+  }
+
+  /**
+   * Prepares a view for {@code removals}, which {@link #run} later commits or cancels. Returns false
+   * if the caller must call {@link #run} instead.
+   */
+  boolean tryPrepare(List<Removal> removals, GroupState state) {
+    Membership membership = state.membership();
+    if (removals.isEmpty()
+        || 2 * removals.size() >= membership.voters().size()
+        || state
+            .durability()
+            .filter(it -> it.established() && !policy.isDeliveryBlocked(it, membership, List.of()))
+            .isEmpty()) {
+      return false;
+    }
+    planCommand(new Command.ChangeView(state.getEpoch(), List.of(), List.of(), removals), state)
+        .filter(Command.PrepareView.class::isInstance)
+        .ifPresent(viewCommand::submit);
+    return true;
+  }
+
+  private Optional<Command> planCommand(Command.ChangeView required, GroupState state) {
     long revision = state.durability().map(Durability::getRevision).orElse(0L);
     if (state.getEpoch() != seenEpoch || revision != seenRevision) {
       seenEpoch = state.getEpoch();
       seenRevision = revision;
       viewCommand.reset();
     }
-    state
+    return state
         .durability()
         .map(durability -> planDurably(required, durability, state.membership()))
-        .orElseGet(() -> required.isEmpty() ? Optional.empty() : Optional.of(required))
-        .ifPresent(viewCommand::submit);
+        .orElseGet(() -> required.isEmpty() ? Optional.empty() : Optional.of(required));
   }
 
   private Optional<Command> planDurably(

@@ -100,13 +100,16 @@ final class ViewPlanner {
       return;
     }
     addLeavers(membership, removals);
-    viewChanger.run(
+    var change =
         new Command.ChangeView(
             state.getEpoch(),
             joiners.listAdmissible(membership).stream().filter(it -> !hasSilentNode(it)).toList(),
             learnerPolicy.selectPromotions(membership, removals.keySet()),
-            List.copyOf(removals.values())),
-        state);
+            List.copyOf(removals.values()));
+    if (!change.isEmpty()
+        || !viewChanger.tryPrepare(evictionPolicy.listImpendingRemovals(membership, roster), state)) {
+      viewChanger.run(change, state);
+    }
   }
 
   /** Such a joiner could be evicted with its node before it has given up on that node. */
