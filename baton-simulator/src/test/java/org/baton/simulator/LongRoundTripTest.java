@@ -69,7 +69,8 @@ final class LongRoundTripTest {
 
   private static void assertRemovedInTime(Cluster cluster, SimulatedMember member) {
     cluster.getFaults().crash(member, true);
-    Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofSeconds(5));
+    Scripts.awaitCondition(
+        cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofSeconds(5));
   }
 
   private static void runScript(int roundTripMillis, Consumer<Cluster> script) {

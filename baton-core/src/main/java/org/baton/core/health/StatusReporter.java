@@ -1,6 +1,5 @@
 package org.baton.core.health;
 
-import org.baton.core.timing.EvictionTiming;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +24,7 @@ import org.baton.core.node.NodeRequest;
 import org.baton.core.replacement.Replacement;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.RelayedChannel;
+import org.baton.core.timing.EvictionTiming;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;

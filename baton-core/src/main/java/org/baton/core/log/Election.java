@@ -38,7 +38,10 @@ import org.slf4j.Logger;
 final class Election {
   private static final Logger LOG = PlainTextLogger.getLogger(Election.class);
 
-  /** A candidate that has missed a decision for this long, plus a round trip, is refused, so it cannot disrupt. */
+  /**
+   * A candidate that has missed a decision for this long, plus a round trip, is refused, so it
+   * cannot disrupt.
+   */
   private static final long STALE_CANDIDATE_NANOS =
       2 * TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
@@ -304,7 +307,8 @@ final class Election {
   }
 
   private boolean isStale(long decidedIndex) {
-    long staleBeforeNanos = clock.getNanos() - STALE_CANDIDATE_NANOS - liveness.getTiming().roundTripNanos();
+    long staleBeforeNanos =
+        clock.getNanos() - STALE_CANDIDATE_NANOS - liveness.getTiming().roundTripNanos();
     return replica.get().getLog().wasDecidedBefore(decidedIndex + 1, staleBeforeNanos);
   }
 

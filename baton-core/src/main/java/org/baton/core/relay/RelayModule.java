@@ -24,7 +24,6 @@ import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
-import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package org.baton.core.relay;
 
-import org.baton.spi.ModuleContext;
-import org.baton.core.liveness.PeerLiveness;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.time.Duration;
+import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.state.Command.Credit;
 import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 
@@ -60,7 +60,9 @@ final class RelayTimeout {
   /** Returns the timeout for the leader, which lengthens every decision once it is slow. */
   long getLeaderNanos() {
     // A slot that arrives together with its decision is no sample of the round trip.
-    long roundTripNanos = Math.max(Math.min(latencyNanos, lowestLatencyOfRoundNanos), liveness.getMinRoundTripNanos());
+    long roundTripNanos =
+        Math.max(
+            Math.min(latencyNanos, lowestLatencyOfRoundNanos), liveness.getMinRoundTripNanos());
     return minNanos + 2 * roundTripNanos + queueNanos;
   }
 

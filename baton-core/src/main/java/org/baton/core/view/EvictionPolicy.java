@@ -1,6 +1,5 @@
 package org.baton.core.view;
 
-import org.baton.core.timing.EvictionTiming;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -16,6 +15,7 @@ import org.baton.core.health.Statuses;
 import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
+import org.baton.core.timing.EvictionTiming;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
@@ -70,11 +70,11 @@ final class EvictionPolicy {
       long silenceNanos = liveness.getSilenceNanos(node);
       long maxSilenceNanos = Math.max(silenceNanos, observers.maxSilenceNanos);
       // The second condition ends the resignations if no node reaches all others.
-      if ((maxSilenceNanos >= getEvictionTiming().getConfirmingSilenceNanos() && isConfirmed(observers, responsiveVoters))
+      if ((maxSilenceNanos >= getEvictionTiming().getConfirmingSilenceNanos()
+              && isConfirmed(observers, responsiveVoters))
           || silenceNanos >= timing.getProgressTimeoutNanos()) {
         failedNodes.add(node);
-        isAnyDue =
-            isAnyDue || isDue(node, maxSilenceNanos, reports);
+        isAnyDue = isAnyDue || isDue(node, maxSilenceNanos, reports);
       } else if (observers.refutingCount >= Math.max(observers.confirming.size(), 1)) {
         isLeaderFaulty |= silenceNanos >= timing.getMinEvictionSilenceNanos();
       }
@@ -94,12 +94,15 @@ final class EvictionPolicy {
    */
   List<Removal> listImpendingRemovals(Membership membership, Roster roster) {
     long minNanos = getEvictionTiming().getPreparationGapNanos();
-    long maxNanos = liveness.getTiming().getMaxEvictionSilenceNanos() + liveness.getMinRoundTripNanos();
-    return minNanos >= maxNanos ? List.of() : roster.getVoters().stream()
-        .filter(node -> liveness.getUnansweredNanos(node) >= minNanos)
-        .filter(node -> liveness.getUnansweredNanos(node) < maxNanos)
-        .flatMap(node -> listRemovals(node, membership, roster).stream())
-        .toList();
+    long maxNanos =
+        liveness.getTiming().getMaxEvictionSilenceNanos() + liveness.getMinRoundTripNanos();
+    return minNanos >= maxNanos
+        ? List.of()
+        : roster.getVoters().stream()
+            .filter(node -> liveness.getUnansweredNanos(node) >= minNanos)
+            .filter(node -> liveness.getUnansweredNanos(node) < maxNanos)
+            .flatMap(node -> listRemovals(node, membership, roster).stream())
+            .toList();
   }
 
   private EvictionTiming getEvictionTiming() {

@@ -58,8 +58,8 @@ final class ViewChanger {
   }
 
   /**
-   * Prepares a view for {@code removals}, which {@link #run} later commits or cancels. Returns false
-   * if the caller must call {@link #run} instead.
+   * Prepares a view for {@code removals}, which {@link #run} later commits or cancels. Returns
+   * false if the caller must call {@link #run} instead.
    */
   boolean tryPrepare(List<Removal> removals, GroupState state) {
     Membership membership = state.membership();

@@ -107,7 +107,8 @@ final class ViewPlanner {
             learnerPolicy.selectPromotions(membership, removals.keySet()),
             List.copyOf(removals.values()));
     if (!change.isEmpty()
-        || !viewChanger.tryPrepare(evictionPolicy.listImpendingRemovals(membership, roster), state)) {
+        || !viewChanger.tryPrepare(
+            evictionPolicy.listImpendingRemovals(membership, roster), state)) {
       viewChanger.run(change, state);
     }
   }

@@ -1,0 +1,21 @@
+# Half a second of TCP resets evicted a running member
+
+**Found by** a model-run test of the API, after `docs/transport.md` had listed it as a limit. A firewall answered one member's packets with resets
+for 0.5 s, and the member ended as `EVICTED`. Dropping the same packets was harmless.
+
+**Cause.** A refused connection counted as proof of a crash, in two places. Observers confirmed it without any silence, and the leader evicted at once.
+A joiner whose connections to all voters were refused concluded that the group had ended.
+
+**Fix.** A refusal demotes at once, as before, so a failover is no slower. It evicts after the 1.5 s of silence that no tolerated pause explains.
+A joiner or a removed node ends only after every voter has refused it for 1.5 s.
+
+| Option | Outcome |
+| --- | --- |
+| Tell a firewall's reset from the kernel's | Impossible: both are a segment with RST from the member's address. No system can remove the one at once and keep the other |
+| Take an orderly close before the refusal as proof | Rejected on paper. A killed process with unread input sends a reset, and a proxy that restarts sends a close |
+| Evict at once if another incarnation answers | Sound, but not built. It needs a cause in `Transport.onPeerDown`, and a new JVM takes most of the 1.5 s to listen |
+
+**Cost.** A killed process that is alone on its host stays in the view for 1.5 s, and counts against the majority meanwhile. Kills that follow each other more closely
+now count as simultaneous. A follower's exit is proven by its host, and still removes it at once.
+
+**Test.** `RejectingFirewallTest`, with the simulator's new fault `rejectConnections`. All eight cases failed without the fix.
