@@ -22,6 +22,22 @@ In a memory-only group it releases decided slots, which every surviving majority
 These are not final, and are documented as a member's current knowledge: `Unknown`, `PENDING`, `PREPARING`, and the view, roles and
 `orderedIndex` of `getStatus`.
 
+## In a view of one
+
+"A majority of the archives" is then one directory. The end mark covers every released slot, so after a *truncation* the restart waits, whatever the answer was.
+An *old copy* has its own mark. A group that has never had a second archive [cannot detect it](L13-last-member.md#what-no-member-can-tell-apart). A shrunk group
+detects a copy from before its last view, and must give no new answer in that view:
+
+| Answer in a shrunk group | After a restart from a copy of that view |
+| --- | --- |
+| Accepted, a message, the durable index | None is new: sends are refused, and the record has the index at the commit |
+| `DELIVERED`, `NEVER_DELIVERED` | They follow from those messages. The restart adds the record's departures |
+| A completed or validated swap | None is new. This was [L19](L19-swap-in-view-of-one.md) |
+| A swap that the view's preparation aborts | The restart aborts it too, with another reason |
+| The view of one; `LEFT`, `EVICTED` | The record has them, and the generation's end removes every identity |
+| **An automatic rollback** | **It can be undone.** The module runs again, and is rolled back if it fails again. Refusing the rollback would leave a faulty module in place for the second member |
+| The record of a swap that raced with the preparation, and was aborted in its first slot | It can vanish from the history. The swap took no effect in either case |
+
 ## What the simulator checks
 
 `AnswerPoller` asks every running member each 20 ms, also while it restarts the group or has no majority. The checker compares each final resolution with

@@ -75,9 +75,6 @@ final class SoleVoterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "L19: the end mark covers messages, but no swaps",
-      withExceptions = AssertionError.class)
   void restartWaitsIfTheOnlyArchiveHasLostACompletedSwap() {
     Scripts.assertPasses(
         1,

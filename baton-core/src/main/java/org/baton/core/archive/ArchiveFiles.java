@@ -34,11 +34,13 @@ final class ArchiveFiles {
    * @param jars the jars to add, which are durable before the entries that name them
    * @param entries taken as a whole, by the commit or by the end of the session
    * @param retainedHashes if present, all other jars are deleted afterwards
+   * @param marksEnd an {@link EndMark} follows the sync
    */
   record Batch(
       List<JarWrite> jars,
       AtomicReference<List<PendingEntry>> entries,
-      Optional<Set<String>> retainedHashes) {
+      Optional<Set<String>> retainedHashes,
+      boolean marksEnd) {
     /** The caller closes the result. */
     List<PendingEntry> takeEntries() {
       return entries.getAndSet(List.of());
@@ -60,8 +62,6 @@ final class ArchiveFiles {
   private final CompressionPolicy compression;
   private final Generation generation;
   private final EndMark.Writer endMarks;
-  private long markedIndex;
-  private volatile boolean marksEnd;
   private volatile @Nullable CountingOutputStream snapshotOutput;
   private volatile long usableBytes;
   private volatile boolean supersedesOthers;
@@ -101,9 +101,8 @@ final class ArchiveFiles {
       entries.forEach(PendingEntry::close);
     }
     ArchivePosition end = writer.sync();
-    if (marksEnd && end.lastIndex() > markedIndex) {
-      markedIndex = end.lastIndex();
-      endMarks.writeMark(new EndMark(generation, markedIndex));
+    if (batch.marksEnd()) {
+      endMarks.writeMark(new EndMark(generation, end.lastIndex(), end.slotIndex()));
     }
     writer.endFullSegment();
     if (batch.retainedHashes().isPresent()) {
@@ -154,11 +153,6 @@ final class ArchiveFiles {
   /** Does not block. */
   void supersedeOtherArchives() {
     supersedesOthers = true;
-  }
-
-  /** Does not block. */
-  void setMarksEnd(boolean value) {
-    marksEnd = value;
   }
 
   boolean isOnlyArchive() {

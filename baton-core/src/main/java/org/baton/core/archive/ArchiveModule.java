@@ -107,8 +107,11 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     if (durability == null) {
       return DiskStatus.UNUSED;
     }
+    // The leader commits a view with one archive only after that archive has marked its end.
+    long maxRevision =
+        archiver.awaitsEndMark(durability) ? durability.getRevision() - 1 : Long.MAX_VALUE;
     return new DiskStatus(
-        records.getSyncedRevision(),
+        Math.min(records.getSyncedRevision(), maxRevision),
         records.listFormerIds(durability.record()),
         records.hasFailed() || archiver.hasFailed(),
         records.getMarkedRevision(durability.getGeneration()),

@@ -64,6 +64,8 @@ final class ArchiveSession {
   private boolean lastSnapshotFailed;
   private boolean takingSnapshot;
   private boolean hasSnapshot;
+  private boolean marksEnd;
+  private boolean isEndMarked;
   private boolean closed;
 
   /** {@code onProgress} runs after each task, and must call {@link #startTasks}. */
@@ -126,11 +128,17 @@ final class ArchiveSession {
     }
   }
 
-  /** Makes each later sync write an {@link EndMark}. */
+  /**
+   * Requests an {@link EndMark} for the entries that are synced already, and for each later sync.
+   */
   void setMarksEnd(boolean value) {
-    if (files != null) {
-      files.setMarksEnd(value);
-    }
+    marksEnd = value;
+    isEndMarked &= value;
+  }
+
+  /** Tells whether an {@link EndMark} covers {@link #getSyncedPosition}. */
+  boolean isEndMarked() {
+    return isEndMarked;
   }
 
   /** A snapshot can make only the entries up to {@code position} obsolete. */
@@ -259,7 +267,8 @@ final class ArchiveSession {
   }
 
   private void startCommit(ArchiveFiles open) {
-    if (entryQueue.isBusy() || (jars.isEmpty() && (entries.isEmpty() || isFull()))) {
+    boolean isMarkDue = marksEnd && !isEndMarked;
+    if (entryQueue.isBusy() || (jars.isEmpty() && !isMarkDue && (entries.isEmpty() || isFull()))) {
       return;
     }
     long availableBytes = entries.isEmpty() ? 0 : getAvailableBytes(open);
@@ -277,7 +286,8 @@ final class ArchiveSession {
       retainedHashes = null;
     }
     ArchiveFiles.Batch batch =
-        new ArchiveFiles.Batch(List.copyOf(jars), new AtomicReference<>(batchEntries), retained);
+        new ArchiveFiles.Batch(
+            List.copyOf(jars), new AtomicReference<>(batchEntries), retained, marksEnd);
     lastBatch = batch;
     jars.clear();
     long estimatedBytes = byteCount;
@@ -289,6 +299,7 @@ final class ArchiveSession {
           double bytesPerNano = (double) estimatedBytes / durationNanos;
           batchLimitBytes =
               Math.max((long) (bytesPerNano * BATCH_DURATION.toNanos()), MIN_BATCH_LIMIT_BYTES);
+          isEndMarked = marksEnd && batch.marksEnd();
           onCommitted(commit, estimatedBytes, batch.jars().size());
         },
         this::fail);

@@ -3,6 +3,7 @@ package org.baton.core.archive;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.baton.api.ArchiveMember.State;
@@ -120,14 +121,32 @@ final class Archiver {
     highestReportedSlot = Math.max(highestReportedSlot, synced.slotIndex());
     reserve.setRecordedMemberCount(gate.getState().membership().voters().size());
     requireNonNull(jars).addArrivedJars();
-    session.setMarksEnd(
-        durability.record().views().stream().anyMatch(it -> it.archiveMembers().size() == 1));
+    session.setMarksEnd(needsEndMark(durability));
     session.setDurablePosition(gate.getArchivedPosition());
     snapshots.reconcile(session, gate, durability);
     session.startTasks();
     State state = session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT;
     reporter.report(
         jars.limitPosition(synced), isBlocked ? State.FAILED : state, snapshots.needsTurn(session));
+  }
+
+  /**
+   * Tells whether the commit of the prepared view could make slots durable that have no {@link
+   * EndMark}.
+   */
+  boolean awaitsEndMark(Durability durability) {
+    return durability.prepared()
+        && needsEndMark(durability)
+        && session != null
+        && !session.isEndMarked()
+        && !hasFailed();
+  }
+
+  /** A provisional generation keeps the mark of the generation that the next restart restores. */
+  private boolean needsEndMark(Durability durability) {
+    return durability.established()
+        && durability.record().views().stream()
+            .anyMatch(it -> it.archiveMembers().equals(List.of(local.self())));
   }
 
   boolean hasFailed() {

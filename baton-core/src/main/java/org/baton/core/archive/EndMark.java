@@ -6,39 +6,56 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.zip.CRC32C;
+import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last message that a group's only archive has synced. It has its own file, because a truncated
+ * The last slot that a group's only archive has synced. It has its own file, because a truncated
  * segment looks like one that ended there, and no other archive would show the difference.
+ *
+ * @param lastIndex the index of the last message in or before that slot
+ * @param slotIndex 0 in a mark of release 0.3.0, which lacks this field
  */
-public record EndMark(Generation generation, long lastIndex) {
+public record EndMark(Generation generation, long lastIndex, long slotIndex) {
   private static final String FILE_NAME = "end";
   private static final String TEMPORARY_NAME = FILE_NAME + ".tmp";
-  private static final int FIELD_BYTES = 3 * Long.BYTES;
+  private static final int FIELD_BYTES = 4 * Long.BYTES;
   private static final int MARK_BYTES = FIELD_BYTES + Long.BYTES;
-  private static final int MARKS_PER_FILE = 128;
+  private static final int MAX_FILE_BYTES = 4096;
+  private static final int MARKS_PER_FILE = MAX_FILE_BYTES / MARK_BYTES;
 
-  /** Returns the last intact mark. Blocks. */
+  /** Returns the last intact mark. The checksums tell the two layouts apart. Blocks. */
   public static Optional<EndMark> read(Disk disk) throws IOException {
     try (Disk.File file = disk.openFile(FILE_NAME)) {
-      for (long index = Math.min(file.getSize() / MARK_BYTES, MARKS_PER_FILE) - 1;
-          index >= 0;
-          index--) {
-        ByteBuffer bytes = ByteBuffer.allocate(MARK_BYTES);
-        file.read(index * MARK_BYTES, bytes);
-        EndMark mark =
-            new EndMark(new Generation(bytes.flip().getLong(), bytes.getLong()), bytes.getLong());
-        if (mark.encode().equals(bytes.rewind())) {
-          return Optional.of(mark);
-        }
-      }
-      return Optional.empty();
+      Optional<EndMark> mark = readLastMark(file, FIELD_BYTES);
+      return mark.isPresent() ? mark : readLastMark(file, FIELD_BYTES - Long.BYTES);
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
+  }
+
+  public boolean isAfter(ArchivePosition position) {
+    return slotIndex > position.slotIndex() || lastIndex > position.lastIndex();
+  }
+
+  private static Optional<EndMark> readLastMark(Disk.File file, int fieldBytes) throws IOException {
+    int markBytes = fieldBytes + Long.BYTES;
+    for (long index = Math.min(file.getSize(), MAX_FILE_BYTES) / markBytes - 1;
+        index >= 0;
+        index--) {
+      ByteBuffer bytes = ByteBuffer.allocate(markBytes);
+      file.read(index * markBytes, bytes);
+      if (bytes.flip().getLong(fieldBytes) == computeChecksum(bytes, fieldBytes)) {
+        return Optional.of(
+            new EndMark(
+                new Generation(bytes.getLong(), bytes.getLong()),
+                bytes.getLong(),
+                fieldBytes == FIELD_BYTES ? bytes.getLong() : 0));
+      }
+    }
+    return Optional.empty();
   }
 
   private ByteBuffer encode() {
@@ -46,10 +63,15 @@ public record EndMark(Generation generation, long lastIndex) {
         ByteBuffer.allocate(MARK_BYTES)
             .putLong(generation.number())
             .putLong(generation.founderId())
-            .putLong(lastIndex);
+            .putLong(lastIndex)
+            .putLong(slotIndex);
+    return bytes.putLong(computeChecksum(bytes, FIELD_BYTES)).flip();
+  }
+
+  private static long computeChecksum(ByteBuffer bytes, int fieldBytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes.array(), 0, FIELD_BYTES);
-    return bytes.putLong(checksum.getValue()).flip();
+    checksum.update(bytes.slice(0, fieldBytes));
+    return checksum.getValue();
   }
 
   /**

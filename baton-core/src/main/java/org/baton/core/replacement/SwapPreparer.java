@@ -20,6 +20,7 @@ import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Installation;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.SoleVoters;
 import org.baton.core.state.SwapProposal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
@@ -72,6 +73,12 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     if (byteCount > MAX_PROPOSAL_BYTES) {
       String reason = "the request has " + byteCount + " bytes; the limit is " + MAX_PROPOSAL_BYTES;
       finishedSwaps.add(proposal.createRejection(0, reason));
+      return;
+    }
+    if (state != null && state.lacksSecondCopy() && !isRecorded(proposal.id())) {
+      finishedSwaps.add(
+          proposal.createRejection(
+              node.getExecutedPosition().lastIndex(), SoleVoters.SWAP_REFUSAL));
       return;
     }
     ownRequests.putIfAbsent(proposal.id(), proposal);

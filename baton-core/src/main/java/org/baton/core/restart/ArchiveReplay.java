@@ -92,7 +92,8 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   }
 
   EndMark getEndMark() {
-    return new EndMark(history.getGeneration(), history.getEnd().lastIndex());
+    return new EndMark(
+        history.getGeneration(), history.getEnd().lastIndex(), history.getEnd().slotIndex());
   }
 
   /** The library reads the jars again, because the heap may not hold all of them. */

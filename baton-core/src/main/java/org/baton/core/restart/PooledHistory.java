@@ -16,11 +16,11 @@ record PooledHistory(Generation generation, ArchivePosition end, List<Source> so
 
   record Offer(Peer member, StoredFile file) {}
 
-  /** Tells whether an archive has synced messages after {@code end}, and lost them since. */
+  /** Tells whether an archive has synced entries after {@code end}, and lost them since. */
   boolean endsBeforeMark() {
     return sources.stream()
         .flatMap(it -> it.inventory().endMarks().stream())
-        .anyMatch(it -> it.generation().equals(generation) && it.lastIndex() > end.lastIndex());
+        .anyMatch(it -> it.generation().equals(generation) && it.isAfter(end));
   }
 
   Stream<Extent> selectExtents() {

@@ -129,8 +129,14 @@ final class DeploymentEditor {
   }
 
   void abortSwap(Command.AbortSwap abort) {
-    if (swap != null && isPending(abort.swapId())) {
-      record(swap, SwapRecord.State.ABORTED, abort.reason());
+    if (isPending(abort.swapId())) {
+      abortPendingSwap(abort.reason());
+    }
+  }
+
+  void abortPendingSwap(String reason) {
+    if (swap != null) {
+      record(swap, SwapRecord.State.ABORTED, reason);
       swap = null;
     }
   }

@@ -9,10 +9,13 @@ import java.util.List;
  *
  * @param addresses where the voters of the first and of the latest such views ran
  * @param needsSecondCopy the group has had several archives since its founding or its last forced
- *     restart, so a sole voter takes no sends
+ *     restart, so a sole voter takes no sends or swaps
  */
 public record SoleVoters(List<String> addresses, boolean needsSecondCopy) {
   public static final SoleVoters NONE = new SoleVoters(List.of(), false);
+
+  public static final String SWAP_REFUSAL =
+      "a group that shrinks to one member has no second copy of a swap; repeat the request once a second member has joined";
 
   private static final int MAX_ADDRESS_COUNT = 32;
 

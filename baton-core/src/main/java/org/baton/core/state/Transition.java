@@ -80,6 +80,9 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     if (hasOtherLeader(current.membership(), membership)) {
       editor.recordLeaderChange();
     }
+    if (views.build().filter(it -> it.record().lacksSecondCopy()).isPresent()) {
+      editor.abortPendingSwap(SoleVoters.SWAP_REFUSAL);
+    }
     editor.advanceSwap(membership.voters());
     GroupState next = new GroupState(membership, editor.build(), views.build());
     return new Transition(next.equals(current) ? current : next, swapEvents);

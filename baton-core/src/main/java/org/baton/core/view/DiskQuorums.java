@@ -44,6 +44,14 @@ final class DiskQuorums {
                 disk -> disk.recordedRevision() == revision || disk.markedRevision() == revision));
   }
 
+  /** The only archive of {@code prepared} reports {@code revision} once it has marked its end. */
+  boolean awaitsEndMark(DurableView prepared, long revision) {
+    return prepared.archiveMembers().size() == 1
+        && findDiskStatus(prepared.archiveMembers().getFirst().id())
+            .filter(disk -> disk.recordedRevision() == revision || disk.failed())
+            .isEmpty();
+  }
+
   /** A marker makes every restart wait for the record, which must therefore have a second copy. */
   boolean needsMarkers(Durability durability, Membership membership) {
     return durability.established()

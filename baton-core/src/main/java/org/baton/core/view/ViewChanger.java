@@ -277,7 +277,8 @@ final class ViewChanger {
     long revision = durability.getRevision();
     boolean areArchivesReady =
         prepared.archiveMembers().equals(durability.getArchiveMembers())
-            || DurableView.hasMajority(prepared.archiveMembers(), archives.listCaughtUpIds());
+            || (DurableView.hasMajority(prepared.archiveMembers(), archives.listCaughtUpIds())
+                && !disks.awaitsEndMark(prepared, revision));
     long durableIndex = archives.getDurablePoint().position().lastIndex();
     if (!disks.isRecorded(durability, membership)) {
       return disks.needsMarkers(durability, membership)
