@@ -17,10 +17,24 @@ only for a callback's own messages, or a future that the callback itself waited 
 in 3 of 7 runs, for up to 27 s, until the test gave up. The one log that we kept shows a new leader every 3 s. Exempt messages now have at most 2 MiB unaccepted.
 Why the lower layers did not recover from that burst is not diagnosed.
 
-**What cannot be fixed.** A member sees the same in two situations: a callback waits on a latch for a worker's send, or a callback hangs beside an
-unrelated sender. The first needs every send to pass, and the second needs the senders to stop. So the last two rules end at the member's share of a quarter
-of `retentionBytes`, and an application beyond these limits still hangs. An exception would need an interrupt of a callback that may only be slow, on most members at once.
+**Beyond the limits.** A member sees the same in two situations: a callback waits for a worker's send, or a callback hangs beside an
+unrelated sender. The first needs every send to pass, and the second needs the senders to stop, so no rule gives progress in bounded memory.
+The exemptions end at the member's share of a quarter of `retentionBytes`. At first, later sends just queued, and the group still hung. They now get an answer:
 
-**Cost.** If most applications hang, each sender passes one more queue, or 16 if it waits for its results, within that share.
+- A send that no exemption would cover is refused. One last exemption, 3 s after the previous one, first releases every pending future, also
+  one that is awaited through a latch. Without that delay, a callback of 1.1 s would have caused refusals.
+- A queue that exceeded the share before the stall can neither leave nor be refused, because `offer` has returned its sequence numbers. After 10 s,
+  `join` and `get` throw.
 
-**Tests.** `StalledSendQueueTest`, which also has the remaining case as an expected failure.
+| Rejected for that last case | Why |
+| --- | --- |
+| Release the queue anyway | 400 hung applications would get 12.8 GB |
+| Complete the future as `Unknown` | Applications take that as the end of their member |
+| Interrupt the callback | It may only be slow, on most members at once |
+
+An application still hangs if it retries a refusal for ever, or waits on a latch without a timeout behind such a queue. Baton does not run in that wait.
+
+**Cost.** If most applications hang, each sender passes up to two more queues, or 16 if it waits for its results, within that share. It is then
+refused, where it used to fill its send buffer.
+
+**Tests.** `StalledSendQueueTest`.

@@ -93,12 +93,13 @@ public final class SendCredit {
   }
 
   /**
-   * Tells whether the voters would stay within {@code groupCost} if each had this sender's backlog.
+   * Tells whether the voters would stay within {@code groupCost} if each had this sender's backlog
+   * and {@code addedCost}.
    */
-  public boolean isWithinEqualShareOf(double groupCost) {
+  public boolean isWithinEqualShareOf(double groupCost, long addedCost) {
     // The allowance is twice an equal share of the window.
     double fraction = credit.allowance() / (2.0 * credit.window());
-    return getBacklogCost() <= fraction * groupCost;
+    return getBacklogCost() + addedCost <= fraction * groupCost;
   }
 
   private long getBacklogCost() {

@@ -3,6 +3,8 @@ package org.baton.core.member;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.LongSupplier;
+import org.baton.core.block.SealedRun;
+import org.baton.core.flow.CostLedger;
 import org.baton.core.flow.SendCredit;
 
 /**
@@ -10,7 +12,8 @@ import org.baton.core.flow.SendCredit;
  * waits for would otherwise never leave. Not thread-safe.
  *
  * <p>A callback that waits for another thread's send cannot be told from one that hangs, for which
- * the senders must stop. The exemptions for it are therefore limited in number and in size.
+ * the senders must stop. The exemptions for it are therefore limited in number and in size. A send
+ * that no exemption would cover is refused, so that no callback waits for it.
  */
 final class CallbackWaits {
   /** The position while no callback runs. */
@@ -18,6 +21,16 @@ final class CallbackWaits {
 
   static final long BLOCKED_CALLBACK_NANOS = SECONDS.toNanos(1);
   static final int MAX_EXEMPTIONS_PER_CALLBACK = 16;
+
+  /** Refusals follow a callback's last exemption, so it waits as long as an overloaded send may. */
+  private static final long LAST_EXEMPTION_DELAY_NANOS = SECONDS.toNanos(3);
+
+  private static final long DEADLOCK_SECONDS = 10;
+
+  static final String DEADLOCK_MESSAGE =
+      "the send cannot leave until the group's callbacks return, and this member's has been blocked for "
+          + DEADLOCK_SECONDS
+          + " s, perhaps by this wait; the message stays pending, so do not send it again";
 
   /** What all senders together may have beyond the pace for blocked callbacks. */
   private static final double RETENTION_FRACTION = 0.25;
@@ -34,9 +47,17 @@ final class CallbackWaits {
   private long refusalSequence;
   private long foreignWaitSequence;
 
+  /** The last message with a future, for which a thread can wait unnoticed, as with a latch. */
+  private long futureSequence;
+
   private long position = NO_CALLBACK;
   private long positionNanos;
   private int exemptionCount;
+
+  /** The time of the last new callback, exemption, or credit with an advancing pace. */
+  private long progressNanos;
+
+  private boolean isBlocked;
 
   /** Callbacks have been blocked for as long as the messages that were exempted for them. */
   private boolean dependsOnForeignSends;
@@ -46,6 +67,7 @@ final class CallbackWaits {
   CallbackWaits(SendCredit credit, LongSupplier clock) {
     this.credit = credit;
     this.clock = clock;
+    progressNanos = clock.getAsLong();
   }
 
   /** {@code positionSource} identifies the running callback, and takes no lock. */
@@ -56,6 +78,10 @@ final class CallbackWaits {
 
   void recordCallbackSend(long sequence) {
     callbackSequence = sequence;
+  }
+
+  void recordFuture(long sequence) {
+    futureSequence = sequence;
   }
 
   void recordCallbackRefusal(long lastSequence) {
@@ -69,7 +95,7 @@ final class CallbackWaits {
   /** Records that another thread waits for a send. Returns whether that exempts messages. */
   boolean recordForeignWait(long takenSequence, long lastSequence) {
     foreignWaitSequence = lastSequence;
-    return dependsOnForeignSends && exemptQueuedMessages(takenSequence, lastSequence);
+    return dependsOnForeignSends && exemptQueuedMessages(takenSequence, lastSequence, false);
   }
 
   /** Called when messages after {@code previousSequence} are accepted, before their results. */
@@ -84,15 +110,46 @@ final class CallbackWaits {
   void detectBlockedCallback(long takenSequence, long lastSequence) {
     dependsOnForeignSends &= credit.getAvailableCost() <= 0;
     if (!credit.isPaceStalled()) {
+      progressNanos = clock.getAsLong();
+      isBlocked = false;
       return;
     }
     updatePosition();
-    if (position != NO_CALLBACK && clock.getAsLong() - positionNanos >= BLOCKED_CALLBACK_NANOS) {
-      isCapacityReserved = false;
-      if (exemptionCount == 0 || takenSequence < foreignWaitSequence) {
-        dependsOnForeignSends |= exemptQueuedMessages(takenSequence, lastSequence);
-      }
+    isBlocked =
+        position != NO_CALLBACK && clock.getAsLong() - positionNanos >= BLOCKED_CALLBACK_NANOS;
+    if (!isBlocked) {
+      return;
     }
+    isCapacityReserved = false;
+    if (exemptionCount == 0 || takenSequence < foreignWaitSequence) {
+      dependsOnForeignSends |= exemptQueuedMessages(takenSequence, lastSequence, false);
+    }
+    if (takenSequence < futureSequence
+        && clock.getAsLong() - progressNanos >= LAST_EXEMPTION_DELAY_NANOS) {
+      dependsOnForeignSends |= exemptQueuedMessages(takenSequence, lastSequence, true);
+    }
+  }
+
+  /** Tells whether messages that were queued before the refusals began exceed every exemption. */
+  boolean isDeadlocked(long takenSequence, long lastSequence) {
+    return isBlocked
+        && takenSequence < lastSequence
+        && !isExempt(takenSequence)
+        && clock.getAsLong() - progressNanos >= SECONDS.toNanos(DEADLOCK_SECONDS);
+  }
+
+  /** Tells whether a message of this size is refused unless a callback sends it. */
+  boolean refusesOtherThreads(int payloadBytes) {
+    if (!mayRefuseOtherThreads()) {
+      return false;
+    }
+    updatePosition();
+    long cost = CostLedger.computeCost(1, SealedRun.LENGTH_BYTES + payloadBytes);
+    return isCapacityReserved() || (credit.getAvailableCost() <= 0 && !hasExemptionFor(cost));
+  }
+
+  boolean mayRefuseOtherThreads() {
+    return isCapacityReserved() || isBlocked || dependsOnForeignSends;
   }
 
   /** Tells whether the message after {@code takenSequence} needs no credit. */
@@ -110,20 +167,26 @@ final class CallbackWaits {
    * Tells whether only callbacks may send, until the member has credit again. Other threads would
    * refill the queue that was emptied for a callback, and so evade the flow control.
    */
-  boolean isCapacityReserved() {
+  private boolean isCapacityReserved() {
     isCapacityReserved = isCapacityReserved && credit.getAvailableCost() <= 0;
     return isCapacityReserved;
   }
 
-  private boolean exemptQueuedMessages(long takenSequence, long lastSequence) {
+  private boolean hasExemptionFor(long addedCost) {
+    return exemptionCount < MAX_EXEMPTIONS_PER_CALLBACK
+        && credit.isWithinEqualShareOf(maxGroupCost, addedCost);
+  }
+
+  private boolean exemptQueuedMessages(long takenSequence, long lastSequence, boolean isLast) {
     updatePosition();
     if (position == NO_CALLBACK
         || Math.max(takenSequence, exemptSequence) == lastSequence
-        || exemptionCount == MAX_EXEMPTIONS_PER_CALLBACK
-        || !credit.isWithinEqualShareOf(maxGroupCost)) {
+        || (!isLast && exemptionCount == MAX_EXEMPTIONS_PER_CALLBACK - 1)
+        || !hasExemptionFor(0)) {
       return false;
     }
-    exemptionCount++;
+    exemptionCount = isLast ? MAX_EXEMPTIONS_PER_CALLBACK : exemptionCount + 1;
+    progressNanos = clock.getAsLong();
     exemptSequence = lastSequence;
     return true;
   }
@@ -133,6 +196,7 @@ final class CallbackWaits {
     if (current != position) {
       position = current;
       positionNanos = clock.getAsLong();
+      progressNanos = positionNanos;
       exemptionCount = 0;
     }
   }

@@ -4,15 +4,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A future that runs a guard on a thread that is about to wait for it, or for a stage that depends
  * on it. The guard prevents a deadlock, or throws.
  */
 sealed class GuardedFuture<T> extends CompletableFuture<T> permits SharedFuture {
-  private final Runnable guard;
+  interface Guard {
+    /** Returns a future that completes if the wait turns out to be a deadlock, or null. */
+    @Nullable CompletableFuture<String> prepareWait();
+  }
 
-  GuardedFuture(Runnable guard) {
+  private final Guard guard;
+
+  GuardedFuture(Guard guard) {
     this.guard = guard;
   }
 
@@ -24,20 +30,28 @@ sealed class GuardedFuture<T> extends CompletableFuture<T> permits SharedFuture 
 
   @Override
   public T join() {
-    runGuard();
+    CompletableFuture<String> deadlock = runGuard();
+    if (deadlock != null) {
+      whenDoneOr(deadlock).join();
+      throwIfDeadlocked(deadlock);
+    }
     return super.join();
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
-    runGuard();
+    CompletableFuture<String> deadlock = runGuard();
+    if (deadlock != null) {
+      whenDoneOr(deadlock).get();
+      throwIfDeadlocked(deadlock);
+    }
     return super.get();
   }
 
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
-    runGuard();
+    var _ = runGuard();
     return super.get(timeout, unit);
   }
 
@@ -46,9 +60,18 @@ sealed class GuardedFuture<T> extends CompletableFuture<T> permits SharedFuture 
     return new GuardedFuture<>(this::runGuard);
   }
 
-  private void runGuard() {
-    if (!isDone()) {
-      guard.run();
+  private @Nullable CompletableFuture<String> runGuard() {
+    return isDone() ? null : guard.prepareWait();
+  }
+
+  private CompletableFuture<?> whenDoneOr(CompletableFuture<String> deadlock) {
+    return anyOf(this, deadlock).handle((_, _) -> true);
+  }
+
+  /** A stage may meanwhile wait for something other than the guarded future. */
+  private void throwIfDeadlocked(CompletableFuture<String> deadlock) {
+    if (runGuard() != null) {
+      throw new IllegalStateException(deadlock.join());
     }
   }
 }

@@ -46,7 +46,7 @@ final class SendQueue implements SendPort {
   private final LongSupplier clock;
   private final Executor resultExecutor;
   private final Supplier<ThreadRole> threadRole;
-  private final Runnable waitGuard = this::prepareWait;
+  private final GuardedFuture.Guard waitGuard = this::prepareWait;
   private final Queue<PendingResult> queuedResults = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedResultCount = new AtomicLong();
   private final Runnable wakeConsumer;
@@ -59,6 +59,7 @@ final class SendQueue implements SendPort {
 
   private final long[] refusalCounts = new long[Refusal.values().length];
 
+  private CompletableFuture<String> deadlock = new CompletableFuture<>();
   private long unacceptedBytes;
   private long lastSequence;
   private long takenSequence;
@@ -140,6 +141,7 @@ final class SendQueue implements SendPort {
         credit.recordQueued(SealedRun.LENGTH_BYTES + length);
         if (result != null) {
           pendingResults.add(result);
+          callbackWaits.recordFuture(sequence);
         }
         if (role == ThreadRole.DELIVERY) {
           callbackWaits.recordCallbackSend(sequence);
@@ -176,25 +178,25 @@ final class SendQueue implements SendPort {
     }
   }
 
-  private void prepareWait() {
-    switch (threadRole.get()) {
-      case RESULT -> throw GuardedFuture.createDeadlockError("multicast");
-      case DELIVERY -> {
-        synchronized (this) {
-          callbackWaits.recordCallbackWait(lastSequence);
-        }
-        wakeConsumer.run();
-      }
-      case OTHER -> {
-        boolean isExempt;
-        synchronized (this) {
-          isExempt = callbackWaits.recordForeignWait(takenSequence, lastSequence);
-        }
-        if (isExempt) {
-          wakeConsumer.run();
-        }
+  private @Nullable CompletableFuture<String> prepareWait() {
+    ThreadRole role = threadRole.get();
+    if (role == ThreadRole.RESULT) {
+      throw GuardedFuture.createDeadlockError("multicast");
+    }
+    boolean isExempt = true;
+    CompletableFuture<String> nextDeadlock = null;
+    synchronized (this) {
+      if (role == ThreadRole.DELIVERY) {
+        callbackWaits.recordCallbackWait(lastSequence);
+      } else {
+        isExempt = callbackWaits.recordForeignWait(takenSequence, lastSequence);
+        nextDeadlock = deadlock;
       }
     }
+    if (isExempt) {
+      wakeConsumer.run();
+    }
+    return nextDeadlock;
   }
 
   private @Nullable Refusal findRefusal(
@@ -217,7 +219,8 @@ final class SendQueue implements SendPort {
         unacceptedBytes + resultBytes + SealedRun.LENGTH_BYTES + payloadBytes <= capacityBytes
             && pendingResults.size() < capacityBytes / RESULT_BYTES;
     boolean isOverloaded =
-        credit.isQueueFull() || (role != ThreadRole.DELIVERY && callbackWaits.isCapacityReserved());
+        credit.isQueueFull()
+            || (role != ThreadRole.DELIVERY && callbackWaits.refusesOtherThreads(payloadBytes));
     if (fits && (ignoresOverload || !isOverloaded)) {
       return null;
     }
@@ -277,9 +280,13 @@ final class SendQueue implements SendPort {
   void applyCredit(Command.Credit newCredit, long releasedSequence) {
     boolean resumes;
     synchronized (this) {
-      boolean wasFull = credit.isQueueFull() || callbackWaits.isCapacityReserved();
+      boolean wasFull = credit.isQueueFull() || callbackWaits.mayRefuseOtherThreads();
       credit.applyCredit(newCredit, releasedSequence);
       callbackWaits.detectBlockedCallback(takenSequence, lastSequence);
+      if (callbackWaits.isDeadlocked(takenSequence, lastSequence)) {
+        deadlock.complete(CallbackWaits.DEADLOCK_MESSAGE);
+        deadlock = new CompletableFuture<>();
+      }
       resumes = isWaitingForCredit && getSendableCost() > 0;
       isWaitingForCredit &= !resumes;
       if (wasFull) {

@@ -11,7 +11,11 @@ import java.util.function.Supplier;
  */
 final class SharedFuture<T> extends GuardedFuture<T> {
   SharedFuture(CompletableFuture<T> source, Runnable guard) {
-    super(guard);
+    super(
+        () -> {
+          guard.run();
+          return null;
+        });
     var _ =
         source.handle(
             (value, error) ->

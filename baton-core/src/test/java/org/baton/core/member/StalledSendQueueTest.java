@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.baton.api.Refusal;
@@ -20,13 +24,15 @@ import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.state.Command.Credit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Timeout;
 
 /** One of two senders, without credit, in a group whose applications consume nothing. */
 class StalledSendQueueTest {
   private static final int CAPACITY_BYTES = 2 << 20;
   private static final long RETENTION_BYTES = 8 << 20;
   private static final Credit STALLED = new Credit(0, 0, 0, 1000, 0, 1000, 0, Credit.Load.STALLED);
+
+  private static final SendResult REFUSED = new SendResult.Refused(Refusal.BACKPRESSURE);
 
   private final ByteBuffer payload = ByteBuffer.allocate(1000);
   private final ArrayDeque<Runnable> resultTasks = new ArrayDeque<>();
@@ -141,11 +147,73 @@ class StalledSendQueueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H13: beyond the exemptions, a callback that waits for another thread's send hangs",
-      withExceptions = AssertionError.class)
   void everySendThatACallbackWaitsForGetsAResult() {
     assertThat(sendForSlowCallbacks()).isEqualTo(queue.peekLastSequence());
+  }
+
+  @Test
+  void sendsAfterTheLastExemptionAreRefusedUntilTheCallbackReturns() {
+    for (int i = 0; i < CallbackWaits.MAX_EXEMPTIONS_PER_CALLBACK; i++) {
+      CompletableFuture<SendResult> result = sendAndWait();
+      runGroup(3100);
+      assertThat(result.getNow(null)).isInstanceOf(SendResult.Accepted.class);
+    }
+
+    assertThat(sendAndWait()).isCompletedWithValue(REFUSED);
+    callbackPosition++;
+    assertThat(sendAndWait()).isNotDone();
+  }
+
+  @Test
+  void everySendThatACallbackWaitsForIndirectlyGetsAResult() {
+    for (int i = 0; i < 2; i++) {
+      CompletableFuture<SendResult> result = queue.multicast(payload);
+      runGroup(3100);
+      assertThat(result.getNow(null)).isInstanceOf(SendResult.Accepted.class);
+    }
+
+    assertThat(queue.multicast(payload)).isCompletedWithValue(REFUSED);
+  }
+
+  @Test
+  void callbackOfThreeSecondsCausesNoRefusal() {
+    CompletableFuture<SendResult> result = sendAndWait();
+    for (int i = 0; i < 30; i++) {
+      runGroup(100);
+      result = result.isDone() ? sendAndWait() : result;
+    }
+
+    assertThat(queue.getRefusalCount(Refusal.BACKPRESSURE)).isZero();
+  }
+
+  @Test
+  @Timeout(30)
+  void waitBehindAQueueThatExceedsEveryExemptionThrows() {
+    queue.applyCredit(createLightCredit(0), 0);
+    for (int i = 0; i < 1500; i++) {
+      assertThat(queue.offer(payload)).isPositive();
+    }
+    CompletableFuture<SendResult> result = queue.multicast(payload);
+    var wait = new FutureTask<>(result.thenApply(Object::toString)::join);
+    Thread worker = Thread.ofPlatform().daemon().start(wait);
+    while (LockSupport.getBlocker(worker) == null && worker.isAlive()) {
+      Thread.onSpinWait();
+    }
+
+    runGroup(9000);
+    assertThatThrownBy(() -> wait.get(100, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    runGroup(1200);
+
+    assertThat(wait)
+        .failsWithin(Duration.ofSeconds(10))
+        .withThrowableOfType(ExecutionException.class)
+        .withCauseInstanceOf(IllegalStateException.class)
+        .withMessageContaining("stays pending");
+    while (!result.isDone()) {
+      queue.applyCredit(createLightCredit(queue.getAcceptedSequence()), 0);
+      acceptRuns();
+    }
+    assertThat(result.join()).isInstanceOf(SendResult.Accepted.class);
   }
 
   @Test
@@ -218,7 +286,9 @@ class StalledSendQueueTest {
 
   private CompletableFuture<SendResult> sendAndWait() {
     CompletableFuture<SendResult> result = queue.multicast(payload);
-    assertThatThrownBy(() -> result.get(0, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    if (!REFUSED.equals(result.getNow(null))) {
+      assertThatThrownBy(() -> result.get(0, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    }
     return result;
   }
 
