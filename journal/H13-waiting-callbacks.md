@@ -14,8 +14,9 @@ only for a callback's own messages, or a future that the callback itself waited 
 - One callback a second would still be an outage. So while callbacks keep lasting until the released messages are accepted, such a wait releases at once.
 
 **A failed attempt.** The first version released a whole queue at once. Three members then sent 32 MiB each in one burst, and on 3 busy CPUs the group accepted nothing
-in 3 of 7 runs, for up to 27 s, until the test gave up. The one log that we kept shows a new leader every 3 s. Exempt messages now have at most 2 MiB unaccepted.
-Why the lower layers did not recover from that burst is not diagnosed.
+in 3 of 7 runs, for up to 27 s, until the test gave up. The one log that we kept shows a new leader every 3 s. A limit of 2 MiB unaccepted for each member still grew with the group: 20 simulated members on links of 4 MB/s had 752 of 812 messages pending after 22 s.
+All senders together now have one window of exempt messages unaccepted. That run then ends within 18 s, without a recovery. Links of 2 MB/s still see one.
+Why the lower layers recover so slowly from seconds of queued blocks is not diagnosed.
 
 **Beyond the limits.** A member sees the same in two situations: a callback waits for a worker's send, or a callback hangs beside an
 unrelated sender. The first needs every send to pass, and the second needs the senders to stop, so no rule gives progress in bounded memory.
@@ -37,4 +38,4 @@ An application still hangs if it retries a refusal for ever, or waits on a latch
 **Cost.** If most applications hang, each sender passes up to two more queues, or 16 if it waits for its results, within that share. It is then
 refused, where it used to fill its send buffer.
 
-**Tests.** `StalledSendQueueTest`.
+**Tests.** `StalledSendQueueTest` and `ExemptBurstTest`.

@@ -82,9 +82,12 @@ public final class SendCredit {
 
   /**
    * Like {@link #getAvailableCost}, for messages that wait only for acceptance, not for the pace.
+   * All senders together have one window of them, because more could congest the links.
    */
   public long getExemptCost() {
-    return Math.max(getAvailableCost(), MAX_EXEMPT_UNACCEPTED_COST - unaccepted.getTotalCost());
+    long equalShare = credit.allowance() / 2;
+    long limit = Math.clamp(equalShare, 1, MAX_EXEMPT_UNACCEPTED_COST);
+    return Math.max(getAvailableCost(), limit - unaccepted.getTotalCost());
   }
 
   /** An overdue sender claims no share, which would be lost to the senders that can use it. */
