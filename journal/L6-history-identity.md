@@ -27,8 +27,8 @@ the last forced generation, and histories diverge only if they agree on it.
 **Cost.** Archive format 4, and about 12 bytes of view record per restart, for 32 restarts. One unrestored directory
 now blocks a restart until it is emptied.
 
-**What remains.** Two histories that were both written in formats 2 or 3 have no ids to compare. History that is more
-than 32 restarts old is printed on request without the check.
+**What remains.** History that is more than 32 restarts old is printed on request without the check.
+Formats 2 and 3 needed [a second fix](L6-histories-without-founders.md).
 
 **Tests.** `LineageTest`, and `ForeignHistoryTest`, whose four tests fail if every founder id is 0.
 The random runs do not inject foreign files.

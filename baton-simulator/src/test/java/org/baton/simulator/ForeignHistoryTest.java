@@ -74,14 +74,29 @@ final class ForeignHistoryTest {
           SimulatedMember absent = returnToBackup(cluster, abandoned);
           losePower(cluster, cluster.listRunning());
 
-          List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
-
-          assertNoGroupForms(cluster, members);
-          assertThat(getPendingRestart(members.getFirst()).unmetRequirement()).contains("diverges");
-          losePower(cluster, members);
-          cluster.getDirectories().emptyDirectory(absent);
-          restartAll(cluster);
+          assertRestartWaitsUntilEmptied(cluster, absent);
         });
+  }
+
+  /** Starts all members. The directory of {@code diverged} has an abandoned history. */
+  static void assertRestartWaitsUntilEmptied(Cluster cluster, SimulatedMember diverged) {
+    List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
+    assertNoGroupForms(cluster, members);
+    assertThat(getPendingRestart(members.getFirst()).unmetRequirement()).contains("diverges");
+
+    var forcedRestarts = members.stream().map(SimulatedMember::forceRestart).toList();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(forcedRestarts)
+        .allSatisfy(
+            it ->
+                assertThat(it)
+                    .failsWithin(Duration.ZERO)
+                    .withThrowableThat()
+                    .withMessageContaining("diverges"));
+
+    losePower(cluster, members);
+    cluster.getDirectories().emptyDirectory(diverged);
+    restartAll(cluster);
   }
 
   @ParameterizedTest
@@ -147,7 +162,7 @@ final class ForeignHistoryTest {
   /**
    * Runs with one seed are identical up to the first power loss, which is the time of the backup.
    */
-  private static SimulatedDisk createAbandonedDirectory(int restartCount) {
+  static SimulatedDisk createAbandonedDirectory(int restartCount) {
     SimulatedDisk files = new SimulatedDisk();
     runScript(
         FIVE_ARCHIVES,
@@ -162,7 +177,7 @@ final class ForeignHistoryTest {
   }
 
   /** Restarts the group without its last member, which gets {@code abandoned} and is returned. */
-  private static SimulatedMember returnToBackup(Cluster cluster, SimulatedDisk abandoned) {
+  static SimulatedMember returnToBackup(Cluster cluster, SimulatedDisk abandoned) {
     List<SimulatedMember> members = List.copyOf(cluster.getMembers());
     losePower(cluster, members);
     // These incarnations use up the member ids that the seed gave the abandoned generation.

@@ -14,6 +14,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.ProgressCheck;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.NodeDisk;
 
 /** The steps of scripts for groups with an archive. */
@@ -104,6 +105,11 @@ final class RestartScripts {
 
   static PendingRestart getPendingRestart(SimulatedMember member) {
     return member.getStatus().archive().pendingRestart().orElseThrow();
+  }
+
+  static void deleteSnapshots(Cluster cluster, SimulatedMember member) {
+    SimulatedDisk files = cluster.getDirectories().getFiles(member);
+    files.listFiles().stream().filter(it -> it.endsWith(".snapshot")).forEach(files::removeFile);
   }
 
   static NodeDisk getDisk(Cluster cluster, SimulatedMember member) {

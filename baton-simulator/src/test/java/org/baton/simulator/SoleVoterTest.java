@@ -270,7 +270,7 @@ final class SoleVoterTest {
     assertThat(RandomRun.runWithArchive(seed, 0, null).violations()).isEmpty();
   }
 
-  private static SimulatedMember shrinkToOneMember(Cluster cluster) {
+  static SimulatedMember shrinkToOneMember(Cluster cluster) {
     cluster.listRunning().stream().skip(1).forEach(member -> leave(cluster, member));
     return cluster.listRunning().getFirst();
   }

@@ -1,6 +1,7 @@
 package org.baton.core.archive;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
+import org.baton.core.state.MemberSample;
 import org.baton.core.state.ViewRecord;
 
 /** Reads a range of messages from a data directory, which a member may be using. */
@@ -26,14 +28,14 @@ public final class ArchivedMessages {
   /** In the order of their creation. Their ranges may overlap, and leave gaps. */
   private final List<Archive> archives;
 
-  private ArchivedMessages(Disk disk, Generation generation) throws IOException {
+  private ArchivedMessages(Disk disk, Generation generation, List<Archive> candidates) {
     this.disk = disk;
     this.generation = generation;
     this.archives =
-        new ArchiveCatalog(disk)
-            .listWithHistory(generation).stream()
-                .sorted(Comparator.comparing(Archive::getName))
-                .toList();
+        candidates.stream()
+            .filter(it -> ArchiveCatalog.getGeneration(it).equals(generation))
+            .sorted(Comparator.comparing(Archive::getName))
+            .toList();
   }
 
   /**
@@ -41,7 +43,9 @@ public final class ArchivedMessages {
    * directory. Ignores the files of any other history than that of the directory's view record.
    */
   public static ArchivedMessages open(Disk disk, Optional<Long> number) throws IOException {
-    List<Generation> generations = listGenerations(disk);
+    List<Archive> archives = listOwnArchives(disk);
+    List<Generation> generations =
+        archives.stream().map(ArchiveCatalog::getGeneration).distinct().toList();
     List<Long> numbers = generations.stream().map(Generation::number).distinct().toList();
     long selectedNumber = number.orElse(numbers.getLast());
     List<Generation> selected =
@@ -56,24 +60,43 @@ public final class ArchivedMessages {
           "data directory %s has %d different histories as generation %d, and no view record that selects one"
               .formatted(disk, selected.size(), selectedNumber));
     }
-    return new ArchivedMessages(disk, selected.getFirst());
+    return new ArchivedMessages(disk, selected.getFirst(), archives);
   }
 
-  private static List<Generation> listGenerations(Disk disk) throws IOException {
+  private static List<Archive> listOwnArchives(Disk disk) throws IOException {
     List<Archive> archives = new ArchiveCatalog(disk).listWithHistory();
     Optional<ViewRecord> record = readRecord(disk);
-    List<Generation> generations =
-        archives.stream()
-            .map(ArchiveCatalog::getGeneration)
-            .distinct()
-            .filter(it -> record.isEmpty() || record.get().lineage().mayContain(it))
-            .toList();
-    if (generations.isEmpty()) {
+    List<Archive> ownArchives = new ArrayList<>();
+    for (Archive archive : archives) {
+      if (record.isEmpty() || mayBelongTo(record.get(), archive)) {
+        ownArchives.add(archive);
+      }
+    }
+    if (ownArchives.isEmpty()) {
       throw new IOException(
           "data directory %s has no archive%s; only archive members have one"
               .formatted(disk, archives.isEmpty() ? "" : " of its group's history"));
     }
-    return generations;
+    return ownArchives;
+  }
+
+  /** Identifies an archive without a founder by its first senders. */
+  private static boolean mayBelongTo(ViewRecord record, Archive archive) {
+    Generation generation = ArchiveCatalog.getGeneration(archive);
+    return record.lineage().mayContain(generation)
+        && (generation.hasFounder()
+            || !record.listsAllDepartures()
+            || !sampleFirstSenders(archive).isDisjointFrom(record.listMemberIds()));
+  }
+
+  private static MemberSample sampleFirstSenders(Archive archive) {
+    try (ArchiveReader reader = archive.readFromIndex(archive.getStart().lastIndex() + 1)) {
+      ArchiveReader.Entry entry = reader.readNext();
+      return entry == null ? MemberSample.EMPTY : ArchivedSlot.decode(entry).sampleSenders();
+    } catch (IOException _) {
+      // A read that needs the damaged entry reports it.
+      return MemberSample.EMPTY;
+    }
   }
 
   private static Optional<ViewRecord> readRecord(Disk disk) throws IOException {

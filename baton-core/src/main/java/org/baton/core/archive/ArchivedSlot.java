@@ -21,6 +21,7 @@ import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.ExecutedSlot.DeliveredRun;
 import org.baton.core.delivery.SlotEvent;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.MemberSample;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
 
@@ -112,6 +113,10 @@ public record ArchivedSlot(
   /** Tells whether a command of the slot has started or finished a swap. */
   public boolean hasSwapCommand() {
     return eventsAfter.stream().anyMatch(SlotEvent.SwapEvent.class::isInstance);
+  }
+
+  public MemberSample sampleSenders() {
+    return MemberSample.of(runs.stream().map(DeliveredRun::sender).toList());
   }
 
   public long countMessages() {

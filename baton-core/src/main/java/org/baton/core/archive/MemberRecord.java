@@ -11,6 +11,8 @@ import org.baton.api.Restart;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.Lineage;
+import org.baton.core.state.SoleVoters;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.VersionedCodec;
@@ -103,6 +105,27 @@ public record MemberRecord(
    */
   public Optional<Boolean> findHasState() {
     return memberIds.isEmpty() ? Optional.empty() : Optional.of(hasState);
+  }
+
+  /**
+   * Derives {@link SoleVoters#needsSecondCopy} for a record of release 0.2.0 or earlier, which
+   * lacks it. A member that has restarted alone, or with a force, keeps its single copy.
+   *
+   * @param archiveSize the group's {@code archiveMembers} setting
+   */
+  public MemberRecord inferSecondCopy(int archiveSize) {
+    boolean hadSecondMember =
+        view.listVoters().size() > 1
+            || view.departed().reversed().stream()
+                .limit(1)
+                .anyMatch(it -> !memberIds.contains(it.id()));
+    return view.lineage().equals(Lineage.UNRECORDED)
+            && archiveSize != 1
+            && forcedRestart.isEmpty()
+            && hadSecondMember
+        ? new MemberRecord(
+            group, hasState, memberIds, promise, view.requireSecondCopy(), forcedRestart)
+        : this;
   }
 
   MemberRecord dropIdsUpTo(long memberId) {

@@ -16,6 +16,7 @@ import org.baton.core.archive.RecordKeeper;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.restart.RestartMessage.Proposal;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.Generation;
 import org.baton.core.state.ViewRecord;
 import org.baton.spi.service.Channel;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,6 @@ final class Candidacy {
    * second fault, or an old copy from the time when its member was alone.
    */
   private static final long GRACE_NANOS = SECONDS.toNanos(2);
-
-  /** A forced generation outranks any that the missing members may have reached on their own. */
-  private static final long MIN_FORCED_STEP = 1000;
 
   /** Forced restarts that cannot reach each other must not pick the same generation. */
   private static final int FORCED_STEP_RANGE = 1_000_000;
@@ -267,7 +265,7 @@ final class Candidacy {
         && table.getRecord().version().generation() < current.generation()) {
       return current;
     }
-    long forcedStep = MIN_FORCED_STEP + Math.floorMod(self.id(), FORCED_STEP_RANGE);
+    long forcedStep = Generation.MIN_FORCED_STEP + Math.floorMod(self.id(), FORCED_STEP_RANGE);
     ballot =
         new MemberRecord.Ballot(fenced + (forcedNanos.isPresent() ? forcedStep : 1), self.id());
     records.promise(ballot);

@@ -1,5 +1,7 @@
 package org.baton.core.restart;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.baton.api.Artifact;
@@ -24,6 +27,7 @@ import org.baton.core.platform.Disk;
 import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.MemberSample;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
@@ -160,7 +164,9 @@ final class DataDirectory {
     try {
       read.run();
     } catch (IOException e) {
-      throw inspectArchive(getArchive(extent)).equals(extent) ? e : new StaleInventoryException(e);
+      throw inspectArchive(getArchive(extent)).withMembers(extent.members()).equals(extent)
+          ? e
+          : new StaleInventoryException(e);
     }
   }
 
@@ -179,10 +185,13 @@ final class DataDirectory {
 
   private Inventory importArchive(StoredFile file, Archive archive, InputStream input)
       throws IOException {
+    Extent source;
     try {
-      if (file instanceof StoredFile.Snapshot) {
+      if (file instanceof StoredFile.Snapshot(Extent extent)) {
+        source = extent;
         FileCopy.importSnapshot(input, archive);
       } else {
+        source = ((StoredFile.Segment) file).extent();
         FileCopy.importSegment(input, archive);
       }
     } catch (IOException e) {
@@ -190,7 +199,7 @@ final class DataDirectory {
         throw e;
       }
     }
-    return new Inventory(List.of(inspectArchive(archive)), List.of());
+    return new Inventory(List.of(inspectArchive(archive).withMembers(source.members())), List.of());
   }
 
   /** An interrupted snapshot may have left no room for the records and the tail of a restart. */
@@ -232,14 +241,36 @@ final class DataDirectory {
     ArchiveState state = archive.inspect();
     Stream.concat(state.warnings().stream(), state.damage().stream())
         .forEach(fault -> LOG.warn("data directory {}: {}", disk, fault));
-    return new Extent(
-        archive.getName(),
-        ArchiveCatalog.getGeneration(archive),
-        state.snapshot().isPresent(),
-        state.start(),
-        state.end(),
-        state.damage().isPresent(),
-        state.syncedEnd());
+    Extent extent =
+        new Extent(
+            archive.getName(),
+            ArchiveCatalog.getGeneration(archive),
+            state.snapshot().isPresent(),
+            state.start(),
+            state.end(),
+            state.damage().isPresent(),
+            state.syncedEnd(),
+            MemberSample.EMPTY);
+    return extent.generation().hasFounder() ? extent : extent.withMembers(sampleMembers(extent));
+  }
+
+  /** Samples the last state of {@code extent}, or else its last slot with messages. */
+  private MemberSample sampleMembers(Extent extent) throws IOException {
+    AtomicReference<MemberSample> archiving =
+        new AtomicReference<>(
+            extent.hasSnapshot() ? readState(extent).sampleArchivingMembers() : MemberSample.EMPTY);
+    AtomicReference<MemberSample> senders = new AtomicReference<>(MemberSample.EMPTY);
+    readEntries(
+        extent,
+        extent.start(),
+        (slot, _) -> {
+          slot.state().map(GroupState::sampleArchivingMembers).ifPresent(archiving::set);
+          if (!slot.runs().isEmpty()) {
+            senders.set(slot.sampleSenders());
+          }
+        });
+    return requireNonNull(
+        MemberSample.EMPTY.equals(archiving.get()) ? senders.get() : archiving.get());
   }
 
   private Archive getArchive(Extent extent) {

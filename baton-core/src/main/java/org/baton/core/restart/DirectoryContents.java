@@ -75,7 +75,8 @@ record DirectoryContents(
       if (!directory.hasReadFailed()) {
         directory.deleteTemporaryFiles();
       }
-      return revertIfInterrupted(directory, inventory, record.get())
+      return revertIfInterrupted(
+              directory, inventory, upgradeRecord(directory, inventory, record.get()))
           .withMarkedVersion(markedVersion);
     }
     if (directory.hasReadFailed()
@@ -93,6 +94,19 @@ record DirectoryContents(
     return new DirectoryContents(used, record, inventory, unusedForcedRestart, readFailed, version);
   }
 
+  /**
+   * See {@link MemberRecord#inferSecondCopy}. Only a snapshot has the number of archive members.
+   */
+  private static MemberRecord upgradeRecord(
+      DataDirectory directory, Inventory inventory, MemberRecord record) throws IOException {
+    Optional<Extent> snapshot =
+        inventory.findLastSnapshot().filter(it -> !it.generation().hasFounder());
+    return snapshot.isEmpty()
+        ? record
+        : record.inferSecondCopy(
+            directory.readState(snapshot.get()).durability().orElseThrow().archiveSize());
+  }
+
   private static void checkGroup(MemberRecord record, LocalMember local) throws IOException {
     String group = local.config().group();
     if (!record.group().equals(group)) {
@@ -107,8 +121,7 @@ record DirectoryContents(
   /** The last snapshot names the group and its members, but not this directory's identities. */
   private static DirectoryContents recoverRecord(
       DataDirectory directory, Inventory inventory, LocalMember local) throws IOException {
-    Optional<Extent> snapshot =
-        inventory.extents().reversed().stream().filter(Extent::hasSnapshot).findFirst();
+    Optional<Extent> snapshot = inventory.findLastSnapshot();
     if (snapshot.isEmpty()) {
       return new DirectoryContents(directory, Optional.empty(), inventory);
     }

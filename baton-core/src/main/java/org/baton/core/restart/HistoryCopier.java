@@ -79,7 +79,7 @@ final class HistoryCopier {
   boolean copyTail(PooledHistory history) {
     List<PooledHistory.Offer> offers = history.listTailOffers(inventory);
     if (!offers.isEmpty() && !copying) {
-      StoredHistory.assemble(inventory.listExtents(history.generation()))
+      StoredHistory.assemble(history.listExtents(inventory))
           .map(it -> it.extents().getFirst())
           .filter(it -> !it.equals(onlySnapshot))
           .ifPresent(this::deleteFilesBefore);
@@ -101,8 +101,7 @@ final class HistoryCopier {
       overlay = new SpoolOverlay(local.platform());
     }
     Inventory readable = inventory.merge(spooled);
-    Optional<StoredHistory> stored =
-        StoredHistory.assemble(readable.listExtents(history.generation()));
+    Optional<StoredHistory> stored = StoredHistory.assemble(history.listExtents(readable));
     List<PooledHistory.Offer> offers =
         history.listOffers(stored.map(StoredHistory::getEnd), readable.jarHashes());
     copyFile(

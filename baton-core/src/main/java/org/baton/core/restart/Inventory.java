@@ -1,10 +1,12 @@
 package org.baton.core.restart;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.core.archive.EndMark;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.state.Generation;
+import org.baton.core.state.MemberSample;
 
 /** What a data directory holds intact. */
 record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> endMarks) {
@@ -17,6 +19,7 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
    * @param hasSnapshot there is a snapshot at {@code start}
    * @param damaged synced entries may be missing after {@code end}
    * @param syncedEnd a power loss may erase the later entries, although they are readable
+   * @param members identifies the history if {@code generation} has no founder
    */
   record Extent(
       String archiveName,
@@ -25,7 +28,13 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
       ArchivePosition start,
       ArchivePosition end,
       boolean damaged,
-      ArchivePosition syncedEnd) {
+      ArchivePosition syncedEnd,
+      MemberSample members) {
+    Extent withMembers(MemberSample sample) {
+      return new Extent(
+          archiveName, generation, hasSnapshot, start, end, damaged, syncedEnd, sample);
+    }
+
     boolean continuesFrom(ArchivePosition position) {
       return !start.isAfter(position) && end.isAfter(position);
     }
@@ -42,6 +51,10 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
   /** The result may mix several histories. */
   List<Extent> listExtents(long generationNumber) {
     return extents.stream().filter(it -> it.generation().number() == generationNumber).toList();
+  }
+
+  Optional<Extent> findLastSnapshot() {
+    return extents.reversed().stream().filter(Extent::hasSnapshot).findFirst();
   }
 
   /** Tells whether the directory is known to have lost its last entries of {@code generation}. */

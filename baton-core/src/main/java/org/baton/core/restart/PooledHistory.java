@@ -10,11 +10,39 @@ import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.Generation;
 
-/** The history of {@code generation} up to {@code end}, which {@code sources} hold between them. */
-record PooledHistory(Generation generation, ArchivePosition end, List<Source> sources) {
+/**
+ * The history of {@code generation} up to {@code end}, which {@code sources} hold between them.
+ *
+ * @param memberIds members of that history, if {@code generation} has no founder
+ */
+record PooledHistory(
+    Generation generation, ArchivePosition end, List<Source> sources, List<Long> memberIds) {
   record Source(Peer member, Inventory inventory) {}
 
   record Offer(Peer member, StoredFile file) {}
+
+  /** Returns nothing unless {@code sources} have a snapshot of that history. */
+  static Optional<PooledHistory> assemble(
+      Generation generation, List<Source> sources, List<Long> memberIds) {
+    var empty = new PooledHistory(generation, ArchivePosition.ORIGIN, sources, memberIds);
+    return StoredHistory.assemble(empty.selectExtents().toList())
+        .map(it -> new PooledHistory(generation, it.getEnd(), sources, memberIds));
+  }
+
+  /** Returns the extents of {@code inventory} that belong to this history. */
+  List<Extent> listExtents(Inventory inventory) {
+    return inventory.listExtents(generation).stream()
+        .filter(it -> !it.members().isDisjointFrom(memberIds))
+        .toList();
+  }
+
+  ArchivePosition getNewestSnapshot() {
+    return StoredHistory.assemble(selectExtents().toList())
+        .orElseThrow()
+        .extents()
+        .getFirst()
+        .start();
+  }
 
   /** Tells whether an archive has synced entries after {@code end}, and lost them since. */
   boolean endsBeforeMark() {
@@ -24,7 +52,7 @@ record PooledHistory(Generation generation, ArchivePosition end, List<Source> so
   }
 
   Stream<Extent> selectExtents() {
-    return sources.stream().flatMap(it -> it.inventory().listExtents(generation).stream());
+    return sources.stream().flatMap(it -> listExtents(it.inventory()).stream());
   }
 
   /**
@@ -34,7 +62,7 @@ record PooledHistory(Generation generation, ArchivePosition end, List<Source> so
    */
   List<Offer> listTailOffers(Inventory local) {
     Optional<ArchivePosition> localEnd =
-        local.listExtents(generation).stream()
+        listExtents(local).stream()
             .filter(extent -> !extent.start().isAfter(end))
             .map(Extent::syncedEnd)
             .max(Comparator.comparingLong(ArchivePosition::slotIndex));
@@ -56,22 +84,17 @@ record PooledHistory(Generation generation, ArchivePosition end, List<Source> so
     List<Offer> segments =
         listFiles(
             inventory ->
-                inventory.listExtents(generation).stream()
+                listExtents(inventory).stream()
                     .filter(extent -> extent.continuesFrom(localEnd.get()))
                     .map(extent -> new StoredFile.Segment(extent, localEnd.get())));
     return segments.isEmpty() ? listNewestSnapshots() : segments;
   }
 
   private List<Offer> listNewestSnapshots() {
-    long newestSlot =
-        selectExtents()
-            .filter(Extent::hasSnapshot)
-            .mapToLong(extent -> extent.start().slotIndex())
-            .max()
-            .orElseThrow();
+    long newestSlot = getNewestSnapshot().slotIndex();
     return listFiles(
         inventory ->
-            inventory.listExtents(generation).stream()
+            listExtents(inventory).stream()
                 .filter(extent -> extent.hasSnapshot() && extent.start().slotIndex() == newestSlot)
                 .map(StoredFile.Snapshot::new));
   }

@@ -262,6 +262,10 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
 
   private void runWaiting(StatusTable table, boolean isCandidate) {
     Peer active = table.findActive().orElse(null);
+    if (active == null && forceRequest != null) {
+      // A forced restart would continue the highest record, which may be the abandoned history's.
+      createQuorum(table).findDivergence().ifPresent(this::withdraw);
+    }
     if (active != null) {
       withdraw(active + " is in a running group");
       if (!startup.isReplayAbandoned()) {

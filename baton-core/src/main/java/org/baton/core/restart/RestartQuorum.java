@@ -15,7 +15,6 @@ import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Generation;
-import org.baton.core.state.Lineage;
 import org.baton.core.state.ViewRecord;
 
 /**
@@ -96,15 +95,8 @@ record RestartQuorum(
   }
 
   /** Both histories may have accepted messages, so only an operator can choose one. */
-  private Optional<String> findDivergence() {
-    Lineage lineage = table.getRecord().lineage();
-    List<Peer> diverged =
-        table.listMembers(
-            it ->
-                it.known()
-                    .flatMap(RestartStatus.Known::head)
-                    .filter(lineage::divergesFrom)
-                    .isPresent());
+  Optional<String> findDivergence() {
+    List<Peer> diverged = table.listDivergedMembers();
     return diverged.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -175,12 +167,7 @@ record RestartQuorum(
   }
 
   private Generation getGeneration() {
-    long latest = table.getRecord().version().generation();
-    long number =
-        table
-            .findArchiveGeneration()
-            .or(() -> table.findHistory().map(it -> Math.min(it.generation().number(), latest)))
-            .orElse(latest);
+    long number = table.findArchiveGeneration().orElse(table.getRecord().version().generation());
     return table.getRecord().lineage().getGeneration(number);
   }
 

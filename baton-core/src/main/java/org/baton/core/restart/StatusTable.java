@@ -7,13 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.archive.MemberRecord;
 import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.DurableView;
-import org.baton.core.state.Generation;
+import org.baton.core.state.Lineage;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.timing.TimingConfig;
 
@@ -140,28 +141,66 @@ final class StatusTable {
   }
 
   /**
-   * Pools the generation that the record names, or else the closest one with a snapshot. An earlier
-   * one is closer than any later one, which probably belongs to a restart that did not complete.
+   * Pools the generation that the record names, or else the closest earlier one with a snapshot. A
+   * later one belongs to a restart that did not complete, and replaces an earlier one unless its
+   * snapshot is older.
    */
   Optional<PooledHistory> findHistory() {
     List<PooledHistory.Source> sources =
         selectEntries(it -> !it.inventory().equals(Inventory.EMPTY))
             .map(it -> new PooledHistory.Source(it.member(), it.status().inventory()))
             .toList();
-    Inventory pool =
-        sources.stream()
-            .map(PooledHistory.Source::inventory)
-            .reduce(Inventory.EMPTY, Inventory::merge);
-    long maxGeneration = findArchiveGeneration().orElse(record.version().generation());
-    return pool.extents().stream()
-        .filter(Extent::hasSnapshot)
-        .map(Extent::generation)
-        .filter(it -> it.number() > maxGeneration || record.lineage().mayContain(it))
-        .max(
-            Comparator.comparing((Generation it) -> it.number() <= maxGeneration)
-                .thenComparingLong(Generation::number))
-        .flatMap(generation -> StoredHistory.assemble(pool.listExtents(generation)))
-        .map(it -> new PooledHistory(it.getGeneration(), it.getEnd(), sources));
+    long number = findArchiveGeneration().orElse(record.version().generation());
+    List<Extent> snapshots =
+        selectExtents()
+            .filter(Extent::hasSnapshot)
+            .sorted(Comparator.comparingLong(it -> -it.generation().number()))
+            .toList();
+    Optional<PooledHistory> recorded =
+        snapshots.stream()
+            .map(Extent::generation)
+            .filter(it -> it.number() <= number && record.lineage().mayContain(it))
+            .flatMap(
+                it ->
+                    PooledHistory.assemble(
+                        it, sources, it.hasFounder() ? List.of() : record.listMemberIds())
+                        .stream())
+            .findFirst();
+    if (recorded.filter(it -> it.generation().number() == number).isPresent()) {
+      return recorded;
+    }
+    long minIndex = recorded.map(it -> it.getNewestSnapshot().lastIndex()).orElse(0L);
+    return snapshots.stream()
+        .filter(it -> it.generation().number() > number && it.start().lastIndex() >= minIndex)
+        .findFirst()
+        .flatMap(it -> PooledHistory.assemble(it.generation(), sources, it.members().ids()))
+        .or(() -> recorded);
+  }
+
+  private Stream<Extent> selectExtents() {
+    return selectEntries(_ -> true).flatMap(it -> it.status().inventory().extents().stream());
+  }
+
+  /**
+   * Returns the members whose records are of another history than the highest one. A record that is
+   * too old to compare counts as an old copy, but only while most records are not.
+   */
+  List<Peer> listDivergedMembers() {
+    List<Peer> unrelated = listMembersByHead(record::isUnrelatedTo);
+    return !unrelated.isEmpty() && 2 * unrelated.size() >= listMembersByHead((_, _) -> true).size()
+        ? unrelated
+        : listMembersByHead(record::divergesFrom);
+  }
+
+  private List<Peer> listMembersByHead(BiPredicate<ViewRecord.Version, Lineage.Head> condition) {
+    return listMembers(
+        status ->
+            status
+                .known()
+                .filter(known -> !known.version().isAfter(record.version()))
+                .flatMap(
+                    known -> known.head().filter(head -> condition.test(known.version(), head)))
+                .isPresent());
   }
 
   /** Returns the index of the last message of the pooled history, or 0. */
@@ -169,12 +208,27 @@ final class StatusTable {
     return findHistory().map(it -> it.end().lastIndex()).orElse(0L);
   }
 
-  /** Returns the generation of the last view. A member record of format 3 does not name it. */
+  /** Returns the generation of the last view. */
   Optional<Long> findArchiveGeneration() {
     return record.views().stream()
         .map(DurableView::generation)
         .filter(generation -> generation > 0)
-        .max(Comparator.naturalOrder());
+        .max(Comparator.naturalOrder())
+        .or(this::inferArchiveGeneration);
+  }
+
+  /** A member record of format 3 names no generation, but the archives name their members. */
+  private Optional<Long> inferArchiveGeneration() {
+    List<Long> memberIds =
+        record.views().reversed().stream()
+            .limit(1)
+            .flatMap(view -> Stream.concat(view.voters().stream(), view.archiveMembers().stream()))
+            .map(Peer::id)
+            .toList();
+    return selectExtents()
+        .filter(it -> !Collections.disjoint(it.members().ids(), memberIds))
+        .map(it -> it.generation().number())
+        .findAny();
   }
 
   private static boolean hasOwnBallot(Entry entry) {

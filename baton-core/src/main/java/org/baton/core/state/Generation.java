@@ -6,4 +6,12 @@ package org.baton.core.state;
  *
  * @param founderId the member that started it, or 0 if its archives have a format before 4
  */
-public record Generation(long number, long founderId) {}
+public record Generation(long number, long founderId) {
+  /** A forced generation outranks any that the missing members may have reached on their own. */
+  public static final long MIN_FORCED_STEP = 1000;
+
+  /** Otherwise only a {@link MemberSample} identifies its history. */
+  public boolean hasFounder() {
+    return founderId != 0;
+  }
+}

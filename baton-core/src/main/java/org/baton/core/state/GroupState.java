@@ -2,6 +2,7 @@ package org.baton.core.state;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.baton.api.Departure;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -57,6 +58,13 @@ public record GroupState(
 
   public boolean isArchiving(long memberId) {
     return durability.filter(it -> it.collectArchivingIds().contains(memberId)).isPresent();
+  }
+
+  /** A record lists these members for longer than other departed ones. */
+  public MemberSample sampleArchivingMembers() {
+    Set<Long> archivingIds = durability.orElseThrow().collectArchivingIds();
+    return MemberSample.of(
+        membership.listMembers().stream().filter(it -> archivingIds.contains(it.id())).toList());
   }
 
   /** See {@link ViewRecord#lacksSecondCopy}. */

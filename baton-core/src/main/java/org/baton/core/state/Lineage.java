@@ -15,8 +15,8 @@ public record Lineage(List<Generation> generations, long lastForcedNumber) {
 
   private static final int MAX_GENERATION_COUNT = 32;
 
-  /** The end of a lineage. */
-  public record Head(Generation generation, long lastForcedNumber) {}
+  /** The end of a lineage. {@code voters} is empty if {@code generation} has a founder. */
+  public record Head(Generation generation, long lastForcedNumber, MemberSample voters) {}
 
   /** Returns the lineage of a new group. */
   public static Lineage createFirst(long founderId) {

@@ -24,6 +24,10 @@ public record SoleVoters(List<String> addresses, boolean needsSecondCopy) {
     return new SoleVoters(addresses, false);
   }
 
+  SoleVoters requireSecondCopy() {
+    return new SoleVoters(addresses, true);
+  }
+
   SoleVoters addCommittedView(DurableView view) {
     List<String> next = new ArrayList<>(addresses);
     if (view.voters().size() == 1 && !next.contains(view.voters().getFirst().address())) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 
@@ -89,16 +90,52 @@ public record ViewRecord(
     return views.stream()
         .findFirst()
         .map(
-            it ->
-                new Lineage.Head(
-                    lineage.getGeneration(it.generation()), lineage.lastForcedNumber()));
+            view -> {
+              Generation generation = lineage.getGeneration(view.generation());
+              return new Lineage.Head(
+                  generation,
+                  lineage.lastForcedNumber(),
+                  generation.hasFounder() ? MemberSample.EMPTY : MemberSample.of(view.voters()));
+            });
   }
 
   /** See {@link Lineage#divergesFrom}. */
   public boolean divergesFrom(ViewRecord other) {
     return other.version.isAfter(version)
         ? other.divergesFrom(this)
-        : other.findCommittedHead().filter(lineage::divergesFrom).isPresent();
+        : other.findCommittedHead().filter(head -> divergesFrom(other.version, head)).isPresent();
+  }
+
+  /** Compares with the record of {@code otherVersion}, which must not be after this one's. */
+  public boolean divergesFrom(Version otherVersion, Lineage.Head otherHead) {
+    return lineage.divergesFrom(otherHead)
+        || (listsAllDepartures() && isUnrelatedTo(otherVersion, otherHead));
+  }
+
+  /**
+   * Tells whether this record lists no voter of {@code otherHead}, although no forced restart lies
+   * between the two. Either the histories diverge, or the departures of those voters have expired.
+   */
+  public boolean isUnrelatedTo(Version otherVersion, Lineage.Head otherHead) {
+    // Without a lineage, only the step shows a forced restart. The other side's own restarts reduce
+    // it.
+    return version.generation() - otherVersion.generation() < Generation.MIN_FORCED_STEP / 2
+        && !otherHead.generation().hasFounder()
+        && otherHead.voters().isDisjointFrom(listMemberIds());
+  }
+
+  /** Tells whether {@link #listMemberIds} has every voter since the founding. */
+  public boolean listsAllDepartures() {
+    return departed.size() < MAX_DEPARTED_COUNT;
+  }
+
+  /** Returns the ids of all current and former members that this record lists. */
+  public List<Long> listMemberIds() {
+    return Stream.of(listVoters(), listArchiveMembers(), formerArchiveMembers, departed)
+        .flatMap(List::stream)
+        .map(Peer::id)
+        .distinct()
+        .toList();
   }
 
   public List<Peer> listVoters() {
@@ -115,6 +152,19 @@ public record ViewRecord(
         .skip(Math.max(departures.size() - MAX_DEPARTED_COUNT, 0))
         .map(Departure::member)
         .toList();
+  }
+
+  /** See {@link SoleVoters#needsSecondCopy}. */
+  public ViewRecord requireSecondCopy() {
+    return new ViewRecord(
+        groupId,
+        version,
+        epoch,
+        views,
+        departed,
+        formerArchiveMembers,
+        lineage,
+        soleVoters.requireSecondCopy());
   }
 
   ViewRecord revise(Membership membership, List<DurableView> newViews) {

@@ -41,7 +41,7 @@ class LineageTest {
 
   @Test
   void forcedRestartOverridesADivergence() {
-    Lineage.Head sibling = new Lineage.Head(new Generation(2, 22), 0);
+    Lineage.Head sibling = new Lineage.Head(new Generation(2, 22), 0, MemberSample.EMPTY);
 
     assertThat(THIRD.divergesFrom(sibling)).isTrue();
     assertThat(THIRD.addGeneration(FIRST, new Generation(5000, 55), true).divergesFrom(sibling))

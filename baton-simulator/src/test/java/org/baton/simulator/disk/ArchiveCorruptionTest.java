@@ -163,6 +163,9 @@ class ArchiveCorruptionTest {
     }
     assertThatThrownBy(() -> RecordFiles.read(copyWithFlippedByte("view", 7).disk, "view"))
         .hasMessage("view: it has format version 6, and this release reads versions 2 to 4");
+    original.disk.setContent("view", ByteBuffer.wrap(content).putInt(4, 1).array());
+    assertThatThrownBy(() -> RecordFiles.read(original.disk, "view"))
+        .hasMessage("view: it has format version 1, and this release reads versions 2 to 4");
   }
 
   private String findNewestSnapshot() {

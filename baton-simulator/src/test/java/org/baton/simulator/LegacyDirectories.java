@@ -1,0 +1,96 @@
+package org.baton.simulator;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.baton.core.archive.ArchiveCatalog;
+import org.baton.core.archive.MemberRecord;
+import org.baton.core.archive.storage.Archive;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.ArchiveState;
+import org.baton.core.archive.storage.FileCopy;
+import org.baton.core.archive.storage.RecordFiles;
+import org.baton.core.state.DurableView;
+import org.baton.core.state.Lineage;
+import org.baton.core.state.SoleVoters;
+import org.baton.core.state.ViewRecord;
+import org.baton.core.system.VersionedCodec;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.spi.codec.Codec;
+
+/** Removes from a data directory what releases 0.1.0 and 0.2.0 did not store. */
+final class LegacyDirectories {
+  private static final VersionedCodec<MemberRecord> RECORD_CODEC =
+      new VersionedCodec<>("member record", (byte) 4, Codec.of(MemberRecord.class));
+
+  private LegacyDirectories() {}
+
+  /** Keeps the files that a restart reads. Only 0.2.0 {@code namesViewGenerations}. */
+  static SimulatedDisk convertDirectory(SimulatedDisk source, boolean namesViewGenerations) {
+    SimulatedDisk target = new SimulatedDisk();
+    try {
+      for (Archive archive : new ArchiveCatalog(source).listArchives()) {
+        copyArchive(archive, target);
+      }
+      MemberRecord record = MemberRecord.read(source).orElseThrow();
+      RecordFiles.write(
+          target,
+          "view",
+          RECORD_CODEC.encode(
+              new MemberRecord(
+                  record.group(),
+                  record.hasState(),
+                  record.memberIds(),
+                  record.promise(),
+                  convertRecord(record.view(), namesViewGenerations),
+                  record.forcedRestart())));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return target;
+  }
+
+  private static ViewRecord convertRecord(ViewRecord record, boolean namesViewGenerations) {
+    List<DurableView> views =
+        namesViewGenerations
+            ? record.views()
+            : record.views().stream()
+                .map(it -> new DurableView(it.voters(), it.archiveMembers(), 0, 0, 0, Map.of()))
+                .toList();
+    return new ViewRecord(
+        record.groupId(),
+        record.version(),
+        record.epoch(),
+        views,
+        record.departed(),
+        namesViewGenerations ? record.formerArchiveMembers() : List.of(),
+        Lineage.UNRECORDED,
+        SoleVoters.NONE);
+  }
+
+  private static void copyArchive(Archive source, SimulatedDisk disk) throws IOException {
+    Archive target = new Archive(disk, source.getName().replaceFirst("m.*", ""));
+    ArchiveState state = source.inspect();
+    if (state.snapshot().isPresent()) {
+      var bytes = new ByteArrayOutputStream();
+      FileCopy.exportSnapshot(source, state.start(), bytes);
+      FileCopy.importSnapshot(new ByteArrayInputStream(bytes.toByteArray()), target);
+    }
+    if (state.end().isAfter(state.start())) {
+      // The empty segment of the imported snapshot would hide a segment that starts before it.
+      disk.listFiles().stream()
+          .filter(it -> it.startsWith(target.getName()) && it.endsWith(".segment"))
+          .forEach(disk::removeFile);
+    }
+    for (ArchivePosition position = state.start();
+        state.end().isAfter(position);
+        position = target.inspect().end()) {
+      var bytes = new ByteArrayOutputStream();
+      FileCopy.exportSegment(source, position, state.end(), bytes);
+      FileCopy.importSegment(new ByteArrayInputStream(bytes.toByteArray()), target);
+    }
+  }
+}
