@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
@@ -15,6 +17,7 @@ import org.baton.api.SwapRequest;
 import org.baton.core.FixedModule;
 import org.baton.core.archive.storage.HistoryFile;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.ModuleCatalog;
@@ -147,6 +150,43 @@ final class ArchivedJarTest {
           disk.removeFile(fileName);
           cluster.runFor(Duration.ofSeconds(3));
           assertThat(cluster.sumCounter("archive_failures")).isPositive();
+        });
+  }
+
+  /** The jar needs the space of the history, or the reserve beside it. */
+  @ParameterizedTest
+  @CsvSource({"100000000, 8, 9", "100000000, 16, 14", "-1, 30, 28"})
+  void onlyACompletedSwapDisplacesHistory(long historyBytes, int freeMebibytes, int jarMebibytes) {
+    RestartScripts.runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 1 << 20, historyBytes)),
+        cluster -> {
+          cluster.getWorkload().stop();
+          for (int index = 0; index < 100; index++) {
+            byte[] payload = new byte[100_000];
+            new SplittableRandom(index).nextBytes(payload);
+            Scripts.getLeader(cluster).send(payload);
+            cluster.runFor(Duration.ofMillis(50));
+          }
+          cluster.runFor(Duration.ofSeconds(3));
+          fillDisks(cluster, freeMebibytes << 20);
+          List<String> expectedFiles = listHistoryFiles(cluster);
+          Artifact jar = createJar(cluster, jarMebibytes << 20);
+          ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
+
+          SwapRecord aborted =
+              Scripts.swap(cluster, module.withParameters(Map.of("unknown", "1")), jar);
+          cluster.runFor(Duration.ofSeconds(3));
+          assertThat(aborted.state()).as(aborted.reason()).isEqualTo(SwapRecord.State.ABORTED);
+          assertThat(listHistoryFiles(cluster)).containsAll(expectedFiles);
+
+          SwapRecord completed = Scripts.swap(cluster, module, jar);
+          assertThat(completed.state())
+              .as(completed.reason())
+              .isEqualTo(SwapRecord.State.COMPLETED);
+          assertThat(listHistoryFiles(cluster)).hasSizeLessThan(expectedFiles.size());
+          RestartScripts.restartAll(cluster);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+          assertThat(cluster.sumCounter("archive_failures")).isZero();
         });
   }
 

@@ -145,6 +145,11 @@ public record ArchiveCatalog(Disk disk) {
     }
   }
 
+  /** Also matches an incomplete jar. */
+  static boolean isJarFile(String fileName) {
+    return fileName.startsWith(JAR_PREFIX);
+  }
+
   static String getJarFileName(String hash) {
     return JAR_PREFIX + hash;
   }
@@ -170,7 +175,7 @@ public record ArchiveCatalog(Disk disk) {
 
   void deleteJarsExcept(Set<String> hashes) throws IOException {
     for (String name : disk.listFiles()) {
-      if (name.startsWith(JAR_PREFIX) && !hashes.contains(name.substring(JAR_PREFIX.length()))) {
+      if (isJarFile(name) && !hashes.contains(name.substring(JAR_PREFIX.length()))) {
         disk.deleteFile(name);
       }
     }

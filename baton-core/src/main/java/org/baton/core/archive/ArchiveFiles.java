@@ -203,24 +203,26 @@ final class ArchiveFiles {
     return this;
   }
 
-  private void writeJar(Artifact jar, boolean isAccepted, long spareBytes) throws IOException {
+  private boolean writeJar(Artifact jar, boolean isAccepted, long spareBytes) throws IOException {
     if (reuseJar(jar.getHash())) {
-      return;
+      return true;
     }
     long requiredBytes = jar.getByteCount() + spareBytes;
-    long historyBytes = retention.trimHistory(0);
-    long missingBytes = requiredBytes - disk.getUsableBytes();
-    // For a pending swap, history is deleted only if that frees missingBytes.
-    if (isAccepted || (missingBytes > 0 && missingBytes <= historyBytes)) {
+    if (isAccepted) {
       freeSpace(requiredBytes);
     }
+    long historyBytes = retention.trimHistory(0);
     long freeBytes = disk.getUsableBytes();
-    if (freeBytes < requiredBytes) {
+    if (freeBytes < requiredBytes - historyBytes) {
       throw new IOException(
           "the jar needs %d free bytes in the data directory, which has %d"
               .formatted(requiredBytes, freeBytes));
     }
+    if (!isAccepted && historyBytes > 0 && !retention.hasSpaceForPendingJar(requiredBytes)) {
+      return false;
+    }
     catalog.writeJar(jar);
+    return true;
   }
 
   /** Returns true if an intact jar with {@code hash} is durable. Deletes a corrupt one. */

@@ -81,7 +81,10 @@ final class ArchivedJars {
   SwapPreparation restrictPreparation(SwapPreparation preparation, Peer self) {
     List<String> hashes =
         listUnsyncedHashes(deployment.pendingSwap().map(PendingSwap::modules).orElse(List.of()));
-    if (preparation.result() != SwapPreparation.Result.PREPARED || hashes.isEmpty()) {
+    if (preparation.result() != SwapPreparation.Result.PREPARED
+        || hashes.stream()
+            .map(writes::get)
+            .allMatch(write -> write != null && write.isDeferred())) {
       return preparation;
     }
     for (String hash : hashes) {
@@ -112,10 +115,14 @@ final class ArchivedJars {
     session.addJar(write);
   }
 
-  /** A failed write is repeated when a swap starts or ends. */
+  /** A failed write is repeated when a swap starts or ends, and a deferred one at its commit. */
   private void retainJars(Deployment latest) {
     if (!latest.history().equals(deployment.history())) {
       writes.values().removeIf(write -> write.getFailure() != null);
+    }
+    for (String hash : latest.getAcceptedJarHashes()) {
+      writes.computeIfPresent(
+          hash, (_, write) -> write.isAccepted() || write.isSynced() ? write : null);
     }
     deployment = latest;
     boolean isDryRun =

@@ -19,7 +19,7 @@ import org.baton.core.system.LocalMember;
 
 /** Deletes the oldest history of a data directory. Thread-safe. */
 public final class HistoryRetention {
-  /** By default, history has a quarter of the space that is free or its own. */
+  /** By default, history has a quarter of the space that is free, or holds history or jars. */
   private static final int SHARE_DIVISOR = 4;
 
   /** Lagging members read the newest history, which may therefore have half of that space. */
@@ -74,11 +74,17 @@ public final class HistoryRetention {
     double reserveBytes = extraBytes + computeReserveBytes(fileNames);
     long historyBytes = entriesByName.values().stream().mapToLong(Entry::byteCount).sum();
     double spaceBytes = (double) disk.getUsableBytes() + historyBytes;
+    // The jar of a swap that may yet be aborted must not lower the limit.
+    long jarBytes = 0;
+    for (String fileName : fileNames) {
+      jarBytes += ArchiveCatalog.isJarFile(fileName) ? readSize(fileName) : 0;
+    }
     long missingFileCount = RESERVED_FILE_COUNT - disk.getUsableFileCount();
     for (Entry oldest : listInDeletionOrder()) {
       if (missingFileCount <= 0
           && historyBytes
-              <= Math.min(getLimitBytes(oldest, spaceBytes), spaceBytes - reserveBytes)) {
+              <= Math.min(
+                  getLimitBytes(oldest, spaceBytes + jarBytes), spaceBytes - reserveBytes)) {
         break;
       }
       RecordFiles.delete(disk, oldest.fileName());
@@ -110,10 +116,19 @@ public final class HistoryRetention {
     return disk.getUsableBytes() > computeReserveBytes(disk.listFiles());
   }
 
+  /**
+   * Tells whether the reserve could double beside {@code jarBytes}, as traffic continues. Blocks.
+   */
+  synchronized boolean hasSpaceForPendingJar(long jarBytes) throws IOException {
+    return disk.getUsableBytes() - jarBytes > 2 * computeReserveBytes(disk.listFiles());
+  }
+
   private double computeReserveBytes(List<String> fileNames) throws IOException {
     double reserveBytes = 2.0 * config.snapshotIntervalBytes();
     for (String fileName : fileNames) {
-      reserveBytes += fileName.endsWith(HistoryFile.SUFFIX) ? 0 : readSize(fileName);
+      if (ArchiveCatalog.isArchiveFile(fileName) && !fileName.endsWith(HistoryFile.SUFFIX)) {
+        reserveBytes += readSize(fileName);
+      }
     }
     return reserveBytes;
   }
@@ -141,11 +156,9 @@ public final class HistoryRetention {
     }
   }
 
-  /** Returns 0 for a file of another program, and for one that was deleted or renamed meanwhile. */
+  /** Returns 0 for a file that was deleted or renamed meanwhile. */
   private long readSize(String fileName) throws IOException {
-    if (!ArchiveCatalog.isArchiveFile(fileName)) {
-      return 0;
-    }
+
     try (Disk.File file = disk.openFile(fileName)) {
       return file.getSize();
     } catch (NoSuchFileException _) {

@@ -12,14 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class JarWrite {
   @FunctionalInterface
   interface Writer {
-    /** Throws unless the jar is already stored, or {@code spareBytes} remain free beside it. */
-    void writeJar(Artifact jar, boolean isAccepted, long spareBytes) throws IOException;
+    /**
+     * Throws unless the jar is already stored, or {@code spareBytes} can remain free beside it.
+     * Returns false, and writes nothing, if the jar is not accepted and would displace history.
+     */
+    boolean writeJar(Artifact jar, boolean isAccepted, long spareBytes) throws IOException;
   }
 
   private final Callable<Artifact> source;
   private final boolean isAccepted;
   private final long spareBytes;
   private volatile boolean isSynced;
+  private volatile boolean isDeferred;
   private volatile @Nullable String failure;
 
   /** {@code isAccepted} is false for the jar of a pending swap, which the archive may refuse. */
@@ -40,14 +44,23 @@ final class JarWrite {
       return;
     }
     try {
-      writer.writeJar(jar, isAccepted, isAccepted ? 0 : spareBytes);
-      isSynced = true;
+      isSynced = writer.writeJar(jar, isAccepted, isAccepted ? 0 : spareBytes);
+      isDeferred = !isSynced;
     } catch (IOException e) {
       failure = String.valueOf(e.getMessage());
       if (isAccepted) {
         throw e;
       }
     }
+  }
+
+  boolean isAccepted() {
+    return isAccepted;
+  }
+
+  /** Tells whether the jar fits, but is to be written only once its swap is committed. */
+  boolean isDeferred() {
+    return isDeferred;
   }
 
   boolean isSynced() {

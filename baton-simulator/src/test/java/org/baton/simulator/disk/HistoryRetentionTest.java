@@ -80,6 +80,18 @@ class HistoryRetentionTest {
     assertThat(disk.listFiles()).hasSize(12);
   }
 
+  @Test
+  void jarDoesNotLowerTheDefaultShare() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk();
+    disk.setCapacityBytes(CAPACITY_BYTES);
+    disk.setContent("jar_00", new byte[CAPACITY_BYTES / 4]);
+    for (long slot = 0; slot < 50; slot++) {
+      addSegment(disk, slot, 10 * slot);
+    }
+
+    assertThat(disk.listFiles()).filteredOn(it -> it.endsWith(HistoryFile.SUFFIX)).hasSize(25);
+  }
+
   private void addSegment(SimulatedDisk disk, long slot, long nowSeconds) throws IOException {
     var file = new HistoryFile("g000000000001_000000001", new ArchivePosition(slot, 0), nowSeconds);
     disk.setContent(file.getName(), new byte[SEGMENT_BYTES]);
