@@ -30,5 +30,13 @@ in which one ordinary block takes a third of the reserve, and exhausted it. It n
 **Cost.** A host with several members holds 40 MiB from the start, in place of 8. The window is at most an eighth of the shared memory; it was
 a quarter of its compressed equivalent. The format of the shared memory is 3.
 
-**What remains.** A pin cannot be revoked, so a process that stays stopped after its eviction keeps its range. It lowers the capacity, and
-stops its node only if the directory is full as well.
+## A stopped process that pins the whole log
+
+A process that stays stopped after its eviction keeps its range. With a full directory that could be every chunk for new blocks, and its node took no more messages.
+
+The fix of [H40](H40-stopped-follower-fills-memory.md) replaced the reserve's ranges by counts. `LogSpace` keeps 12 of the 32 chunks of a full directory from
+the leader. Once the holder is evicted, it divides what is not pinned in the same way, so the node continues with a smaller log.
+`FullSharedMemoryTest.nodeContinuesWhileAnEvictedProcessPinsItsWholeLog` failed before.
+
+Revoking the pin was rejected on paper. The process may have stopped inside a callback, and would resume with other bytes in its payload.
+So the memory stays finite: further processes that each stop while the log is full, and are never killed, can pin the rest.

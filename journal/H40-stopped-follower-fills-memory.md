@@ -1,6 +1,6 @@
 # A stopped follower fills the shared memory, and is never evicted
 
-**Open.** Found by a model-run test of shared memory, too late for a safe change. It is probably a regression from the fix of H4, but
+**Found by** a model-run test of shared memory. It is probably a regression from the fix of H4, but
 was not bisected. Its script passed on ad1cc13, whose smaller window admitted only 25 to 50 MB/s of the same load.
 
 **How it showed.** Five members on three hosts, three of them on a host with 256 MiB of shared memory, at 110 to 150 MB/s. After
@@ -17,14 +17,30 @@ SIGSTOP of one follower there, the memory filled in about 2 s. Nobody delivered,
 Read from the code: flow control waits for a member only above a usage of 1, and each member measures its own `BacklogUsage`, so that
 of a stopped process never rises.
 
-**Test.** `SharedMemoryDeadlockTest.groupEvictsAPausedFollowerWhoseBacklogFillsTheMemory`, marked `@ExpectedToFail`. It passes with a
-crash in place of the pause, with 1 GiB in place of 64 MiB, with 50 in place of 900 messages/s, and if the follower is killed after 15 s
-of the stall.
+**Fix.** The leader never orders a block that some node cannot hold, so step 2 does not happen.
 
-**Failed attempts.** With one or two hosts the simulated group stalled for seconds, but evicted the follower. With 48 MiB and
-600 messages/s on three hosts, one of two seeds deadlocked: the eviction races with the exhaustion of the reserve.
+| Part | What it does |
+| --- | --- |
+| `Status.orderableBytes`, `LogSpace` | A node reports its free chunks, less 8 spare ones and an eighth for its own lane |
+| `OrderingLimit` | The proposer subtracts the blocks of the slots that the node has yet to execute, which each slot states. Commands never wait |
+| `LogSpaceMonitor` | Ignores a node that stays full for 5 s or lags by 3 s, if the responsive others are a majority |
+| `RunSequence.isMemoryLimited` | Tells the outboxes that their runs wait. They would otherwise repeat them, and blame the multicast module |
 
-**Fix to try (untested).** The delegate reports a silent member's unread range of the log as that member's usage, so that senders wait
-before the memory is full. That only narrows the race, because usages are assessed at checkpoints. To break the cycle, the leader must
-also order no new blocks while a node that the majority needs reports `isBlockedBySilentMember`; a slot with only the eviction fits in
-`Reserve.PROTOCOL`. Truncating beyond the silent member is no fix, because the majority may depend on it.
+The report is only right if nothing else takes the memory; [H41](H41-burst-with-full-directory.md) has that half.
+
+**Tests.** `SharedMemoryDeadlockTest.groupEvictsAPausedFollowerWhoseBacklogFillsTheMemory` failed before the fix. `SharedMemoryEvictionTest` adds
+hung applications and crashed hosts as holders, on random hosts with full directories; 60 seeds passed.
+
+**Failed attempts at a test.** With one or two hosts the simulated group stalled for seconds, but evicted the follower. With 48 MiB and
+600 messages/s on three hosts, one of two seeds deadlocked: the eviction raced with the exhaustion of the reserve.
+
+**Rejected on paper.**
+
+| Option | Why not |
+| --- | --- |
+| Report a silent member's unread range as its usage | It only narrows the race. The window bounds what is in flight and not the rate, and every sender may always send one message |
+| Truncate beyond the silent member | The majority may depend on it. It also does nothing when the holder is a crashed node |
+| Wait only for a majority's memory | After one crash, the full node is needed, and is behind by decided slots that it cannot hold |
+
+**Cost.** A holder that fills one host's memory now stops the whole group until its eviction, also if that host is a minority. Before, that host's healthy
+members fell behind or were evicted. Slots and statuses have new fields, and the format of the shared memory is 4.

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Another program has filled the shared memory directory of the first host, whose node has a
@@ -68,9 +67,6 @@ class FullSharedMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H4: the pin of a stopped process cannot be revoked",
-      withExceptions = AssertionError.class)
   void nodeContinuesWhileAnEvictedProcessPinsItsWholeLog() {
     assertPasses(
         1,

@@ -9,16 +9,12 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shared memory runs out on the first of three hosts, which has three of the five members. */
 class SharedMemoryDeadlockTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   @Test
-  @ExpectedToFail(
-      value = "H40: the log retained for a paused follower blocks the slots before its eviction",
-      withExceptions = AssertionError.class)
   void groupEvictsAPausedFollowerWhoseBacklogFillsTheMemory() {
     assertPasses(
         cluster -> {
@@ -36,9 +32,6 @@ class SharedMemoryDeadlockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H41: retained blocks leave no space for the blocks of the next slot",
-      withExceptions = AssertionError.class)
   void groupAcceptsABurstOfLargeMessagesWithAFullDirectory() {
     assertPasses(
         cluster -> {

@@ -1,10 +1,18 @@
 package org.baton.core.block;
 
-/** Where a store's blocks are written ahead, for the node's other members. */
+/**
+ * Where a store's blocks are written ahead, for the node's other members. The store still owns each
+ * block. If there is no space, a method returns false, and the store calls it again later.
+ */
 public interface BlockLog {
-  /**
-   * Called before anything depends on {@code block}, which the store still owns. Returns false if
-   * there is no space, and the store then treats the block as lost.
-   */
+  /** Called before the node votes for, or executes, the first slot that names {@code block}. */
   boolean tryAddBlock(Block block);
+
+  /**
+   * Called before a block of the node's own lane is sent. {@code unorderedBytes} is the shared size
+   * of the lane's earlier blocks that are not ordered yet.
+   */
+  default boolean tryAddOwnBlock(Block block, long unorderedBytes) {
+    return tryAddBlock(block);
+  }
 }

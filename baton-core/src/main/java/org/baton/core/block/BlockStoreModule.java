@@ -22,6 +22,7 @@ import org.baton.core.system.ChannelIds;
 import org.baton.core.system.Counters;
 import org.baton.core.system.Links;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
@@ -35,6 +36,7 @@ import org.baton.spi.service.Clock;
 import org.baton.spi.service.Cut;
 import org.baton.spi.service.ReliableMulticast;
 import org.baton.spi.service.Run;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   /** A smaller run compresses better, and costs fewer frames, in a block with others. */
   private static final int MIN_COMPRESSED_RUN_BYTES = SealedRun.MAX_BYTES / 2;
 
+  /** Other processes free the node's log without a notification. */
+  private static final long RETRY_INTERVAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
+
   private record StableBlock(long slotIndex, Block block) {}
 
   private final ModuleContext context;
@@ -66,6 +71,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final BlockRepair repair;
   private final TransitTracker transit;
   private final Links links;
+  private final Timer retryTimer;
   private final boolean isLive;
   private final Counters.Counter repairedBlocks;
   private final Counters.Counter duplicateBlocks;
@@ -86,6 +92,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private long storedBytes;
   private long retainedBytes;
   private long stableBytes;
+  private long unorderedOwnBytes;
 
   /**
    * {@code isLive} is false for a trial's store. That store repairs no block, because a repair
@@ -99,7 +106,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.multicast = context.require(ReliableMulticast.SERVICE);
     this.events = context.getNotifier(Lanes.SERVICE);
     this.channel = new BulkChannel<>(context, ChannelIds.BLOCKS, BlockFrame.class, this::onFrame);
-    this.writer = new LaneWriter(context, local, this::onWritten);
+    this.writer = new LaneWriter(context, local, this::tryWriteBlock);
     this.runCompression = new CompressionPolicy(local.config().compression(), allocator);
     var announcements =
         new Channel<>(
@@ -111,6 +118,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     this.repair = new BlockRepair(context, this::onRepairRequest);
     this.transit = new TransitTracker(context, channel);
     this.links = context.require(Links.SERVICE);
+    this.retryTimer = new Timer(context, this::retryRefusedBlocks);
     this.isLive = isLive;
     this.repairedBlocks = local.counters().register("blocks_repaired");
     this.duplicateBlocks = local.counters().register("blocks_duplicated");
@@ -235,6 +243,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         long writtenNanos = requireNonNull(lane.find(last.sequence())).storedNanos;
         writer.getPacer().recordLatency(clock.getNanos() - writtenNanos);
         announcer.recordOrdered(last.sequence());
+        unorderedOwnBytes -= countSharedBytes(lane.getOrderedPosition(), last);
       }
       lane.markOrdered(last.sequence());
       lanesWithUnorderedBlocks.remove(lane);
@@ -266,10 +275,17 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
-  public boolean holds(Cut cut) {
+  public boolean tryHold(Cut cut) {
     for (BlockId last : cut.lastBlocks()) {
       Lane lane = lanes.get(last.writerId());
       if (lane == null || lane.getHeldPosition() < last.sequence()) {
+        return false;
+      }
+    }
+    for (BlockId last : cut.lastBlocks()) {
+      if (last.writerId() != self.id()
+          && !requireNonNull(lanes.get(last.writerId())).tryLogBlocks(last.sequence(), blockLog)) {
+        retryTimer.scheduleIfIdle(RETRY_INTERVAL_NANOS);
         return false;
       }
     }
@@ -310,6 +326,15 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
       throw new IllegalStateException(id + " is not held");
     }
     return entry.block;
+  }
+
+  @Override
+  public long countSharedBytes(long afterSequence, BlockId last) {
+    long byteCount = 0;
+    for (long sequence = afterSequence + 1; sequence <= last.sequence(); sequence++) {
+      byteCount += getBlock(new BlockId(last.writerId(), sequence)).getSharedByteCount();
+    }
+    return byteCount;
   }
 
   @Override
@@ -385,7 +410,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
 
   /** Frees every block. The store must receive no further calls. */
   public void close() {
-    writer.discardPendingRuns();
+    writer.close();
     releaseStableBlocks(Long.MAX_VALUE);
     List.copyOf(lanes.values()).forEach(lane -> closeLane(lane, 0));
   }
@@ -431,9 +456,6 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     boolean isNew = lane.isMissing(id.sequence());
     if (isNew) {
       entry = storeFrame(lane, body);
-      if (entry == null) {
-        return;
-      }
       if (id.sequence() <= lane.getHeldPosition()) {
         lane.recordSource(source.id());
       }
@@ -472,9 +494,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     }
     boolean isNew = lane.isMissing(id.sequence());
     if (isNew) {
-      if (storeFrame(lane, body) == null) {
-        return;
-      }
+      storeFrame(lane, body);
       repairedBlocks.increment();
       watchGap(lane, source.id());
       rerouteIfAdopted(id);
@@ -503,27 +523,35 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
     channel.send(destinations, header, entry.block.getBytes());
   }
 
-  private boolean onWritten(Block block) {
-    if (store(requireNonNull(lanes.get(self.id())), block) == null) {
+  private void retryRefusedBlocks() {
+    events.onBlocksHeld();
+    writer.writeWaitingBlocks();
+  }
+
+  /** A successor must not give the sequence of a block that was sent to another one. */
+  private boolean tryWriteBlock(Block block) {
+    if (!blockLog.tryAddOwnBlock(block, unorderedOwnBytes)) {
+      retryTimer.scheduleIfIdle(RETRY_INTERVAL_NANOS);
       return false;
     }
-    multicast.disseminate(block.getId());
-    announcer.recordWritten(block.getId().sequence());
+    onWritten(block);
     return true;
   }
 
-  private Lane.@Nullable Entry storeFrame(Lane lane, ByteBuf body) {
+  private void onWritten(Block block) {
+    store(requireNonNull(lanes.get(self.id())), block);
+    unorderedOwnBytes += block.getSharedByteCount();
+    multicast.disseminate(block.getId());
+    announcer.recordWritten(block.getId().sequence());
+  }
+
+  private Lane.Entry storeFrame(Lane lane, ByteBuf body) {
     Lane.Entry entry = store(lane, Block.parse(body));
-    receivedCount += entry == null ? 0 : 1;
+    receivedCount++;
     return entry;
   }
 
-  /** Frees {@code block} and returns null if the node's log has no space for it. */
-  private Lane.@Nullable Entry store(Lane lane, Block block) {
-    if (!blockLog.tryAddBlock(block)) {
-      block.release();
-      return null;
-    }
+  private Lane.Entry store(Lane lane, Block block) {
     Lane.Entry entry = new Lane.Entry(block, clock.getNanos());
     repair.recordStored(block.getByteCount());
     storedBytes += block.getByteCount();

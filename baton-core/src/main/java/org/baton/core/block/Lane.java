@@ -8,7 +8,9 @@ import org.baton.core.repair.RepairableLane;
 import org.baton.core.repair.SentCopies;
 import org.jspecify.annotations.Nullable;
 
-/** This member's blocks of one writer. Positions satisfy ordered &le; held &le; known. */
+/**
+ * This member's blocks of one writer. Positions satisfy ordered &le; logged &le; held &le; known.
+ */
 final class Lane implements RepairableLane {
   /** A block, and what has happened to it here. */
   static final class Entry {
@@ -41,6 +43,7 @@ final class Lane implements RepairableLane {
   private final long writerId;
   private final LongObjectHashMap<Entry> entries = new LongObjectHashMap<>();
   private long orderedPosition;
+  private long loggedPosition;
   private long heldPosition;
   private long receivedPosition;
   private long knownPosition;
@@ -51,6 +54,7 @@ final class Lane implements RepairableLane {
   Lane(long writerId, long orderedPosition) {
     this.writerId = writerId;
     this.orderedPosition = orderedPosition;
+    this.loggedPosition = orderedPosition;
     this.heldPosition = orderedPosition;
     this.knownPosition = orderedPosition;
   }
@@ -110,6 +114,15 @@ final class Lane implements RepairableLane {
       heldPosition++;
     }
     return heldPosition > previousPosition;
+  }
+
+  /** Adds the held blocks up to {@code sequence} to {@code log}, and tells whether all fit. */
+  boolean tryLogBlocks(long sequence, BlockLog log) {
+    while (loggedPosition < sequence
+        && log.tryAddBlock(requireNonNull(find(loggedPosition + 1)).block)) {
+      loggedPosition++;
+    }
+    return loggedPosition >= sequence;
   }
 
   void learn(long sequence) {

@@ -1,6 +1,7 @@
 package org.baton.core.block;
 
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,6 +17,9 @@ import org.baton.spi.service.Timer;
 final class LaneWriter {
   private static final int TARGET_BLOCK_BYTES = 128 << 10;
 
+  /** Bounds the blocks that wait for space in the node's log. Senders repeat the runs of others. */
+  private static final int MAX_WAITING_BYTES = 32 << 20;
+
   private final long selfId;
   private final ByteBufAllocator allocator;
   private final Clock clock;
@@ -26,11 +30,13 @@ final class LaneWriter {
   private final Counters.Counter writtenBytes;
   private final BatchPacer pacer = new BatchPacer();
   private final List<Block> pendingRuns = new ArrayList<>();
+  private final ArrayDeque<Block> waitingBlocks = new ArrayDeque<>();
+  private int waitingBytes;
   private int pendingBytes;
   private long writtenPosition;
   private boolean open;
 
-  /** {@code output} takes each block, and returns false if it has discarded it. */
+  /** {@code output} takes each block, or returns false if the block must wait. */
   LaneWriter(ModuleContext context, LocalMember local, Predicate<Block> output) {
     this.selfId = local.self().id();
     this.allocator = local.platform().getNetwork().getAllocator();
@@ -55,7 +61,7 @@ final class LaneWriter {
     if (open) {
       writePendingRuns();
     }
-    return writtenPosition;
+    return writtenPosition + waitingBlocks.size();
   }
 
   /** A predecessor has written the blocks up to {@code position}. */
@@ -89,7 +95,26 @@ final class LaneWriter {
     }
   }
 
-  void discardPendingRuns() {
+  /** Offers the blocks to the output that it has refused. */
+  void writeWaitingBlocks() {
+    while (!waitingBlocks.isEmpty() && output.test(waitingBlocks.element())) {
+      waitingBytes -= waitingBlocks.remove().getByteCount();
+      writtenPosition++;
+    }
+  }
+
+  /** Releases the runs and blocks that are not written. */
+  void close() {
+    discardPendingRuns();
+    waitingBlocks.forEach(Block::release);
+    waitingBlocks.clear();
+  }
+
+  private BlockId createNextId() {
+    return new BlockId(selfId, writtenPosition + waitingBlocks.size() + 1);
+  }
+
+  private void discardPendingRuns() {
     timer.cancel();
     pendingRuns.forEach(Block::release);
     pendingRuns.clear();
@@ -99,13 +124,13 @@ final class LaneWriter {
   /** A run that its sender has compressed becomes a block by itself, so it is compressed once. */
   private void writeCompressedRun(Block run) {
     writePendingRuns();
-    writeBlock(run.copyWithId(new BlockId(selfId, ++writtenPosition), allocator));
+    writeBlock(run.copyWithId(createNextId(), allocator));
     run.release();
   }
 
   private void writePendingRuns() {
     if (!pendingRuns.isEmpty()) {
-      Block merged = Block.merge(new BlockId(selfId, ++writtenPosition), pendingRuns, allocator);
+      Block merged = Block.merge(createNextId(), pendingRuns, allocator);
       discardPendingRuns();
       pacer.recordBatch(clock.getNanos());
       writeBlock(compression.compressIfSmaller(merged));
@@ -115,9 +140,12 @@ final class LaneWriter {
   private void writeBlock(Block block) {
     uncompressedBytes.add(block.getUncompressedByteCount());
     writtenBytes.add(block.getByteCount());
-    if (!output.test(block)) {
-      // Nobody has seen the block, so its sequence is free again. The senders repeat its runs.
-      writtenPosition--;
+    if (waitingBytes >= MAX_WAITING_BYTES) {
+      block.release();
+      return;
     }
+    waitingBlocks.add(block);
+    waitingBytes += block.getByteCount();
+    writeWaitingBlocks();
   }
 }

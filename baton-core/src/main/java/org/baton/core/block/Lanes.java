@@ -38,8 +38,17 @@ public interface Lanes {
   /** Frees the stable blocks that no slot after {@code slotIndex} refers to. */
   void releaseStableBlocks(long slotIndex);
 
-  /** Tells whether this member holds, or has already executed, every block of {@code cut}. */
-  boolean holds(Cut cut);
+  /**
+   * Tells whether this node holds, or has already executed, every block of {@code cut}. This is
+   * when the blocks of other writers enter the node's log, so unordered ones never fill it.
+   */
+  boolean tryHold(Cut cut);
+
+  /**
+   * Returns the size in a node's log of the held blocks after {@code afterSequence} in the lane of
+   * {@code last}, up to {@code last}.
+   */
+  long countSharedBytes(long afterSequence, BlockId last);
 
   /** Returns the last ordered block of a lane, or 0 if there is no such lane. */
   long getOrderedPosition(long writerId);
@@ -88,7 +97,7 @@ public interface Lanes {
 
   /** The notifications. */
   interface Events {
-    /** The held prefix of a lane grew. */
+    /** The held prefix of a lane grew, or the node's log may have space again. */
     void onBlocksHeld();
   }
 }

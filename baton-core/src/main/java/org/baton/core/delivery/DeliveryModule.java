@@ -63,6 +63,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private long entryEpoch;
   private long executedSlot;
   private long stableSlot;
+  private boolean isMemoryLimited;
 
   /**
    * The last slot that is in the node's stream, for which its blocks had to be in the node's log.
@@ -129,6 +130,11 @@ public final class DeliveryModule implements ProtocolModule, Group {
   @Override
   public long getStableSlot() {
     return stableSlot;
+  }
+
+  @Override
+  public boolean isMemoryLimited() {
+    return isMemoryLimited;
   }
 
   @Override
@@ -214,6 +220,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
 
   private void execute(Slot slot, Current before) {
     executedSlot = slot.index();
+    isMemoryLimited = slot.runs().isMemoryLimited();
     long firstIndex = filter.getOrderedIndex() + 1;
     boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
     List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();

@@ -24,6 +24,9 @@ public interface Group {
   /** Returns the last slot whose blocks this node need not retain for any other. */
   long getStableSlot();
 
+  /** Tells whether the last executed slot left runs unordered for lack of shared memory. */
+  boolean isMemoryLimited();
+
   /** Returns the epoch that admitted this node, which holds no slot of an earlier one. */
   long getEntryEpoch();
 

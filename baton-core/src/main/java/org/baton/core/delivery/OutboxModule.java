@@ -176,7 +176,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       timer.schedule(0);
     }
     if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())
-        && !(hasLargeBatch() && pollInTransit(unorderedBatches.element()))) {
+        && !((group.isMemoryLimited() || hasLargeBatch())
+            && pollInTransit(unorderedBatches.element()))) {
       resendOverdueBatches(unorderedBatches.element());
     }
   }

@@ -33,6 +33,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   private final SuspicionVerifier verifier;
   private final HealthInspector inspector;
   private final LinkChecker linkChecker;
+  private final LogSpaceMonitor logSpace;
   private @Nullable Roster roster;
   private Set<Long> voterIds = Set.of();
 
@@ -47,6 +48,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
     this.verifier = new SuspicionVerifier(channel);
     this.inspector = new HealthInspector(context, local, statuses);
     this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
+    this.logSpace = new LogSpaceMonitor(context);
     context.subscribe(Group.SERVICE, this);
   }
 
@@ -62,6 +64,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       roster = newRoster;
       statuses.updateMembers(state.membership(), newRoster);
       verifier.clear();
+      logSpace.removeStaleLimits(newRoster);
       linkChecker.updateRoster(newRoster);
       voterIds =
           isCoordinator(newRoster) ? DurableView.collectIds(state.membership().voters()) : Set.of();
@@ -72,6 +75,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     if (roster != null && isCoordinator(roster)) {
       inspector.recordThrottleCauses();
+      logSpace.removeStaleLimits(roster);
     }
   }
 
@@ -83,6 +87,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       case HealthMessage.Report(Status status) -> {
         // A candidate records them too, so that its first slot as the leader can evict.
         if (statuses.recordStatus(source, status) && isCoordinator(roster)) {
+          logSpace.recordStatus(source, status, roster);
           onStatus(source, status);
         }
       }

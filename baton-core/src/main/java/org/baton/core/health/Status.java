@@ -13,6 +13,7 @@ import org.baton.spi.service.Round;
  *
  * @param entryEpoch the node holds no slot of an earlier epoch
  * @param writtenPosition the last block of the node's own lane
+ * @param orderableBytes its shared memory for blocks after {@code executedSlot}, or Long.MAX_VALUE
  * @param multicastFailing the node's blocks or runs have lately moved by repair alone
  * @param suspectIds the nodes that its failure detector suspects
  * @param silenceNanos by node id, the silences that it observes and that no tolerated pause
@@ -30,6 +31,7 @@ public record Status(
     long writtenPosition,
     long retainedBytes,
     Retention retention,
+    long orderableBytes,
     boolean runsCurrentModules,
     boolean multicastFailing,
     List<ModuleFault> moduleFaults,

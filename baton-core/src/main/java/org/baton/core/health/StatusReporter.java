@@ -160,6 +160,7 @@ final class StatusReporter implements FailureDetector.Events {
         statistics.writtenPosition(),
         statistics.retainedBytes(),
         measureRetention(statistics),
+        members.measureOrderableBytes(),
         replacement.isRunningCurrentModules(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
         replacement.listFaults(),

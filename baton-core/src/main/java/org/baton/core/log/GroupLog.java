@@ -33,6 +33,12 @@ public interface GroupLog {
   void submitRuns(Round round, List<EndorsedRuns> runs);
 
   /**
+   * Lets this member propose {@code byteCount} bytes of blocks after {@code executedSlot}, until
+   * the next call for {@code nodeId}. Long.MAX_VALUE removes the limit. Commands never wait.
+   */
+  void limitOrdering(long nodeId, long executedSlot, long byteCount);
+
+  /**
    * Opens a round, in a term above {@code minimumTerm}, whose first slot has {@code command}. No
    * swappable module takes part. The caller repeats the request for as long as the log is stalled.
    * A request interrupts the current round, so the caller must reach a majority.

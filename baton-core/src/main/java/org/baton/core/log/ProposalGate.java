@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects what this member's next slot will contain, and reports when there can be one. */
 final class ProposalGate {
   private final CommandPool commands;
+  private final OrderingLimit limit;
 
   private final SlotExchange.Events exchangeEvents;
   private final GroupLog.Events logEvents;
@@ -21,9 +22,13 @@ final class ProposalGate {
   private boolean wasProposable;
 
   ProposalGate(
-      CommandPool commands, SlotExchange.Events exchangeEvents, GroupLog.Events logEvents) {
+      CommandPool commands,
+      OrderingLimit limit,
+      SlotExchange.Events exchangeEvents,
+      GroupLog.Events logEvents) {
 
     this.commands = commands;
+    this.limit = limit;
     this.exchangeEvents = exchangeEvents;
     this.logEvents = logEvents;
   }
@@ -57,7 +62,7 @@ final class ProposalGate {
         && replica.isBelowUndecidedLimit()
         && (!commands.isEmpty()
             || replica.getLog().getLast().round().epoch() < replica.getEpoch()
-            || !runs.isEmpty());
+            || (!runs.isEmpty() && limit.getAvailableBytes(replica.getLog()) > 0));
   }
 
   /** Returns the new slot, or null if there can be none. */
@@ -66,6 +71,6 @@ final class ProposalGate {
     if (!replica.isProposer() || !canPropose(replica)) {
       return null;
     }
-    return replica.propose(RunSequence.takeFrom(runs), commands.toList());
+    return replica.propose(limit.takeRuns(runs, replica.getLog()), commands.toList());
   }
 }

@@ -211,7 +211,7 @@ final class Replica {
 
   /** Votes for the last slot whose blocks are all held, if it belongs to the promised round. */
   void vote() {
-    if (log.advanceHeld(lanes::holds)) {
+    if (log.advanceHeld(lanes::tryHold)) {
       observer.onHeld();
     }
     Position held = log.getHeld();

@@ -43,6 +43,7 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   private final Channel<LogMessage> channel;
   private final RelayedChannel<LogMessage> relayedChannel;
   private final CommandPool commands;
+  private final OrderingLimit orderingLimit;
   private final ProposalGate gate;
   private final Election election;
   private final LogRepair repair;
@@ -61,7 +62,8 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
     this.relayedChannel =
         new RelayedChannel<>(context, ChannelIds.RELAYED_LOG, LogMessage.class, this::onMessage);
     this.commands = new CommandPool(clock);
-    this.gate = new ProposalGate(commands, exchangeEvents, logEvents);
+    this.orderingLimit = new OrderingLimit(lanes);
+    this.gate = new ProposalGate(commands, orderingLimit, exchangeEvents, logEvents);
     this.repair = new LogRepair(context, local, this::getReplica, this::onRepairRequest);
     this.election =
         new Election(
@@ -204,6 +206,12 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   @Override
   public void submitRuns(Round round, List<EndorsedRuns> runs) {
     gate.addRuns(round, runs);
+    gate.update(getReplica());
+  }
+
+  @Override
+  public void limitOrdering(long nodeId, long executedSlot, long byteCount) {
+    orderingLimit.setLimit(getReplica().getLog(), nodeId, executedSlot, byteCount);
     gate.update(getReplica());
   }
 

@@ -14,9 +14,12 @@ import org.baton.spi.service.RunRange;
  * The runs that one slot orders. Each lane is named once, so a span takes about five bytes.
  *
  * @param cut the blocks that a member must hold before it votes
+ * @param sharedByteCount the size in a node's log of the blocks that no earlier slot has cut
+ * @param isMemoryLimited further runs wait until the log of some node has space
  */
-public record RunSequence(Cut cut, List<Span> spans) {
-  public static final RunSequence EMPTY = new RunSequence(Cut.EMPTY, List.of());
+public record RunSequence(
+    Cut cut, List<Span> spans, long sharedByteCount, boolean isMemoryLimited) {
+  public static final RunSequence EMPTY = new RunSequence(Cut.EMPTY, List.of(), 0, false);
 
   // These bound the size of a slot.
   static final int MAX_LANES = 256;
@@ -66,7 +69,7 @@ public record RunSequence(Cut cut, List<Span> spans) {
               bounds.first().firstRunIndex(),
               bounds.last().endRunIndex()));
     }
-    return new RunSequence(new Cut(lastBlocks), spans);
+    return new RunSequence(new Cut(lastBlocks), spans, 0, false);
   }
 
   /** Passes the runs to {@code action} in order, one block at a time. */

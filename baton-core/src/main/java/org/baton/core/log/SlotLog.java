@@ -27,10 +27,12 @@ final class SlotLog {
 
   private static final class Entry {
     final Slot slot;
+    final long totalBytes;
     long decidedNanos;
     boolean relayed;
 
-    Entry(Slot slot) {
+    Entry(Slot slot, long totalBytes) {
+      this.totalBytes = totalBytes;
       this.slot = slot;
     }
   }
@@ -38,6 +40,7 @@ final class SlotLog {
   private final LongObjectHashMap<Entry> entries = new LongObjectHashMap<>();
   private final Map<Long, Long> cutPositions = new HashMap<>();
   private Position base;
+  private long baseTotalBytes;
   private long lastIndex;
   private long heldIndex;
   private long decidedIndex;
@@ -108,6 +111,15 @@ final class SlotLog {
     return slot == null ? position.equals(base) : slot.round().equals(position.round());
   }
 
+  /**
+   * Returns the sum of {@link RunSequence#sharedByteCount} from this log's creation up to {@code
+   * index}, or up to the nearest slot that it has.
+   */
+  long getTotalBytes(long index) {
+    Entry entry = entries.get(Math.min(index, lastIndex));
+    return entry == null ? baseTotalBytes : entry.totalBytes;
+  }
+
   /** Returns the last block of a lane that a slot has cut since the last truncation, or 0. */
   long getCutPosition(long writerId) {
     return cutPositions.getOrDefault(writerId, 0L);
@@ -141,7 +153,8 @@ final class SlotLog {
   }
 
   void append(Slot slot) {
-    entries.put(++lastIndex, new Entry(slot));
+    long totalBytes = getTotalBytes(lastIndex) + slot.runs().sharedByteCount();
+    entries.put(++lastIndex, new Entry(slot, totalBytes));
     for (BlockId last : slot.getCut().lastBlocks()) {
       cutPositions.merge(last.writerId(), last.sequence(), Math::max);
     }
@@ -159,6 +172,7 @@ final class SlotLog {
 
   void discardBefore(long index) {
     while (base.index() + 1 < Math.min(index, decidedIndex)) {
+      baseTotalBytes = getTotalBytes(base.index() + 1);
       base = requireNonNull(entries.remove(base.index() + 1)).slot.getPosition();
     }
   }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds chunks for one writer, which may have been deposed without knowing it.
@@ -19,7 +20,7 @@ final class ChunkAllocator {
   static final int RESERVED_CHUNK_COUNT = Reserve.NONE.getFirstChunkIndex();
 
   /** A node with several members has these chunks backed, whatever else fills the file system. */
-  static final int MIN_CHUNK_COUNT = RESERVED_CHUNK_COUNT + 16;
+  static final int MIN_CHUNK_COUNT = RESERVED_CHUNK_COUNT + 32;
 
   /** A chunk that is deallocated and used again costs page faults in every member. */
   private static final int MAX_IDLE_CHUNK_COUNT = 96;
@@ -52,19 +53,23 @@ final class ChunkAllocator {
     while (true) {
       scanChunks(publishedStart);
       int first = allocateFreeChunks(chunkCount, reserve);
-      if (first == NO_CHUNK) {
-        return NO_CHUNK;
-      }
-      int claimedCount = 0;
-      while (claimedCount < chunkCount
-          && replaceTag(
-              first + claimedCount, position + (claimedCount + 1L) * chunkBytes + BACKED)) {
-        claimedCount++;
-      }
-      if (claimedCount == chunkCount) {
+      if (first == NO_CHUNK || tryTagChunks(first, chunkCount, position)) {
         return first;
       }
     }
+  }
+
+  /**
+   * Like {@link #claim}, for the chunks from {@code first}. It fails if lower chunks have space for
+   * the whole record.
+   */
+  boolean tryClaimAt(int first, int chunkCount, long position, long publishedStart) {
+    extendPin(position + (long) chunkCount * chunkBytes);
+    scanChunks(publishedStart);
+    return findFreeChunks(occupied, first, chunkCount) == first
+        && findFreeChunks(occupied, RESERVED_CHUNK_COUNT, chunkCount + 1) >= first
+        && allocateChunks(first, chunkCount)
+        && tryTagChunks(first, chunkCount, position);
   }
 
   boolean hasUnreservedChunk(long publishedStart) {
@@ -72,22 +77,32 @@ final class ChunkAllocator {
     return allocateFreeChunks(1, Reserve.NONE) != NO_CHUNK;
   }
 
-  /**
-   * Counts the unreserved chunks that the log has or can allocate, without those that only the
-   * slots of {@code isExcludedSlot} keep from being reused.
-   */
-  long countUsableChunks(long publishedStart, IntPredicate isExcludedSlot) {
-    readTags();
+  /** The chunks that the slots of {@code isExcludedSlot} keep from being reused are not usable. */
+  LogSpace measureSpace(long publishedStart, IntPredicate isExcludedSlot) {
+    scanChunks(publishedStart);
     List<PinnedRange> pins = readPinsBelow(publishedStart);
     pins.removeIf(range -> !isExcludedSlot.test(range.slotIndex()));
-    long chunkCount = region.readFreeBytes() / chunkBytes;
-    long excludedCount = 0;
+    long allocatableCount = region.readFreeBytes() / chunkBytes;
+    int occupiedCount = 0;
+    BitSet free = new BitSet();
     for (int index = RESERVED_CHUNK_COUNT; index < tags.size(); index++) {
       long end = tags.get(index) & ~BACKED;
-      chunkCount += index < MIN_CHUNK_COUNT || isBacked(index) ? 1 : 0;
-      excludedCount += end <= publishedStart && isPinned(end, pins) ? 1 : 0;
+      if (occupied.get(index)) {
+        occupiedCount += end <= publishedStart && isPinned(end, pins) ? 0 : 1;
+      } else if (isBacked(index) || allocatableCount-- > 0) {
+        free.set(index);
+      }
     }
-    return Math.min(chunkCount, Layout.CHUNK_COUNT - RESERVED_CHUNK_COUNT) - excludedCount;
+    free.set(
+        tags.size(), Math.clamp(tags.size() + allocatableCount, tags.size(), Layout.CHUNK_COUNT));
+    // A large block leaves the end of a range of free chunks empty.
+    int gapCount = 0;
+    for (int index = free.nextSetBit(0); index >= 0; ) {
+      index = free.nextSetBit(free.nextClearBit(index));
+      gapCount += index >= 0 ? 1 : 0;
+    }
+    return new LogSpace(
+        chunkBytes, occupiedCount + free.cardinality(), free.cardinality() - gapCount);
   }
 
   /** Deallocates a few of the chunks that a backlog left. Returns true if more remain. */
@@ -170,7 +185,14 @@ final class ChunkAllocator {
   /** Uses as little of the reserve as possible. */
   private int allocateFreeChunks(int chunkCount, Reserve maxReserve) {
     for (Reserve reserve : EnumSet.range(Reserve.NONE, maxReserve)) {
-      int first = findFreeChunks(reserve.getFirstChunkIndex(), chunkCount);
+      int first = findFreeChunks(occupied, reserve.getFirstChunkIndex(), chunkCount);
+      if (allocateChunks(first, chunkCount)) {
+        return first;
+      }
+      // The file system is full, but backed chunks may follow those that were deallocated.
+      BitSet unavailable = (BitSet) occupied.clone();
+      IntStream.range(0, tags.size()).filter(index -> !isBacked(index)).forEach(unavailable::set);
+      first = findFreeChunks(unavailable, reserve.getFirstChunkIndex(), chunkCount);
       if (allocateChunks(first, chunkCount)) {
         return first;
       }
@@ -178,12 +200,12 @@ final class ChunkAllocator {
     return NO_CHUNK;
   }
 
-  private int findFreeChunks(int fromIndex, int chunkCount) {
-    int first = occupied.nextClearBit(fromIndex);
-    for (int next = occupied.nextSetBit(first);
+  private static int findFreeChunks(BitSet unavailable, int fromIndex, int chunkCount) {
+    int first = unavailable.nextClearBit(fromIndex);
+    for (int next = unavailable.nextSetBit(first);
         next >= 0 && next < first + chunkCount;
-        next = occupied.nextSetBit(first)) {
-      first = occupied.nextClearBit(next);
+        next = unavailable.nextSetBit(first)) {
+      first = unavailable.nextClearBit(next);
     }
     return first;
   }
@@ -192,8 +214,17 @@ final class ChunkAllocator {
   private boolean allocateChunks(int first, int chunkCount) {
     for (int index = first; index < first + chunkCount; index++) {
       if (index >= Layout.CHUNK_COUNT
-          || !(isBacked(index)
+          || !((getScannedTag(index) & BACKED) != 0
               || region.allocate(Layout.getChunkAddress(index, chunkBytes), chunkBytes))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean tryTagChunks(int first, int chunkCount, long position) {
+    for (int offset = 0; offset < chunkCount; offset++) {
+      if (!replaceTag(first + offset, position + (offset + 1L) * chunkBytes + BACKED)) {
         return false;
       }
     }
@@ -205,7 +236,7 @@ final class ChunkAllocator {
   }
 
   private boolean isBacked(int index) {
-    return (getScannedTag(index) & BACKED) != 0;
+    return index < MIN_CHUNK_COUNT || (getScannedTag(index) & BACKED) != 0;
   }
 
   private long getScannedTag(int index) {

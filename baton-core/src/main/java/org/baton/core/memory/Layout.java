@@ -48,6 +48,10 @@ final class Layout {
     return getSlotAddress(NodeRegion.MAX_SLOT_COUNT) + (long) chunkIndex * chunkBytes;
   }
 
+  static int getChunkIndex(long address, int chunkBytes) {
+    return (int) ((address - getChunkAddress(0, chunkBytes)) / chunkBytes);
+  }
+
   /** Returns the distance from an entry with a body of {@code byteCount} to the next entry. */
   static int getEntryBytes(int byteCount) {
     return ENTRY_HEADER_BYTES + ((byteCount + Long.BYTES - 1) & -Long.BYTES);

@@ -10,10 +10,10 @@ import java.util.TreeMap;
  * A pinned range of the node's log, whose records stay intact whatever other members do. One thread
  * at a time uses a view.
  *
- * <p>The log is a chain of segments, each of which only one writer ever writes. A segment is one
- * chunk, or several chunks with a single record. Its first entry holds the position of its first
- * record, and the address of the previous segment. A record is an entry whose header holds its type
- * and its size.
+ * <p>The log is a chain of segments, each of which only one writer ever writes. A segment lies in
+ * one chunk, or has a single record. Its first entry holds the position of its first record, and
+ * the address of the previous segment. A record is an entry whose header holds its type and its
+ * size.
  */
 public abstract sealed class LogView implements AutoCloseable permits LogReader, LogWriter {
   static final int SEGMENT_HEADER_BYTES = Layout.getEntryBytes(Long.BYTES);

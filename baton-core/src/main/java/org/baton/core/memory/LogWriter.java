@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * since. A deposed writer can go on appending and reading, but nobody else sees the result.
  */
 public final class LogWriter extends LogView {
+  /** A record continues in the next chunk if it would otherwise waste this part of a chunk. */
+  private static final int MAX_WASTE_DIVISOR = 8;
+
+  private static final long NO_ADDRESS = -1;
+
   private final ChunkAllocator allocator;
   private Head head;
   private long nextStart;
@@ -24,7 +29,11 @@ public final class LogWriter extends LogView {
   /** A term starts a new segment, because its predecessor may still write to the last one. */
   private long remainingSegmentBytes;
 
-  private int segmentChunkIndex = Integer.MAX_VALUE;
+  /** The chunk in which the last record ends. */
+  private int segmentChunkIndex = Layout.CHUNK_COUNT;
+
+  /** The last segment's header lies in an earlier chunk, which may be reused first. */
+  private boolean needsNewSegment;
 
   /** The start of the log from which it is worth looking for idle chunks again. */
   private long nextDeallocationStart;
@@ -70,28 +79,29 @@ public final class LogWriter extends LogView {
   }
 
   /**
-   * Fills the last segment with a record of {@code type}, if it lies in the reserve for compaction.
-   * Chunks are freed by position, so those that a takeover left nearly empty stay occupied until a
-   * chunk's worth of records follows.
+   * Fills the last chunk of a short log with a record of {@code type}. Chunks are freed by
+   * position, so those that a takeover left nearly empty stay occupied until a chunk's worth of
+   * records follows.
    */
-  public void padReservedSegment(int type) {
-    if (isUsingReserve()
-        && segmentChunkIndex >= Reserve.COMPACTION.getFirstChunkIndex()
-        && remainingSegmentBytes > 0) {
-      append(type, (int) remainingSegmentBytes - Layout.ENTRY_HEADER_BYTES, _ -> {});
+  public void padShortLog(int type) {
+    int byteCount = (int) remainingSegmentBytes - SEGMENT_HEADER_BYTES - Layout.ENTRY_HEADER_BYTES;
+    if (!isUsingReserve() && byteCount > 0 && getEnd() - getStart() < region.getChunkBytes()) {
+      append(type, byteCount, _ -> {});
     }
   }
 
   /**
-   * Sets {@link NodeMemory#getLogCapacityBytes}. {@code isMember} tells who is still in the group.
+   * Also sets {@link NodeMemory#getLogCapacityBytes}. {@code isMember} tells who is still in the
+   * group.
    */
-  public void updateCapacity(LongPredicate isMember) {
-    long chunkCount =
-        allocator.countUsableChunks(
+  public LogSpace measureSpace(LongPredicate isMember) {
+    LogSpace space =
+        allocator.measureSpace(
             getStart(),
             slotIndex ->
                 !isMember.test(region.getWord(Layout.getSlotWord(slotIndex, Layout.MEMBER_ID))));
-    region.setWord(Layout.LOG_CAPACITY, Math.max(chunkCount, 1) * region.getChunkBytes());
+    region.setWord(Layout.LOG_CAPACITY, space.getCapacityBytes());
+    return space;
   }
 
   /** Tells whether the last record lies in the reserved memory. */
@@ -196,26 +206,51 @@ public final class LogWriter extends LogView {
     long position = getEnd();
     long header = (long) type << Integer.SIZE | byteCount;
     int entryBytes = Layout.getEntryBytes(byteCount);
-    if (entryBytes <= remainingSegmentBytes && segmentChunkIndex >= reserve.getFirstChunkIndex()) {
+    long tailBytes = segmentChunkIndex >= reserve.getFirstChunkIndex() ? remainingSegmentBytes : 0;
+    if (entryBytes <= tailBytes && !needsNewSegment) {
       region.writeEntry(appendAddress, header, byteCount, body);
     } else {
       int chunkBytes = region.getChunkBytes();
-      int chunkCount = Math.ceilDiv(SEGMENT_HEADER_BYTES + entryBytes, chunkBytes);
-      int chunkIndex =
-          allocator.claim(chunkCount, position - SEGMENT_HEADER_BYTES, getStart(), reserve);
-      if (chunkIndex == ChunkAllocator.NO_CHUNK) {
+      int segmentBytes = SEGMENT_HEADER_BYTES + entryBytes;
+      long address = claimSegment(segmentBytes, tailBytes, reserve);
+      if (address == NO_ADDRESS) {
         return NodeMemory.NO_POSITION;
       }
-      long address = Layout.getChunkAddress(chunkIndex, chunkBytes);
       region.writeEntry(address + SEGMENT_HEADER_BYTES, header, byteCount, body);
       linkSegment(address);
-      remainingSegmentBytes = Math.max(chunkBytes - SEGMENT_HEADER_BYTES, entryBytes);
-      segmentChunkIndex = chunkIndex;
+      segmentChunkIndex = Layout.getChunkIndex(address + segmentBytes - 1, chunkBytes);
+      needsNewSegment = segmentChunkIndex > Layout.getChunkIndex(address, chunkBytes);
+      remainingSegmentBytes =
+          Layout.getChunkAddress(segmentChunkIndex + 1, chunkBytes) - appendAddress;
     }
     appendAddress += entryBytes;
     remainingSegmentBytes -= entryBytes;
     setEnd(position + entryBytes);
     return position;
+  }
+
+  /**
+   * Returns the address of a new segment, or {@link #NO_ADDRESS}. It starts in the {@code
+   * tailBytes} after the last record if it fits there, or if the chunks after them are free.
+   */
+  private long claimSegment(int segmentBytes, long tailBytes, Reserve reserve) {
+    int chunkBytes = region.getChunkBytes();
+    long position = getEnd() - SEGMENT_HEADER_BYTES;
+    if (segmentBytes <= tailBytes
+        || (tailBytes >= chunkBytes / MAX_WASTE_DIVISOR
+            && !isUsingReserve()
+            && allocator.tryClaimAt(
+                segmentChunkIndex + 1,
+                Math.ceilDiv(segmentBytes - (int) tailBytes, chunkBytes),
+                position + tailBytes,
+                getStart()))) {
+      return appendAddress;
+    }
+    int first =
+        allocator.claim(Math.ceilDiv(segmentBytes, chunkBytes), position, getStart(), reserve);
+    return first == ChunkAllocator.NO_CHUNK
+        ? NO_ADDRESS
+        : Layout.getChunkAddress(first, chunkBytes);
   }
 
   private void linkSegment(long address) {

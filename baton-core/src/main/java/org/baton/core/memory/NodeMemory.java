@@ -69,6 +69,11 @@ public final class NodeMemory implements AutoCloseable {
     return nodeId;
   }
 
+  /** See {@link NodeRegion#getChunkBytes}. */
+  public int getChunkBytes() {
+    return region.getChunkBytes();
+  }
+
   /** Returns false if no other member can ever attach. */
   public boolean isShared() {
     return region.isShared();

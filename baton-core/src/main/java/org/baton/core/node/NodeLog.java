@@ -8,10 +8,11 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockLog;
 import org.baton.core.block.BlockStoreModule;
+import org.baton.core.memory.LogSpace;
 import org.baton.core.memory.LogWriter;
 import org.baton.core.memory.MemberSlot;
 import org.baton.core.memory.NodeMemory;
@@ -32,6 +33,9 @@ public final class NodeLog implements BlockLog {
   /** Bounds the time for which copies of retained blocks occupy the protocol thread. */
   private static final long MAX_COPIED_BYTES_PER_TURN = 16 << 20;
 
+  /** The copies of one compaction fit in the spare chunks of {@link LogSpace}. */
+  private static final int COMPACTED_CHUNKS_PER_TURN = 3;
+
   /** How long the log is retained for a silent reader that is not one of the node's members. */
   private static final long MAX_READER_SILENCE_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
 
@@ -50,7 +54,7 @@ public final class NodeLog implements BlockLog {
 
   private long recoveryPosition = Long.MAX_VALUE;
   private boolean enabled;
-  private Predicate<BlockId> isInNextSlot = _ -> false;
+  private long maxUnorderedBytes = Long.MAX_VALUE;
 
   /** A block was refused since the last truncation. */
   private boolean hasRefusedBlock;
@@ -128,22 +132,25 @@ public final class NodeLog implements BlockLog {
     if (!enabled) {
       return unloggedBlocks.add(block.getId());
     }
-    if (tryAppendBlock(block, Reserve.NONE)) {
-      return true;
-    }
-    if (!hasRefusedBlock && !hadShortage) {
-      LOG.warn(
-          "the shared memory directory is full; this node drops new blocks until its log of {} bytes shrinks",
-          writer.getEnd() - writer.getStart());
-      shortageCount.increment();
-    }
-    hasRefusedBlock = true;
-    return isInNextSlot.test(block.getId()) && tryAppendBlock(block, Reserve.NEXT_SLOT);
+    boolean isAdded = tryAppendBlock(block);
+    hasRefusedBlock |= !isAdded;
+    return isAdded;
   }
 
-  /** The log shrinks only by executing slots, so the blocks of the next one may use the reserve. */
-  void setNextSlotFilter(Predicate<BlockId> filter) {
-    isInNextSlot = filter;
+  @Override
+  public boolean tryAddOwnBlock(Block block, long unorderedBytes) {
+    if (enabled
+        && unorderedBytes > 0
+        && unorderedBytes + block.getSharedByteCount() > maxUnorderedBytes) {
+      hasRefusedBlock = true;
+      return false;
+    }
+    return tryAddBlock(block);
+  }
+
+  /** Returns the size of the further blocks that fit, or Long.MAX_VALUE if the log is disabled. */
+  long measureOrderableBytes() {
+    return enabled ? measureSpace().getOrderableBytes() : Long.MAX_VALUE;
   }
 
   /**
@@ -152,41 +159,44 @@ public final class NodeLog implements BlockLog {
    */
   void beginTurn(BlockStoreModule store) {
     enabled = memory.hasOtherMembers();
-    long maxEnd = writer.getEnd() + MAX_COPIED_BYTES_PER_TURN;
+    if (!enabled || unloggedBlocks.isEmpty()) {
+      return;
+    }
+    long maxEnd = writer.getEnd() + Math.min(MAX_COPIED_BYTES_PER_TURN, measureOrderableBytes());
     while (enabled && !unloggedBlocks.isEmpty()) {
       Block block = store.findBlock(unloggedBlocks.element());
-      enabled = block == null || (writer.getEnd() < maxEnd && tryAppendBlock(block, Reserve.NONE));
+      enabled = block == null || (writer.getEnd() < maxEnd && tryAppendBlock(block));
       if (enabled) {
         unloggedBlocks.remove();
       }
     }
   }
 
-  /** Returns true once after each truncation that followed a shortage. */
-  boolean pollCompactionDue() {
-    boolean isDue = isCompactionDue;
-    isCompactionDue = false;
-    return isDue;
-  }
-
   /**
-   * Appends the oldest blocks again. Otherwise one block that waits for a majority, or for a block
-   * that was dropped, would retain all later records.
+   * Appends the oldest blocks again, if they keep a short memory from being reused, and tells
+   * whether it did. Otherwise one block that waits for a majority, or for free memory, would retain
+   * all later records.
    */
-  void relocateBlocks(BlockStoreModule store) {
-    writer.padReservedSegment(RecordTypes.PADDING);
+  boolean tryRelocateBlocks(BlockStoreModule store) {
+    boolean isDue = isCompactionDue && hasReclaimableRecords(store);
+    isCompactionDue = false;
+    if (!isDue) {
+      return false;
+    }
     long oldEnd = writer.getEnd();
-    while (getFloorPosition() < oldEnd && writer.getEnd() - oldEnd < MAX_COPIED_BYTES_PER_TURN) {
+    long maxEnd = oldEnd + (long) COMPACTED_CHUNKS_PER_TURN * memory.getChunkBytes();
+    while (getFloorPosition() < oldEnd && writer.getEnd() < maxEnd) {
       Block block = store.detachBlock(blockPositions.firstEntry().getKey());
       if (block == null) {
         blockPositions.pollFirstEntry();
-      } else if (!tryAppendBlock(block, Reserve.COMPACTION)) {
+      } else if (!tryAppendBlock(block)) {
         break;
       }
     }
     long floorPosition = getFloorPosition();
     writer.append(RecordTypes.FLOOR, Long.BYTES, body -> body.putLong(floorPosition));
     wakeFollowersAfterCommit();
+    return true;
   }
 
   void setMemberIds(List<Long> memberIds) {
@@ -229,12 +239,12 @@ public final class NodeLog implements BlockLog {
    * member keeps its records however long it is silent, because the majority may depend on it.
    */
   void truncate() {
-    hadShortage = hasRefusedBlock || writer.isUsingReserve();
-    hasRefusedBlock = false;
-    isCompactionDue = hadShortage && !isBlockedBySilentMember();
+    updateShortage();
     long maxSilenceNanos =
         hadShortage ? TimingConfig.DEFAULT.getMaxHealthySilenceNanos() : MAX_READER_SILENCE_NANOS;
     long position = Math.min(getFloorPosition(), recoveryPosition);
+    // Copies free nothing while a reader holds the start back.
+    isCompactionDue = hadShortage && position <= writer.getStart();
     for (MemberSlot member : memory.listMembers()) {
       if (member.getMemberId() == delegateId
           || (isMember.test(member.getMemberId()) && member.isAlive())
@@ -243,15 +253,44 @@ public final class NodeLog implements BlockLog {
       }
     }
     writer.truncate(position);
-    if (enabled) {
-      writer.updateCapacity(isMember);
+    if (hadShortage) {
+      writer.padShortLog(RecordTypes.PADDING);
     }
   }
 
-  private boolean tryAppendBlock(Block block, Reserve reserve) {
+  private void updateShortage() {
+    boolean isShort = enabled && (measureOrderableBytes() == 0 || hasRefusedBlock);
+    if (isShort && !hadShortage) {
+      LOG.warn(
+          "the shared memory directory is full; new messages wait until this node's log of {} bytes shrinks",
+          writer.getEnd() - writer.getStart());
+      shortageCount.increment();
+    }
+    hadShortage = isShort;
+    hasRefusedBlock = false;
+  }
+
+  private LogSpace measureSpace() {
+    LogSpace space = writer.measureSpace(isMember);
+    maxUnorderedBytes = space.getMaxUnorderedBytes();
+    return space;
+  }
+
+  /** Tells whether the records between the retained blocks are worth a copy of those. */
+  private boolean hasReclaimableRecords(BlockStoreModule store) {
+    long blockBytes =
+        blockPositions.keySet().stream()
+            .flatMap(id -> Stream.ofNullable(store.findBlock(id)))
+            .mapToLong(Block::getSharedByteCount)
+            .sum();
+    long otherBytes = writer.getEnd() - writer.getStart() - blockBytes;
+    return otherBytes >= Math.max(memory.getChunkBytes(), blockBytes / 4);
+  }
+
+  private boolean tryAppendBlock(Block block) {
     long position =
         writer.tryAppend(
-            RecordTypes.BLOCK, block.getSharedByteCount(), reserve, block::writeShared);
+            RecordTypes.BLOCK, block.getSharedByteCount(), Reserve.NONE, block::writeShared);
     if (position != NodeMemory.NO_POSITION) {
       blockPositions.putLast(block.getId(), position);
     }

@@ -45,6 +45,9 @@ public interface NodeMembers {
   /** Returns the length of the node's log from its oldest block that is not stable. */
   long getUnstableLogBytes();
 
+  /** Returns the size of the further blocks that the node's log can take, or Long.MAX_VALUE. */
+  long measureOrderableBytes();
+
   /** Returns how much this node may retain for the nodes that lag. */
   Footprint getRetentionLimit();
 

@@ -178,6 +178,11 @@ final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Even
   }
 
   @Override
+  public long measureOrderableBytes() {
+    return nodeLog.measureOrderableBytes();
+  }
+
+  @Override
   public Footprint getRetentionLimit() {
     Footprint limit = Footprint.computeLimit(local, nodeLog.getMemory());
     return nodeLog.isEnabled()

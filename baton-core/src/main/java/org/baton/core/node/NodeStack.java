@@ -33,7 +33,6 @@ import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ModuleFrames;
 import org.baton.core.view.ViewModule;
-import org.baton.spi.service.BlockId;
 
 /**
  * The protocol of one node, for one term of its delegate. Only the protocol thread uses it, between
@@ -114,7 +113,6 @@ public final class NodeStack {
         new RecoveryLog(
             log, new RecoveryLog.Modules(store, replicatedLog, delivery, durability, liveness));
     store.setBlockLog(log);
-    log.setNextSlotFilter(this::isInNextSlot);
     services.start();
   }
 
@@ -217,16 +215,5 @@ public final class NodeStack {
   /** The application must have consumed the slots of this term, or have stopped reading them. */
   public void releaseBlocks() {
     store.close();
-  }
-
-  /**
-   * Tells whether the first slot whose blocks this node lacks refers to another node's block {@code
-   * id}.
-   */
-  private boolean isInNextSlot(BlockId id) {
-    return id.writerId() != self.id()
-        && replicatedLog.getHeldIndex() < replicatedLog.getLastIndex()
-        && replicatedLog.getCut(replicatedLog.getHeldIndex() + 1).lastBlocks().stream()
-            .anyMatch(last -> last.writerId() == id.writerId() && last.sequence() >= id.sequence());
   }
 }

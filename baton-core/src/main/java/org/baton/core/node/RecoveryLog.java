@@ -88,8 +88,7 @@ final class RecoveryLog {
       setSlotPosition(slot.index(), writer.append(RecordTypes.SLOT, SLOT_CODEC.encode(slot)));
     }
     retainSlotsOf(replica);
-    if (nodeLog.pollCompactionDue()) {
-      nodeLog.relocateBlocks(modules.store());
+    if (nodeLog.tryRelocateBlocks(modules.store())) {
       relocateSlots();
     }
     Map<Long, Long> silences = modules.liveness().saveSilences();
@@ -194,7 +193,7 @@ final class RecoveryLog {
         ByteBuffer record = writer.read(slot.getValue());
         long position =
             writer.tryAppend(
-                RecordTypes.SLOT, record.remaining(), Reserve.COMPACTION, body -> body.put(record));
+                RecordTypes.SLOT, record.remaining(), Reserve.NONE, body -> body.put(record));
         if (position == NodeMemory.NO_POSITION) {
           return;
         }

@@ -94,7 +94,7 @@ class NodeMemoryTest {
     reader.close();
     node.setFull(true);
 
-    assertThat(Stream.of(Reserve.values()).map(this::fillChunks)).containsExactly(16, 8, 8, 8);
+    assertThat(Stream.of(Reserve.values()).map(this::fillChunks)).containsExactly(32, 8);
     assertThatThrownBy(() -> appendRecord(writer, 5, 8))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("no space for a record of 8 bytes");
@@ -123,9 +123,9 @@ class NodeMemoryTest {
     reader.refresh();
     appendAndTruncate(writer, 10);
 
-    writer.updateCapacity(_ -> true);
+    writer.measureSpace(_ -> true);
     assertThat(first.getLogCapacityBytes()).isEqualTo(100 * CHUNK_BYTES);
-    writer.updateCapacity(memberId -> memberId == 1);
+    writer.measureSpace(memberId -> memberId == 1);
     assertThat(first.getLogCapacityBytes()).isBetween(69L * CHUNK_BYTES, 70L * CHUNK_BYTES);
   }
 

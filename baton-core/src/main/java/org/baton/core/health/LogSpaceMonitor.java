@@ -1,0 +1,88 @@
+package org.baton.core.health;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.baton.api.Peer;
+import org.baton.core.flow.Flow;
+import org.baton.core.liveness.PeerLiveness;
+import org.baton.core.log.GroupLog;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
+
+/**
+ * On a coordinator, limits the ordering to the shared memory that the nodes report as free.
+ *
+ * <p>The group stops waiting for an <b>overdue</b> node, whose memory no eviction has freed or
+ * which lags far, unless the majority needs it. That node then falls behind, and is evicted.
+ */
+final class LogSpaceMonitor {
+  private static final long MAX_WAIT_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
+  private static final long MAX_LAG_NANOS = 2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
+
+  /** {@code freeNanos} is when the node last had free memory. */
+  private record Report(long receivedNanos, long freeNanos, boolean isOverdue) {}
+
+  private final Clock clock;
+  private final GroupLog log;
+  private final Flow flow;
+  private final PeerLiveness liveness;
+  private final Map<Long, Report> reports = new LinkedHashMap<>();
+
+  LogSpaceMonitor(ModuleContext context) {
+    this.clock = context.require(Clock.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
+  }
+
+  void recordStatus(Peer node, Status status, Roster roster) {
+    if (status.orderableBytes() == Long.MAX_VALUE || !roster.isVoter(node.id())) {
+      removeLimit(node.id());
+      return;
+    }
+    long nowNanos = clock.getNanos();
+    Report previous = reports.get(node.id());
+    long freeNanos =
+        previous == null || status.orderableBytes() > 0 ? nowNanos : previous.freeNanos();
+    boolean isOverdue =
+        nowNanos - freeNanos > MAX_WAIT_NANOS
+            || flow.getLag(status.executedSlot(), nowNanos).nanos() > MAX_LAG_NANOS;
+    reports.put(node.id(), new Report(nowNanos, freeNanos, isOverdue));
+    log.limitOrdering(
+        node.id(),
+        status.executedSlot(),
+        isOverdue && hasMajorityWithoutOverdueNodes(roster)
+            ? Long.MAX_VALUE
+            : status.orderableBytes());
+  }
+
+  /** Removes the limits of the nodes that no longer report to this one. */
+  void removeStaleLimits(Roster roster) {
+    boolean isCoordinator = roster.getCoordinators().contains(roster.getSelf());
+    for (Map.Entry<Long, Report> entry : List.copyOf(reports.entrySet())) {
+      if (!isCoordinator
+          || !roster.isVoter(entry.getKey())
+          || clock.getNanos() - entry.getValue().receivedNanos() > MAX_WAIT_NANOS) {
+        removeLimit(entry.getKey());
+      }
+    }
+  }
+
+  private void removeLimit(long nodeId) {
+    if (reports.remove(nodeId) != null) {
+      log.limitOrdering(nodeId, 0, Long.MAX_VALUE);
+    }
+  }
+
+  private boolean hasMajorityWithoutOverdueNodes(Roster roster) {
+    int weight = 0;
+    for (Peer node : liveness.listResponsiveNodes()) {
+      Report report = reports.get(node.id());
+      weight += report != null && report.isOverdue() ? 0 : roster.getWeight(node);
+    }
+    return 2 * weight > roster.getTotalWeight();
+  }
+}
