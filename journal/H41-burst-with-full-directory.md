@@ -28,5 +28,20 @@ carried 31 and 40 messages/s after the burst, and then its offered 30.
 **Wrong guesses.** The first explanation was that the reserve does not admit the missing block. It does, but has no space left. A
 first test with two hosts stalled for seconds, but completed the same burst after further recovery rounds.
 
+## A report that is out of date
+
+A model-run review of the first fix found that a directory can fill between a node's report and the leader's slots. In a test with 42 senders,
+the 20 members of such a host were evicted for their lag.
+
+| Gap | Fix |
+| --- | --- |
+| The node stored a part of a slot's blocks, and had no chunk left for a compaction | It stores all or none, and keeps three chunks. A slot has at most 16 MiB, plus one block |
+| A node that lags frees blocks only at a checkpoint that lies beyond its backlog | In a shortage it applies the stable slot of any decided checkpoint, and truncates every 100 ms |
+| The blocks of a slot that a recovery had dropped kept the memory that the leader needed to order them again | In a shortage they leave the log |
+| Every recovery adopted the slot that the majority could not hold | After a round that did not open, the candidate grants to the lowest safe log. `model/log.pml` checks that as `LOWEST_GRANT` |
+| The leader's successor knew no report | It assumes 2 MiB until a node's first status, for at most a stall timeout |
+
+One case has no fix here: a directory fills, and a node that the majority then lacks crashes, both before the next report. The slots may be decided, so the full node must hold them.
+
 **Cost.** A block is decompressed when its slot arrives and no longer before, which adds that time to the vote. This was not measured. A successor pulls the unordered
 blocks of other nodes again.

@@ -36,6 +36,10 @@
 #define PUSHES 0 /* 1 also sends single slots. */
 #endif
 
+#ifndef LOWEST_GRANT
+#define LOWEST_GRANT 0 /* 1 lets a candidate await more promises, and grant to a lower log. */
+#endif
+
 #ifndef PAGING
 #define PAGING 0 /* 1 lets a Chain end before the sender's log does. */
 #endif
@@ -76,6 +80,9 @@ typedef Slot {
 
 typedef Election {
   byte highestHeld;
+#if LOWEST_GRANT
+  byte promisedHeld[MEMBER_COUNT];
+#endif
   unsigned promisers : 5;
   unsigned grantee : 3;
   unsigned owner : 3;
@@ -287,6 +294,53 @@ inline mergeChain(last) {
   (isVoter && isElected(round) && getEpoch(round) == ownEpoch && self.promisedRound <= (round) \
    && !elections[round].isGranted && !contains(elections[round].promisers, _pid))
 
+#if LOWEST_GRANT
+#ifdef BUG_IGNORE_MISSING_PROMISES
+#define mayHaveVoted(round, member) false
+#else
+#define mayHaveVoted(round, member) (!contains(elections[round].promisers, member))
+#endif
+
+/* PromiseTally.findLowestSafePromise. Sets cursor to a member, and uses i, j and holders. */
+inline findLowestSafePromise(round) {
+  cursor = MEMBER_COUNT;
+  for (i : 0 .. MEMBER_COUNT - 1) {
+    holders = 0;
+    for (j : 0 .. MEMBER_COUNT - 1) {
+      holders = holders |
+        ((mayHaveVoted(round, j) ||
+          elections[round].promisedHeld[j] > elections[round].promisedHeld[i]) << j)
+    }
+    if
+    :: contains(elections[round].promisers, i) && !isMajority(holders, ownEpoch) &&
+       (cursor == MEMBER_COUNT ||
+        elections[round].promisedHeld[i] < elections[round].promisedHeld[cursor]) -> cursor = i
+    :: else
+    fi
+  }
+}
+
+inline collectPromise(round) {
+  self.promisedRound = round;
+  elections[round].promisers = elections[round].promisers | (1 << _pid);
+  elections[round].promisedHeld[_pid] = ownHeld
+}
+
+/* Election.grantRound, at any time after a majority has promised. */
+inline grantLowestLog(round) {
+  findLowestSafePromise(round);
+  elections[round].highestHeld = elections[round].promisedHeld[cursor];
+  elections[round].grantee = cursor;
+  elections[round].isGranted = 1;
+  elections[round].owner = _pid;
+  elections[round].promisers = 0;
+  for (i : 0 .. MEMBER_COUNT - 1) {
+    elections[round].promisedHeld[i] = 0
+  }
+  skip
+}
+#else
+
 /*
  * Election.onPrepare, onPromise and grantIfMajority. The candidate promises last, so the member
  * that completes the majority owns the round. A promise that arrives later has no effect.
@@ -308,6 +362,8 @@ inline collectPromise(round) {
   :: else
   fi
 }
+
+#endif
 
 /* Election.onGrant */
 #define ownElection elections[self.promisedRound]
@@ -353,6 +409,10 @@ active [MEMBER_COUNT] proctype runMember() {
 #endif
 #if ROUND_COUNT > 4
 #error "OLD_ELECTIONS + NEW_ELECTIONS must not exceed 2"
+#endif
+
+#if LOWEST_GRANT
+  :: d_step { isMajority(ownElection.promisers, ownEpoch) -> grantLowestLog(self.promisedRound) }
 #endif
 
   /* A Grant arrives, possibly again. */

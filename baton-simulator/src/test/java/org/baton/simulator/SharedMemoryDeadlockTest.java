@@ -1,6 +1,9 @@
 package org.baton.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Member;
@@ -9,6 +12,8 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shared memory runs out on the first of three hosts, which has three of the five members. */
 class SharedMemoryDeadlockTest {
@@ -46,11 +51,68 @@ class SharedMemoryDeadlockTest {
             }
           }
 
-          Scripts.awaitCondition(
-              cluster,
-              () -> senders.stream().allMatch(it -> it.getAcceptedSequence() == burstLength),
-              TIMEOUT);
+          awaitAcceptance(cluster, senders, burstLength);
         });
+  }
+
+  /** The leader orders the burst before it learns of the shortage. */
+  @ParameterizedTest(name = "{1} of {0} hosts")
+  @CsvSource({"1, 1", "3, 1", "3, 2"})
+  void groupAcceptsABurstThatIsOrderedAsDirectoriesFill(int hostCount, int fullHostCount) {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(42).withHostCount(hostCount),
+        cluster -> {
+          fillDirectories(cluster, fullHostCount);
+          List<SimulatedMember> senders = sendLargeMessages(cluster);
+
+          awaitAcceptance(cluster, senders, 1);
+        });
+  }
+
+  @Test
+  void successorOfTheLeaderOrdersNothingForAFullNode() {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(42).withHostCount(3),
+        cluster -> {
+          SimulatedMember follower = cluster.getMembers().get(38);
+          fillDirectories(cluster, 1);
+          cluster.runFor(Duration.ofMillis(500));
+          List<SimulatedMember> survivors = new ArrayList<>(sendLargeMessages(cluster));
+          survivors.remove(follower);
+          cluster.getFaults().pause(follower, Duration.ofMinutes(1));
+          cluster.runFor(Duration.ofMillis(500));
+
+          cluster.getFaults().pause(Scripts.getLeader(cluster), Duration.ofMillis(300));
+
+          awaitAcceptance(cluster, survivors, 1);
+          assertThat(survivors).allMatch(SimulatedMember::isActive);
+        });
+  }
+
+  /** Fills the directories of the last {@code hostCount} hosts. */
+  private static void fillDirectories(Cluster cluster, int hostCount) {
+    for (SimulatedMember member : cluster.getMembers()) {
+      int hostIndex = member.getIndex() % cluster.getSettings().hostCount();
+      if (hostIndex >= cluster.getSettings().hostCount() - hostCount) {
+        cluster.getWorld().findNode(member.getSelf().id()).ifPresent(node -> node.setFull(true));
+      }
+    }
+  }
+
+  private static List<SimulatedMember> sendLargeMessages(Cluster cluster) {
+    List<SimulatedMember> senders = cluster.listActive();
+    senders.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
+    return senders;
+  }
+
+  private static void awaitAcceptance(
+      Cluster cluster, List<SimulatedMember> senders, long sequence) {
+    Scripts.awaitCondition(
+        cluster,
+        () -> senders.stream().allMatch(it -> it.getAcceptedSequence() == sequence),
+        TIMEOUT);
   }
 
   private static void assertPasses(Consumer<Cluster> script) {

@@ -50,7 +50,11 @@ class SharedMemoryEvictionTest {
           cluster.runFor(Duration.ofMillis(random.nextInt(300, 1000)));
 
           List<SimulatedMember> victims = injectFault(cluster, seed, random.choose(members));
-          cluster.runFor(Duration.ofSeconds(2));
+          for (int round = 0; round < 2; round++) {
+            cluster.runFor(Duration.ofMillis(random.nextInt(100, 700)));
+            pauseDelegateBriefly(cluster, random, victims);
+            cluster.runFor(Duration.ofMillis(600));
+          }
           cluster.getWorkload().stop();
 
           Scripts.awaitCondition(
@@ -70,10 +74,7 @@ class SharedMemoryEvictionTest {
   private static List<SimulatedMember> injectFault(
       Cluster cluster, long seed, SimulatedMember victim) {
     if (seed % 3 == 0) {
-      List<SimulatedMember> host =
-          cluster.getMembers().stream()
-              .filter(it -> it.getSelf().host().equals(victim.getSelf().host()))
-              .toList();
+      List<SimulatedMember> host = listOnSameHost(cluster, victim);
       host.forEach(it -> cluster.getFaults().crash(it, true));
       return host;
     }
@@ -83,6 +84,22 @@ class SharedMemoryEvictionTest {
       cluster.getFaults().blockConsumer(victim, FAULT_DURATION);
     }
     return List.of(victim);
+  }
+
+  /** Causes a takeover, or a recovery if it pauses the leader's whole host. */
+  private static void pauseDelegateBriefly(
+      Cluster cluster, SeededRandom random, List<SimulatedMember> victims) {
+    SimulatedMember delegate = random.choose(cluster.listDelegates());
+    (random.nextBoolean(0.5) ? List.of(delegate) : listOnSameHost(cluster, delegate))
+        .stream()
+            .filter(it -> !victims.contains(it))
+            .forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(500)));
+  }
+
+  private static List<SimulatedMember> listOnSameHost(Cluster cluster, SimulatedMember member) {
+    return cluster.getMembers().stream()
+        .filter(it -> it.getSelf().host().equals(member.getSelf().host()))
+        .toList();
   }
 
   private static void awaitNewMessage(Cluster cluster, SimulatedMember sender) {

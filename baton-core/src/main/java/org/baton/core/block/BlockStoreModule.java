@@ -80,7 +80,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   private final Set<Peer> routeDestinations = new LinkedHashSet<>();
 
   private final ArrayDeque<StableBlock> stableBlocks = new ArrayDeque<>();
-  private BlockLog blockLog = _ -> true;
+  private BlockLog blockLog = BlockLog.NONE;
 
   /** On the leader, the writers that are leaves. No slot may wait for the route of their blocks. */
   private Set<Long> adoptedWriterIds = Set.of();
@@ -282,12 +282,18 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         return false;
       }
     }
+    List<Block> blocks = new ArrayList<>();
     for (BlockId last : cut.lastBlocks()) {
-      if (last.writerId() != self.id()
-          && !requireNonNull(lanes.get(last.writerId())).tryLogBlocks(last.sequence(), blockLog)) {
-        retryTimer.scheduleIfIdle(RETRY_INTERVAL_NANOS);
-        return false;
+      if (last.writerId() != self.id()) {
+        requireNonNull(lanes.get(last.writerId())).collectUnloggedBlocks(last.sequence(), blocks);
       }
+    }
+    if (!blockLog.tryAddBlocks(blocks)) {
+      retryTimer.scheduleIfIdle(RETRY_INTERVAL_NANOS);
+      return false;
+    }
+    for (BlockId last : cut.lastBlocks()) {
+      requireNonNull(lanes.get(last.writerId())).markLogged(last.sequence());
     }
     return true;
   }
@@ -367,8 +373,18 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         && !transit.isUnreachable(writerPeer);
   }
 
+  /** Returns the shared size of the written blocks that are not ordered yet. */
+  public long getUnorderedOwnBytes() {
+    return unorderedOwnBytes;
+  }
+
   public void setBlockLog(BlockLog log) {
     blockLog = log;
+  }
+
+  /** The node's log may have discarded any block of another writer that is not ordered. */
+  public void resetLoggedPositions() {
+    lanes.values().forEach(Lane::resetLoggedPosition);
   }
 
   /** Returns null if the block is missing, or stable. */

@@ -116,13 +116,19 @@ final class Lane implements RepairableLane {
     return heldPosition > previousPosition;
   }
 
-  /** Adds the held blocks up to {@code sequence} to {@code log}, and tells whether all fit. */
-  boolean tryLogBlocks(long sequence, BlockLog log) {
-    while (loggedPosition < sequence
-        && log.tryAddBlock(requireNonNull(find(loggedPosition + 1)).block)) {
-      loggedPosition++;
+  /** Adds the held blocks up to {@code lastSequence} that are not logged to {@code blocks}. */
+  void collectUnloggedBlocks(long lastSequence, List<Block> blocks) {
+    for (long sequence = loggedPosition + 1; sequence <= lastSequence; sequence++) {
+      blocks.add(requireNonNull(find(sequence)).block);
     }
-    return loggedPosition >= sequence;
+  }
+
+  void markLogged(long sequence) {
+    loggedPosition = Math.max(loggedPosition, sequence);
+  }
+
+  void resetLoggedPosition() {
+    loggedPosition = orderedPosition;
   }
 
   void learn(long sequence) {
@@ -133,6 +139,7 @@ final class Lane implements RepairableLane {
 
   void markOrdered(long sequence) {
     orderedPosition = Math.max(orderedPosition, sequence);
+    markLogged(sequence);
   }
 
   /** Removes a block, which the caller then owns. */

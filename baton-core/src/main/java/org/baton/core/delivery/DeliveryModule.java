@@ -215,7 +215,7 @@ public final class DeliveryModule implements ProtocolModule, Group {
       execute(slot, current);
     }
 
-    releaseBlocks();
+    releaseBlocks(stableSlot);
   }
 
   private void execute(Slot slot, Current before) {
@@ -408,8 +408,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
     events.onState(next.state(), next.roster());
   }
 
-  private void releaseBlocks() {
-    long lastSlot = Math.min(stableSlot, publishedSlot);
+  /** Every node has executed the slots up to {@code slotIndex}. */
+  public void releaseBlocks(long slotIndex) {
+    long lastSlot = Math.min(slotIndex, publishedSlot);
     while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= lastSlot) {
       ResolvedBlock block = resolvedBlocks.remove();
       lanes.markStable(block.id(), block.slotIndex());

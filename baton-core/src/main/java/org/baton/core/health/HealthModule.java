@@ -64,7 +64,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
       roster = newRoster;
       statuses.updateMembers(state.membership(), newRoster);
       verifier.clear();
-      logSpace.removeStaleLimits(newRoster);
+      logSpace.updateLimits(newRoster);
       linkChecker.updateRoster(newRoster);
       voterIds =
           isCoordinator(newRoster) ? DurableView.collectIds(state.membership().voters()) : Set.of();
@@ -75,7 +75,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     if (roster != null && isCoordinator(roster)) {
       inspector.recordThrottleCauses();
-      logSpace.removeStaleLimits(roster);
+      logSpace.updateLimits(roster);
     }
   }
 

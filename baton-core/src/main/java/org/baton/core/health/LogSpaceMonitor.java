@@ -22,14 +22,20 @@ final class LogSpaceMonitor {
   private static final long MAX_WAIT_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
   private static final long MAX_LAG_NANOS = 2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
 
+  /**
+   * What a new coordinator assumes of a node until its first status: a part of its spare memory.
+   */
+  private static final long INITIAL_BYTES = 2 << 20;
+
   /** {@code freeNanos} is when the node last had free memory. */
-  private record Report(long receivedNanos, long freeNanos, boolean isOverdue) {}
+  private record Report(long expiryNanos, long freeNanos, boolean isOverdue) {}
 
   private final Clock clock;
   private final GroupLog log;
   private final Flow flow;
   private final PeerLiveness liveness;
   private final Map<Long, Report> reports = new LinkedHashMap<>();
+  private boolean isCoordinator;
 
   LogSpaceMonitor(ModuleContext context) {
     this.clock = context.require(Clock.SERVICE);
@@ -50,7 +56,7 @@ final class LogSpaceMonitor {
     boolean isOverdue =
         nowNanos - freeNanos > MAX_WAIT_NANOS
             || flow.getLag(status.executedSlot(), nowNanos).nanos() > MAX_LAG_NANOS;
-    reports.put(node.id(), new Report(nowNanos, freeNanos, isOverdue));
+    reports.put(node.id(), new Report(nowNanos + MAX_WAIT_NANOS, freeNanos, isOverdue));
     log.limitOrdering(
         node.id(),
         status.executedSlot(),
@@ -59,14 +65,25 @@ final class LogSpaceMonitor {
             : status.orderableBytes());
   }
 
-  /** Removes the limits of the nodes that no longer report to this one. */
-  void removeStaleLimits(Roster roster) {
-    boolean isCoordinator = roster.getCoordinators().contains(roster.getSelf());
+  /** Keeps limits only for the nodes that report to this one, or are about to. */
+  void updateLimits(Roster roster) {
+    boolean wasCoordinator = isCoordinator;
+    isCoordinator = roster.getCoordinators().contains(roster.getSelf());
+    long nowNanos = clock.getNanos();
     for (Map.Entry<Long, Report> entry : List.copyOf(reports.entrySet())) {
       if (!isCoordinator
           || !roster.isVoter(entry.getKey())
-          || clock.getNanos() - entry.getValue().receivedNanos() > MAX_WAIT_NANOS) {
+          || nowNanos > entry.getValue().expiryNanos()) {
         removeLimit(entry.getKey());
+      }
+    }
+    if (isCoordinator && !wasCoordinator) {
+      long expiryNanos = nowNanos + liveness.getTiming().getStallTimeoutNanos();
+      for (Peer node : roster.getVoters()) {
+        if (roster.getWeight(node) > 1 && roster.isEligible(node)) {
+          reports.put(node.id(), new Report(expiryNanos, nowNanos, false));
+          log.limitOrdering(node.id(), log.getDecidedIndex(), INITIAL_BYTES);
+        }
       }
     }
   }

@@ -33,6 +33,9 @@ import org.slf4j.Logger;
  *   <li>The candidate sends that slot to everyone, collects the votes, and announces the decision.
  * </ol>
  *
+ * <p>After a round that did not open, the candidate instead grants to the lowest log that holds
+ * every decidable slot. That drops the slots for whose blocks a majority has no memory.
+ *
  * <p>There is no pre-vote, because a candidate has just had round trips with a majority.
  */
 final class Election {
@@ -76,6 +79,11 @@ final class Election {
     Phase phase = Phase.PREPARING;
     long deadlineNanos;
     boolean openingSlotSent;
+
+    /** The last round did not open, perhaps because a majority cannot hold the slots it adopted. */
+    boolean followsFailedRound;
+
+    boolean hasRetried;
 
     Candidacy(Round round) {
       this.round = round;
@@ -212,6 +220,7 @@ final class Election {
     LOG.debug("{} is a candidate for {} with {}", self, round, commands);
     Candidacy started = new Candidacy(round);
     started.commands = commands;
+    started.followsFailedRound = replica.get().hasUndecidedOpeningSlot();
 
     started.deadlineNanos = clock.getNanos() + liveness.getTiming().getStallTimeoutNanos();
     candidacy = started;
@@ -237,7 +246,11 @@ final class Election {
     if (current.lacksPromises() && clock.getNanos() >= current.deadlineNanos) {
       candidacy = null;
     } else {
+      current.hasRetried = true;
       transmit(current);
+      if (current.lacksPromises()) {
+        grantIfMajority(current);
+      }
     }
   }
 
@@ -250,7 +263,10 @@ final class Election {
               current.tally.listMissingVoters(state.getRoster()),
               new Prepare(current.round, decidedIndex));
       case GRANTED -> {
-        Map.Entry<Peer, Position> best = current.tally.findHighestPromise();
+        Map.Entry<Peer, Position> best =
+            current.followsFailedRound
+                ? current.tally.findLowestSafePromise(state.getRoster())
+                : current.tally.findHighestPromise();
         channel.send(
             best.getKey(),
             new Grant(current.round, best.getValue(), decidedIndex, current.commands));
@@ -336,8 +352,14 @@ final class Election {
     }
   }
 
+  /** Each promise beyond a majority can show that further slots are not decided. */
   private void grantIfMajority(Candidacy current) {
-    if (current.tally.hasMajority(replica.get().getRoster())) {
+    Roster roster = replica.get().getRoster();
+    if (current.tally.hasMajority(roster)
+        && (!current.followsFailedRound
+            || current.hasRetried
+            || current.tally.listMissingVoters(roster).stream()
+                .noneMatch(liveness::isResponsive))) {
       grantRound(current);
     }
   }

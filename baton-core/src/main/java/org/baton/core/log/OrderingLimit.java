@@ -12,6 +12,11 @@ import org.baton.spi.service.BlockId;
  * vote for no later slot, so neither for the checkpoint or the eviction that frees its memory.
  */
 final class OrderingLimit {
+  /**
+   * A node holds all blocks of a slot at once, also if its directory has filled since its report.
+   */
+  private static final long MAX_SLOT_BYTES = 16 << 20;
+
   private final Lanes lanes;
 
   /** By node id, the {@link SlotLog#getTotalBytes} from which no further block is ordered. */
@@ -46,21 +51,22 @@ final class OrderingLimit {
   /** Removes the runs of the next slot from {@code queue}. Its last block may exceed the limit. */
   RunSequence takeRuns(Deque<EndorsedRuns> queue, SlotLog log) {
     long availableBytes = getAvailableBytes(log);
+    long allowedBytes = 0;
     Deque<EndorsedRuns> allowed = new ArrayDeque<>();
     Map<Long, Long> positions = new HashMap<>();
     while (!queue.isEmpty()) {
       BlockId id = queue.element().range().block();
       long position = positions.getOrDefault(id.writerId(), getCutPosition(log, id));
       if (id.sequence() > position) {
-        if (availableBytes <= 0) {
+        if (allowedBytes >= Math.min(availableBytes, MAX_SLOT_BYTES)) {
           break;
         }
-        availableBytes -= lanes.countSharedBytes(position, id);
+        allowedBytes += lanes.countSharedBytes(position, id);
         positions.put(id.writerId(), id.sequence());
       }
       allowed.add(queue.remove());
     }
-    boolean isLimited = !queue.isEmpty();
+    boolean isLimited = !queue.isEmpty() && allowedBytes >= availableBytes;
     RunSequence runs = RunSequence.takeFrom(allowed);
     allowed.reversed().forEach(queue::addFirst);
     long byteCount =

@@ -1,5 +1,6 @@
 package org.baton.core.log;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,9 @@ import org.baton.spi.Roster;
 
 /** The promises of one candidacy. */
 final class PromiseTally {
+  private static final Comparator<Position> POSITION_ORDER =
+      Comparator.comparing(Position::round).thenComparingLong(Position::index);
+
   private final Map<Peer, Position> promises = new LinkedHashMap<>();
 
   void recordPromise(Peer voter, Position held) {
@@ -25,6 +29,24 @@ final class PromiseTally {
     return promises.entrySet().stream()
         .reduce((best, next) -> best.getValue().isAfter(next.getValue()) ? best : next)
         .orElseThrow();
+  }
+
+  /**
+   * Returns the lowest promise beyond which no majority can have voted. Any voter without a promise
+   * may have voted for every slot.
+   */
+  Map.Entry<Peer, Position> findLowestSafePromise(Roster roster) {
+    int weight = roster.getTotalWeight();
+    for (Map.Entry<Peer, Position> promise :
+        promises.entrySet().stream().sorted(Map.Entry.comparingByValue(POSITION_ORDER)).toList()) {
+      weight -= roster.getWeight(promise.getKey());
+      if (2 * weight <= roster.getTotalWeight()) {
+        return promise.getValue().equals(promises.get(roster.getSelf()))
+            ? Map.entry(roster.getSelf(), promise.getValue())
+            : promise;
+      }
+    }
+    return findHighestPromise();
   }
 
   List<Peer> listMissingVoters(Roster roster) {

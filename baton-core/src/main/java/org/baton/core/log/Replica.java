@@ -139,6 +139,10 @@ final class Replica {
     return getPromisedRound().isAfter(getDecidedRound());
   }
 
+  boolean hasUndecidedOpeningSlot() {
+    return clampToEpoch(log.getLast().round()).isAfter(getDecidedRound());
+  }
+
   /** Tells whether a slot is known to be decided that this log lacks. */
   boolean isBehindDecision() {
     return highestDecision.index() > log.getDecidedIndex();

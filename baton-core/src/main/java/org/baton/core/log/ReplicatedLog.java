@@ -246,6 +246,19 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
                 getHeldIndex() + 1, clock.getNanos() - TimingConfig.DEFAULT.getGracePeriodNanos()));
   }
 
+  /** Returns the stable slot of the last decided checkpoint that is not executed, or 0. */
+  public long findPendingStableSlot() {
+    SlotLog log = getReplica().getLog();
+    for (long index = log.getDecidedIndex(); index > getReplica().getExecutedIndex(); index--) {
+      for (Command command : requireNonNull(log.find(index)).commands()) {
+        if (command instanceof Command.Checkpoint checkpoint) {
+          return checkpoint.stableSlot();
+        }
+      }
+    }
+    return 0;
+  }
+
   public SavedReplica saveReplica() {
     return getReplica().save();
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.baton.core.block.Block;
 import org.baton.core.block.BlockLog;
@@ -21,6 +22,7 @@ import org.baton.core.system.Counters;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.service.BlockId;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -32,9 +34,6 @@ public final class NodeLog implements BlockLog {
 
   /** Bounds the time for which copies of retained blocks occupy the protocol thread. */
   private static final long MAX_COPIED_BYTES_PER_TURN = 16 << 20;
-
-  /** The copies of one compaction fit in the spare chunks of {@link LogSpace}. */
-  private static final int COMPACTED_CHUNKS_PER_TURN = 3;
 
   /** How long the log is retained for a silent reader that is not one of the node's members. */
   private static final long MAX_READER_SILENCE_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
@@ -54,7 +53,9 @@ public final class NodeLog implements BlockLog {
 
   private long recoveryPosition = Long.MAX_VALUE;
   private boolean enabled;
-  private long maxUnorderedBytes = Long.MAX_VALUE;
+  private long unorderedOwnBytes;
+  private @Nullable LogSpace lastSpace;
+  private long measuredEnd;
 
   /** A block was refused since the last truncation. */
   private boolean hasRefusedBlock;
@@ -62,6 +63,7 @@ public final class NodeLog implements BlockLog {
   /** Memory was short between the last two truncations. */
   private boolean hadShortage;
 
+  private boolean isDiscardDue;
   private boolean isCompactionDue;
 
   private boolean needsWakeUp;
@@ -125,32 +127,36 @@ public final class NodeLog implements BlockLog {
   }
 
   @Override
-  public boolean tryAddBlock(Block block) {
-    if (blockPositions.containsKey(block.getId())) {
-      return true;
+  public boolean tryAddBlocks(List<Block> blocks) {
+    // A part of a slot's blocks would only keep the memory full.
+    long byteCount = 0;
+    for (Block block : blocks) {
+      byteCount += blockPositions.containsKey(block.getId()) ? 0 : block.getSharedByteCount();
     }
-    if (!enabled) {
-      return unloggedBlocks.add(block.getId());
+    if (enabled && byteCount > 0 && byteCount > estimateSpace(byteCount).getHoldableBytes()) {
+      hasRefusedBlock = true;
+      return false;
     }
-    boolean isAdded = tryAppendBlock(block);
-    hasRefusedBlock |= !isAdded;
-    return isAdded;
+    return blocks.stream().allMatch(this::tryAddBlock);
   }
 
   @Override
   public boolean tryAddOwnBlock(Block block, long unorderedBytes) {
-    if (enabled
-        && unorderedBytes > 0
-        && unorderedBytes + block.getSharedByteCount() > maxUnorderedBytes) {
+    int byteCount = block.getSharedByteCount();
+    if (enabled && byteCount > estimateSpace(byteCount).getWritableBytes(unorderedBytes)) {
       hasRefusedBlock = true;
       return false;
     }
     return tryAddBlock(block);
   }
 
+  boolean isShort() {
+    return hadShortage || hasRefusedBlock;
+  }
+
   /** Returns the size of the further blocks that fit, or Long.MAX_VALUE if the log is disabled. */
   long measureOrderableBytes() {
-    return enabled ? measureSpace().getOrderableBytes() : Long.MAX_VALUE;
+    return enabled ? measureSpace().getOrderableBytes(unorderedOwnBytes) : Long.MAX_VALUE;
   }
 
   /**
@@ -159,6 +165,7 @@ public final class NodeLog implements BlockLog {
    */
   void beginTurn(BlockStoreModule store) {
     enabled = memory.hasOtherMembers();
+    unorderedOwnBytes = store.getUnorderedOwnBytes();
     if (!enabled || unloggedBlocks.isEmpty()) {
       return;
     }
@@ -184,7 +191,7 @@ public final class NodeLog implements BlockLog {
       return false;
     }
     long oldEnd = writer.getEnd();
-    long maxEnd = oldEnd + (long) COMPACTED_CHUNKS_PER_TURN * memory.getChunkBytes();
+    long maxEnd = oldEnd + (long) LogSpace.COMPACTION_CHUNK_COUNT * memory.getChunkBytes();
     while (getFloorPosition() < oldEnd && writer.getEnd() < maxEnd) {
       Block block = store.detachBlock(blockPositions.firstEntry().getKey());
       if (block == null) {
@@ -197,6 +204,18 @@ public final class NodeLog implements BlockLog {
     writer.append(RecordTypes.FLOOR, Long.BYTES, body -> body.putLong(floorPosition));
     wakeFollowersAfterCommit();
     return true;
+  }
+
+  /** Returns true once after each truncation that followed a shortage. */
+  boolean pollDiscardDue() {
+    boolean isDue = isDiscardDue;
+    isDiscardDue = false;
+    return isDue;
+  }
+
+  /** Gives up the records of some blocks. The store adds those again before a slot needs them. */
+  void discardBlocks(Predicate<BlockId> filter) {
+    blockPositions.keySet().removeIf(filter);
   }
 
   void setMemberIds(List<Long> memberIds) {
@@ -267,13 +286,23 @@ public final class NodeLog implements BlockLog {
       shortageCount.increment();
     }
     hadShortage = isShort;
+    isDiscardDue = isShort;
     hasRefusedBlock = false;
   }
 
   private LogSpace measureSpace() {
-    LogSpace space = writer.measureSpace(isMember);
-    maxUnorderedBytes = space.getMaxUnorderedBytes();
-    return space;
+    lastSpace = writer.measureSpace(isMember);
+    measuredEnd = writer.getEnd();
+    return lastSpace;
+  }
+
+  /** Measures once for each chunk, unless the memory is short. */
+  private LogSpace estimateSpace(long byteCount) {
+    return lastSpace == null
+            || isShort()
+            || writer.getEnd() + byteCount - measuredEnd > memory.getChunkBytes()
+        ? measureSpace()
+        : lastSpace;
   }
 
   /** Tells whether the records between the retained blocks are worth a copy of those. */
@@ -285,6 +314,15 @@ public final class NodeLog implements BlockLog {
             .sum();
     long otherBytes = writer.getEnd() - writer.getStart() - blockBytes;
     return otherBytes >= Math.max(memory.getChunkBytes(), blockBytes / 4);
+  }
+
+  private boolean tryAddBlock(Block block) {
+    if (blockPositions.containsKey(block.getId())) {
+      return true;
+    }
+    boolean isAdded = enabled ? tryAppendBlock(block) : unloggedBlocks.add(block.getId());
+    hasRefusedBlock |= !isAdded;
+    return isAdded;
   }
 
   private boolean tryAppendBlock(Block block) {

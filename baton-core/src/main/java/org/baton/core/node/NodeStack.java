@@ -1,7 +1,9 @@
 package org.baton.core.node;
 
 import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -33,6 +35,7 @@ import org.baton.core.state.Removal;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ModuleFrames;
 import org.baton.core.view.ViewModule;
+import org.baton.spi.service.BlockId;
 
 /**
  * The protocol of one node, for one term of its delegate. Only the protocol thread uses it, between
@@ -140,6 +143,11 @@ public final class NodeStack {
     stack.runOnce();
     log.forgetReleasedBlocks(store);
     if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
+      if (log.pollDiscardDue()) {
+        discardUncutBlocks();
+        // A node that lags may need this memory to reach the checkpoint that frees it.
+        delivery.releaseBlocks(replicatedLog.findPendingStableSlot());
+      }
       recovery.saveChanges();
     } else {
       recovery.discard();
@@ -215,5 +223,26 @@ public final class NodeStack {
   /** The application must have consumed the slots of this term, or have stopped reading them. */
   public void releaseBlocks() {
     store.close();
+  }
+
+  /**
+   * Frees the blocks of slots that a recovery or a new epoch has removed. The leader needs free
+   * memory to order them again.
+   */
+  private void discardUncutBlocks() {
+    Map<Long, Long> heldPositions = new HashMap<>();
+    for (long index = delivery.getExecutedSlot() + 1;
+        index <= replicatedLog.getHeldIndex();
+        index++) {
+      for (BlockId last : replicatedLog.getCut(index).lastBlocks()) {
+        heldPositions.merge(last.writerId(), last.sequence(), Math::max);
+      }
+    }
+    log.discardBlocks(
+        id ->
+            id.writerId() != self.id()
+                && id.sequence() > store.getOrderedPosition(id.writerId())
+                && id.sequence() > heldPositions.getOrDefault(id.writerId(), 0L));
+    store.resetLoggedPositions();
   }
 }

@@ -22,6 +22,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
   private final StreamEncoder encoder;
   private final WakeUpCoalescer wakeUps;
   private final Timer statusTimer;
+  private final Timer truncationTimer;
   private final Flow flow;
   private final Counters.Counter checkpointCount;
   private final Counters.Counter throttledCheckpointCount;
@@ -32,6 +33,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
 
   private boolean throttled;
   private boolean isStatusDue;
+  private boolean isTruncationDue;
   private boolean hasEntered;
 
   StreamPublisher(ModuleContext context, LocalMember local, NodeLog log) {
@@ -39,6 +41,7 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
     this.encoder = new StreamEncoder(log);
     this.wakeUps = new WakeUpCoalescer(context, log, local.platform().getCrowding());
     this.statusTimer = new Timer(context, () -> isStatusDue = true);
+    this.truncationTimer = new Timer(context, () -> isTruncationDue = true);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.checkpointCount = local.counters().register("checkpoints");
@@ -73,9 +76,17 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
 
   /** Also appends the records to the node's log. Called when the stack is idle. */
   List<StreamRecord> takeRecords() {
+    if (isStatusDue || isTruncationDue) {
+      isTruncationDue = false;
+      truncationTimer.cancel();
+      log.truncate();
+    }
+    if (log.isShort()) {
+      // A node that cannot hold its next slot executes no checkpoint.
+      truncationTimer.scheduleIfIdle(TimingConfig.DEFAULT.getHeartbeatIntervalNanos());
+    }
     if (isStatusDue) {
       isStatusDue = false;
-      log.truncate();
       // A node without a majority cannot evict that member. It appends no other records, so its
       // reserve lasts.
       if (!log.isBlockedBySilentMember()) {

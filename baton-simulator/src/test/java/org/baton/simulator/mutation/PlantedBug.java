@@ -32,9 +32,7 @@ enum PlantedBug {
   BLOCKS_FREED_BEFORE_DELIVERY(
       "delivery/DeliveryModule", "members.getReleasedSlot()", "stableSlot"),
   BLOCKS_FREED_BEFORE_STABLE(
-      "delivery/DeliveryModule",
-      "Math.min(stableSlot, publishedSlot)",
-      "members.getReleasedSlot()"),
+      "delivery/DeliveryModule", "Math.min(slotIndex, publishedSlot)", "members.getReleasedSlot()"),
 
   SEND_BEFORE_COMMIT(
       "member/Delegation",
