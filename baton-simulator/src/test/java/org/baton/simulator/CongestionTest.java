@@ -82,7 +82,7 @@ class CongestionTest {
           cluster.runFor(Duration.ofSeconds(5));
           cluster.getWorkload().start(Workload.Settings.steady(1000));
 
-          cluster.runFor(Duration.ofSeconds(3));
+          cluster.runFor(Duration.ofSeconds(2));
 
           assertThat(members)
               .zipSatisfy(

@@ -269,19 +269,30 @@ final class DurabilityTest {
         });
   }
 
-  /** A disk has room for one slot, which after a stall has the idle window of 1 MiB. */
+  /** With {@code scale} 1, the backlog of a stall exceeds a whole disk. */
   @ParameterizedTest
-  @CsvSource({"3, false", "3, true", "6, false", "6, true"})
-  void segmentsLeaveRoomForTheSnapshotThatFreesThem(int memberCount, boolean restartsWhileFull) {
+  @CsvSource({
+    "3, false, 1",
+    "3, true, 1",
+    "6, true, 1",
+    "3, false, 4",
+    "3, true, 4",
+    "6, false, 4",
+    "6, true, 4"
+  })
+  void segmentsLeaveRoomForTheSnapshotThatFreesThem(
+      int memberCount, boolean restartsWhileFull, int scale) {
     runScript(
         ClusterSettings.of(memberCount)
-            .withArchive(new ClusterSettings.Archive(3, 256 << 10))
-            .withSnapshotBytes(400_000),
+            .withArchive(new ClusterSettings.Archive(3, scale * (64L << 10)))
+            .withSnapshotBytes(scale * 100_000),
         cluster -> {
-          cluster.listActive().forEach(it -> cluster.getDirectories().limitCapacity(it, 2_800_000));
+          cluster
+              .listActive()
+              .forEach(it -> cluster.getDirectories().limitCapacity(it, scale * 700_000L));
           cluster.runFor(Duration.ofSeconds(1));
           AtomicBoolean failing = failSnapshots(cluster, new IllegalStateException("no snapshot"));
-          cluster.getWorkload().start(new Workload.Settings(50, 1, 1, 16_000, 0, 0));
+          cluster.getWorkload().start(new Workload.Settings(50, 1, 1, scale * 4000, 0, 0));
           cluster.runFor(Duration.ofSeconds(13));
           SimulatedMember sender = cluster.listActive().getFirst();
           long durableIndex = sender.getStatus().archive().durableIndex();
@@ -296,6 +307,14 @@ final class DurabilityTest {
           }
           assertRestartKeepsDeliveries(cluster);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H42: two sets of archive members replace each other without end",
+      withExceptions = AssertionError.class)
+  void groupWithSpareSmallDisksResumesAfterFailedSnapshots() {
+    segmentsLeaveRoomForTheSnapshotThatFreesThem(6, false, 1);
   }
 
   @Test

@@ -159,7 +159,7 @@ class RoutesTest {
   /** The successor of a tree's top relay gets all its children, and connects to them in advance. */
   @ParameterizedTest
   @CsvSource({
-    "striped-tree, 12, 12",
+    "striped-tree, 16, 11",
     "striped-tree, 24, 8",
     "striped-tree, 201, 4",
     "grid, 20, 4",
@@ -174,5 +174,13 @@ class RoutesTest {
       assertThat(createOverlay(name, changed).getMaxNewLinkCount(overlay))
           .isLessThanOrEqualTo(maxNewLinkCount);
     }
+  }
+
+  /** Ranks up to 18 are the top relays of the trees. */
+  @Property(tries = 12)
+  void anyOtherDemotionOrDepartureReplacesFewLinks(
+      @ForAll boolean isGrid, @ForAll @IntRange(min = 19, max = 399) int rank) {
+    demotionOrDepartureReplacesFewLinks(
+        isGrid ? "grid" : "striped-tree", rank, !isGrid && rank < 100 ? 8 : 4);
   }
 }
