@@ -204,8 +204,6 @@ class _Connection:
         self._socket = connected_socket
         self._poller = select.poll()
         self._poller.register(connected_socket, select.POLLIN)
-        self._output_poller = select.poll()
-        self._output_poller.register(connected_socket, select.POLLOUT)
         self._input = b""
         self._offset = 0
         self.output = bytearray()
@@ -256,7 +254,10 @@ class _Connection:
             self._is_writing = False
             self.end_update()
             if self.output:
-                self._output_poller.poll()
+                # A signal handler runs inside poll, and a poll object is not reentrant.
+                output_poller = select.poll()
+                output_poller.register(self._socket, select.POLLOUT)
+                output_poller.poll()
         if self._is_shutdown_pending:
             self._socket.shutdown(socket.SHUT_WR)
             self._is_shutdown_pending = False

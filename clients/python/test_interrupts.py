@@ -122,6 +122,29 @@ class InterruptTest(unittest.TestCase):
         self.assertTrue([body for _, body in frames.result()] == expected)
         self.assertEqual(member.get_pending_ids(), [(7, 1), (7, 2)])
 
+    def test_signal_handler_can_leave_during_a_blocked_send(self):
+        def leave_if_blocked(_, frame):
+            if ".poll()" in linecache.getline(frame.f_code.co_filename, frame.f_lineno):
+                signal.setitimer(signal.ITIMER_REAL, 0)
+                # The daemon starts to read only when the handler's own write is blocked too.
+                signal.signal(signal.SIGALRM, start_reading)
+                signal.setitimer(signal.ITIMER_REAL, 0.2)
+                member.leave_group()
+
+        def start_reading(*_):
+            results.append(self.executor.submit(read_frames, daemon))
+
+        member, daemon = self.connect_member()
+        payload, results = bytes(baton.MAX_MESSAGE_BYTES), []
+        previous_handler = signal.signal(signal.SIGALRM, leave_if_blocked)
+        self.addCleanup(signal.signal, signal.SIGALRM, previous_handler)
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+
+        self.assertEqual(member.send_message(payload), (7, 1))
+
+        self.assertTrue([body for _, body in results[0].result()] == [(1).to_bytes(8) + payload])
+
     def test_interrupted_snapshot_is_never_completed(self):
         member, daemon = self.connect_member()
         self.assert_interrupted_while_blocked(lambda: member.send_snapshot(1, bytes(8 << 20)))
