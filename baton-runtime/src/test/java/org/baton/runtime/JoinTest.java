@@ -10,6 +10,7 @@ import static org.baton.runtime.LocalGroup.waitUntil;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.api.Snapshot;
+import org.baton.api.Termination;
 import org.junit.jupiter.api.Test;
 
 class JoinTest extends GroupTestBase {
@@ -108,6 +110,37 @@ class JoinTest extends GroupTestBase {
 
     assertThatThrownBy(group.startMember(application, "127.0.0.1:0").whenJoined()::join)
         .hasMessageContaining("unknown state version");
+  }
+
+  @Test
+  void terminationThatClosesTheSnapshotOfARestoreKeepsItsCause() {
+    group.addMember(
+        new RecordingApplication() {
+          @Override
+          public Snapshot takeSnapshot() {
+            return output -> output.write(new byte[4 << 20]);
+          }
+        });
+    var readFailure = new CompletableFuture<IOException>();
+    RecordingApplication joiner =
+        new RecordingApplication() {
+          @Override
+          public void restore(long index, InputStream snapshot) throws IOException {
+            var _ = getMember().leave();
+            waitUntil(() -> getMember().whenJoined().isCompletedExceptionally());
+            try {
+              snapshot.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException e) {
+              readFailure.complete(e);
+              throw e;
+            }
+          }
+        };
+
+    var _ = group.startMember(joiner, "127.0.0.1:0");
+
+    assertThat(joiner.termination.join().cause()).isEqualTo(Termination.Cause.LEFT);
+    assertThat(readFailure).isCompleted();
   }
 
   @Test

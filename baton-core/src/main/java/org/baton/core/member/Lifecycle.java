@@ -125,6 +125,11 @@ final class Lifecycle {
 
   void onCallbackFailed(Throwable cause) {
     try {
+      if (termination.get() != null && !deliveryQueue.isRestored()) {
+        // The termination closes the snapshot and the archive that the callback is reading.
+        LOG.debug("{}: its termination has interrupted the restore", self, cause);
+        return;
+      }
       LOG.error("{}: an application callback failed", self, cause);
       failWith("an application callback threw " + ThrowableCopy.describeChain(cause));
     } catch (OutOfMemoryError _) {
