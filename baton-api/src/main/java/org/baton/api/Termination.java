@@ -1,10 +1,18 @@
 package org.baton.api;
 
-/** Why a member stopped. */
-public record Termination(Cause cause, String detail) {
-  /** Tells whether the application should join again as a new member. */
-  public boolean shouldRejoin() {
-    return cause == Cause.EVICTED || cause == Cause.RESTARTED || cause == Cause.JOIN_TIMED_OUT;
+/**
+ * Why a member stopped.
+ *
+ * @param shouldRejoin the application should join again as a new member. Always false after a call
+ *     of {@link Member#leave()}
+ */
+public record Termination(Cause cause, String detail, boolean shouldRejoin) {
+  /** Creates the termination of a member that has not asked to leave. */
+  public Termination(Cause cause, String detail) {
+    this(
+        cause,
+        detail,
+        cause == Cause.EVICTED || cause == Cause.RESTARTED || cause == Cause.JOIN_TIMED_OUT);
   }
 
   public enum Cause {

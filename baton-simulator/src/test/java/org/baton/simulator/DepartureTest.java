@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a member ends once it has left, or has been evicted. */
 final class DepartureTest {
@@ -61,6 +60,7 @@ final class DepartureTest {
           assertThat(termination.cause()).isEqualTo(Termination.Cause.EVICTED);
           assertThat(termination.detail())
               .endsWith("after index " + leaver.getApplication().getLastIndex());
+          assertThat(termination.shouldRejoin()).isFalse();
         });
   }
 
@@ -126,14 +126,17 @@ final class DepartureTest {
     }
   }
 
-  @Test
-  void joinerDoesNotFailBecauseItsDonorsAreLeaving() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinerDoesNotFailBecauseItsDonorsAreLeaving(boolean overlapsRemoval) {
     assertNoViolations(
         1,
         ClusterSettings.of(5),
         cluster -> {
           SimulatedMember leaver = leaveWithoutInboundFrames(cluster, Duration.ofSeconds(2));
-          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, leaver), TIMEOUT);
+          if (!overlapsRemoval) {
+            awaitCondition(cluster, () -> Scripts.isRemoved(cluster, leaver), TIMEOUT);
+          }
           SimulatedMember leader = Scripts.getLeader(cluster);
           cluster.getFaults().failSnapshots(leader, FOREVER);
           cluster.listActive().forEach(cluster.getFaults()::leave);
@@ -224,9 +227,6 @@ final class DepartureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H33: a node's answer counts for a follower that has just stopped",
-      withExceptions = AssertionError.class)
   void leaveWaitsForTheRemovalOfAFollowerThatHasJustStopped() {
     assertNoViolations(
         1,
@@ -238,6 +238,29 @@ final class DepartureTest {
           cluster.getFaults().leave(leaver);
 
           assertThat(awaitTermination(cluster, leaver).cause()).isEqualTo(Termination.Cause.LEFT);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void evictionWaitsForTheRemovalOfAMemberThatHasJustStopped(int hostCount) {
+    assertNoViolations(
+        1,
+        ClusterSettings.of(3).withHostCount(hostCount),
+        cluster -> {
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          SimulatedMember evicted = cluster.getMembers().get(1);
+          cluster.getFaults().blockConsumer(evicted, Duration.ofSeconds(6));
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.getFaults().pause(cluster.getMembers().getLast(), FOREVER);
+          cluster.runFor(Duration.ofMillis(5));
+
+          for (int count = 0; count < 40; count++) {
+            var _ = leader.requestEviction(evicted);
+            cluster.runFor(Duration.ofMillis(100));
+          }
+
+          assertThat(leader.getApplication().getView().members()).containsExactly(leader.getSelf());
         });
   }
 

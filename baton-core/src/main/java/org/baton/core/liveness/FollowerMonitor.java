@@ -1,11 +1,13 @@
 package org.baton.core.liveness;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.baton.core.liveness.Heartbeat.RunningMember;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.TimingConfig;
@@ -23,8 +25,16 @@ final class FollowerMonitor {
     this.members = members;
   }
 
-  List<Long> listRunningIds() {
-    return members.listMemberIds().stream().filter(this::isRunning).toList();
+  List<RunningMember> listRunningMembers() {
+    List<RunningMember> running = new ArrayList<>();
+    for (long memberId : members.listMemberIds()) {
+      long silenceNanos = members.getSilenceNanos(memberId);
+      if (isRunning(memberId)) {
+        long silenceMillis = Math.ceilDiv(silenceNanos, MILLISECONDS.toNanos(1));
+        running.add(new RunningMember(memberId, Math.clamp(silenceMillis, 0, Integer.MAX_VALUE)));
+      }
+    }
+    return running;
   }
 
   /** Called at most once per heartbeat interval, and only while a majority is reachable. */

@@ -11,7 +11,7 @@ import org.baton.core.timing.TimingConfig;
  * @param echoNanos the {@code sentNanos} of the receiver's last heartbeat, if there was one
  * @param majorityAgeNanos the time since the sender last knew a majority to be reachable
  * @param roundTripNanos see {@link TimingConfig#roundTripNanos}
- * @param memberIds the running members of the sender
+ * @param members the running members of the sender
  */
 record Heartbeat(
     boolean isProbe,
@@ -21,4 +21,11 @@ record Heartbeat(
     Optional<Long> echoNanos,
     long majorityAgeNanos,
     long roundTripNanos,
-    List<Long> memberIds) {}
+    List<RunningMember> members) {
+  /** {@code silenceMillis} is the time since the member last ran, rounded up. */
+  record RunningMember(long id, int silenceMillis) {}
+
+  List<Long> listMemberIds() {
+    return members.stream().map(RunningMember::id).toList();
+  }
+}

@@ -12,6 +12,7 @@ import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
+import org.baton.core.liveness.Heartbeat.RunningMember;
 import org.baton.core.log.GroupLog;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.node.NodeStream;
@@ -103,7 +104,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
       epoch = state.getEpoch();
       table.updateMembers(state.membership().voters(), this::isInRoster);
       clearDownOfGrownNodes(state.membership());
-      table.recordOwnAnswer(platform.nanoTime(), followers.listRunningIds());
+      table.recordOwnAnswer(platform.nanoTime(), followers.listRunningMembers());
     }
   }
 
@@ -127,11 +128,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   @Override
   public void probeNow(List<Peer> nodes) {
     long nowNanos = platform.nanoTime();
-    List<Long> memberIds = followers.listRunningIds();
-    table.recordOwnAnswer(nowNanos, memberIds);
+    List<RunningMember> members = followers.listRunningMembers();
+    table.recordOwnAnswer(nowNanos, members);
     for (Peer node : nodes) {
       if (!node.equals(self) && isInRoster(node)) {
-        sendHeartbeat(node, true, nowNanos, table.getState(node).getEchoNanos(), memberIds);
+        sendHeartbeat(node, true, nowNanos, table.getState(node).getEchoNanos(), members);
         if (subjects.contains(node)) {
           table.recordProbe(node, nowNanos);
         }
@@ -255,8 +256,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
     if (heartbeat.isProbe()) {
       router.confirmReturnPath(source, heartbeat.isRelayed());
       Optional<Long> echoNanos = Optional.of(heartbeat.sentNanos());
-      sendHeartbeat(source, false, platform.nanoTime(), echoNanos, followers.listRunningIds());
-      events.onProbe(source, heartbeat.epoch(), heartbeat.memberIds());
+      sendHeartbeat(source, false, platform.nanoTime(), echoNanos, followers.listRunningMembers());
+      events.onProbe(source, heartbeat.epoch(), heartbeat.listMemberIds());
     } else {
       countTimer.scheduleIfIdle(getTiming().getBatchDelayNanos());
     }
@@ -267,7 +268,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
       boolean isProbe,
       long nowNanos,
       Optional<Long> echoNanos,
-      List<Long> memberIds) {
+      List<RunningMember> members) {
     long majorityAgeNanos =
         Math.min(nowNanos - table.getMajorityNanos(), getTiming().getMajorityLeaseNanos());
     channel.send(
@@ -280,7 +281,7 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
             echoNanos,
             majorityAgeNanos,
             getTiming().roundTripNanos(),
-            memberIds));
+            members));
   }
 
   private void countAnswers() {

@@ -1,6 +1,5 @@
 package org.baton.core.liveness;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
+import org.baton.core.liveness.Heartbeat.RunningMember;
 import org.baton.core.timing.TimingConfig;
 
 /** Derives responsiveness, silences and the reachable majority from heartbeats. */
@@ -81,8 +81,8 @@ final class LivenessTable {
   boolean hasMajorityWithoutSince(Set<Long> excludedIds, long sinceNanos) {
     int responsiveCount = 0;
     for (PeerState state : states.values()) {
-      if (isResponsive(state) && (state == own || state.getAnsweredProbeNanos() >= sinceNanos)) {
-        responsiveCount += countVoters(state.getMemberIds(), excludedIds);
+      if (isResponsive(state)) {
+        responsiveCount += countVoters(state, excludedIds, sinceNanos);
       }
     }
     return isMajority(responsiveCount, excludedIds);
@@ -120,8 +120,8 @@ final class LivenessTable {
   }
 
   /** This node answers its own probes at once. */
-  void recordOwnAnswer(long probeNanos, List<Long> runningMemberIds) {
-    own.recordAnswer(probeNanos, runningMemberIds, probeNanos, runningClock.getAsLong(), timing);
+  void recordOwnAnswer(long probeNanos, List<RunningMember> runningMembers) {
+    own.recordAnswer(probeNanos, runningMembers, probeNanos, runningClock.getAsLong(), timing);
   }
 
   void recordDown(Peer node) {
@@ -136,7 +136,7 @@ final class LivenessTable {
     // Any other echo is that of an earlier delegate's heartbeat.
     if (echoNanos >= startNanos && echoNanos <= nowNanos) {
       state.recordAnswer(
-          echoNanos, heartbeat.memberIds(), nowNanos, runningClock.getAsLong(), timing);
+          echoNanos, heartbeat.members(), nowNanos, runningClock.getAsLong(), timing);
       // The heartbeat was sent after echoNanos, however long it has waited in a socket since.
       if (heartbeat.majorityAgeNanos() < timing.getMajorityLeaseNanos()) {
         advanceMajority(echoNanos - Math.max(heartbeat.majorityAgeNanos(), 0));
@@ -153,7 +153,7 @@ final class LivenessTable {
   void countAnswers() {
     int answerCount = 0;
     for (PeerState state : states.values().stream().sorted(LATEST_ANSWER_FIRST).toList()) {
-      answerCount += countVoters(state.getMemberIds(), Set.of());
+      answerCount += countVoters(state, Set.of(), Long.MIN_VALUE);
       if (isMajority(answerCount, Set.of())) {
         if (advanceMajority(state.getAnsweredProbeNanos())) {
           // The limit keeps one pause from raising the timeouts for long.
@@ -185,13 +185,18 @@ final class LivenessTable {
   }
 
   private boolean isMajority(int voterCount, Set<Long> excludedIds) {
-    return 2 * voterCount > voterIds.size() - countVoters(excludedIds, Set.of());
+    return 2L * voterCount
+        > voterIds.size() - excludedIds.stream().filter(voterIds::contains).count();
   }
 
-  private int countVoters(Collection<Long> memberIds, Set<Long> excludedIds) {
+  private int countVoters(PeerState state, Set<Long> excludedIds, long sinceNanos) {
     int voterCount = 0;
-    for (Long memberId : memberIds) {
-      voterCount += voterIds.contains(memberId) && !excludedIds.contains(memberId) ? 1 : 0;
+    for (RunningMember member : state.getMembers()) {
+      if (voterIds.contains(member.id())
+          && !excludedIds.contains(member.id())
+          && state.getLastRunNanos(member) >= sinceNanos) {
+        voterCount++;
+      }
     }
     return voterCount;
   }

@@ -68,7 +68,7 @@ public interface PeerLiveness {
   boolean hasMajorityWithout(List<Long> memberIds);
 
   /**
-   * Counts only the answers to probes that were sent after the platform time {@code sinceNanos}.
+   * Counts only the members that are known to have run since the platform time {@code sinceNanos}.
    */
   boolean hasMajorityWithoutSince(List<Long> memberIds, long sinceNanos);
 

@@ -1,8 +1,11 @@
 package org.baton.core.liveness;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.Peer;
+import org.baton.core.liveness.Heartbeat.RunningMember;
 import org.baton.core.timing.TimingConfig;
 
 /**
@@ -14,7 +17,7 @@ final class PeerState {
 
   private final Peer peer;
   private Optional<Long> echoNanos = Optional.empty();
-  private List<Long> memberIds = List.of();
+  private List<RunningMember> members = List.of();
   private long roundTripNanos;
   private long silenceNanos;
   private boolean isDown;
@@ -42,8 +45,15 @@ final class PeerState {
     return echoNanos;
   }
 
-  List<Long> getMemberIds() {
-    return memberIds;
+  List<RunningMember> getMembers() {
+    return members;
+  }
+
+  /**
+   * Returns a platform time at or after which {@code member} has run. An answer follows its probe.
+   */
+  long getLastRunNanos(RunningMember member) {
+    return answeredProbeNanos - MILLISECONDS.toNanos(member.silenceMillis());
   }
 
   long getRoundTripNanos() {
@@ -96,7 +106,7 @@ final class PeerState {
   /** Any new answer ends a silence, however late it is, so a slow node is never a silent one. */
   void recordAnswer(
       long probeNanos,
-      List<Long> runningMemberIds,
+      List<RunningMember> runningMembers,
       long platformNanos,
       long runningNanos,
       TimingConfig timing) {
@@ -108,7 +118,7 @@ final class PeerState {
     }
     answeredProbeNanos = probeNanos;
     roundTripNanos = platformNanos - probeNanos;
-    memberIds = runningMemberIds;
+    members = runningMembers;
     lastAnswerNanos = runningNanos;
     isDown = false;
     endSilence();

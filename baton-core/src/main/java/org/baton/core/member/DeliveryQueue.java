@@ -61,6 +61,7 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
 
   private volatile boolean restored;
   private volatile boolean stopped;
+  private boolean isLeaveRequested;
   private @Nullable Termination stopCause;
   private volatile @Nullable Termination reportedCause;
 
@@ -177,6 +178,11 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
     }
   }
 
+  /** The application has asked to leave, so no termination tells it to rejoin. */
+  synchronized void recordLeaveRequest() {
+    isLeaveRequested = true;
+  }
+
   /** Returns the argument of {@link Application#onTerminated}, or null before that callback. */
   @Nullable Termination getReportedCause() {
     return reportedCause;
@@ -208,7 +214,10 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   }
 
   private synchronized Termination selectCause(Termination requested) {
-    return hasDroppedCallback && stopCause != null ? stopCause : requested;
+    Termination selected = hasDroppedCallback && stopCause != null ? stopCause : requested;
+    return isLeaveRequested && selected.shouldRejoin()
+        ? new Termination(selected.cause(), selected.detail(), false)
+        : selected;
   }
 
   private synchronized void wakeIfIdle() {

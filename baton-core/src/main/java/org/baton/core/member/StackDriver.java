@@ -86,6 +86,7 @@ final class StackDriver implements Network.Receiver {
   /** The member leaves the group once all queued messages are accepted. */
   void requestLeave() {
     sendQueue.close();
+    deliveryQueue.recordLeaveRequest();
     deliveryQueue.getBacklog().stopDropping();
     lifecycle.executeOnProtocolThread(
         () -> {

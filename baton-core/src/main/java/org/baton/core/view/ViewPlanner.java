@@ -2,13 +2,11 @@ package org.baton.core.view;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.admission.PendingJoiners;
@@ -44,10 +42,7 @@ final class ViewPlanner {
   private final LearnerPolicy learnerPolicy;
   private final ViewChanger viewChanger;
   private final RepeatedCommand resignation;
-  private final LongSupplier platformClock;
-
-  /** By member id, the platform time at which this node learned that the voter leaves. */
-  private final Map<Long, Long> leaveRequestNanos = new HashMap<>();
+  private final RemovalGuard removalGuard;
 
   private long epochStartNanos;
   private long leaderSinceNanos;
@@ -63,7 +58,7 @@ final class ViewPlanner {
     this.flow = context.require(Flow.SERVICE);
     this.ownMembers = context.require(NodeMembers.SERVICE);
     this.archives = context.require(Archives.SERVICE);
-    this.platformClock = local.platform()::nanoTime;
+    this.removalGuard = new RemovalGuard(liveness, local.platform()::nanoTime);
     this.joiners = joiners;
     this.operatorEviction = operatorEviction;
     this.evictionPolicy = new EvictionPolicy(context);
@@ -78,6 +73,7 @@ final class ViewPlanner {
 
   void recordLeadershipStart() {
     leaderSinceNanos = clock.getNanos();
+    removalGuard.setRequests(List.of());
   }
 
   void changeView(GroupState state, Roster roster) {
@@ -86,7 +82,15 @@ final class ViewPlanner {
     }
     Membership membership = state.membership();
     EvictionPolicy.Assessment assessment = evictionPolicy.assessMembers(membership, roster);
-    Map<Long, Removal> removals = collectEvictions(assessment.removals(), membership);
+    List<Removal> evictions = listEvictionRequests(membership);
+    List<Removal> leaves = listLeaveRequests(membership);
+    removalGuard.setRequests(
+        selectRemovalsOf(
+            membership.voters(), Stream.concat(evictions.stream(), leaves.stream()).toList()));
+    Map<Long, Removal> removals = new LinkedHashMap<>();
+    selectRemovalsOf(membership.listMembers(), assessment.removals())
+        .forEach(it -> removals.putIfAbsent(it.memberId(), it));
+    removalGuard.addSafeRemovals(evictions, removals);
     if (removals.isEmpty()) {
       if (assessment.isLeaderFaulty()) {
         resign(state.getEpoch(), roster.getSelf().id());
@@ -99,7 +103,7 @@ final class ViewPlanner {
     } else if (!liveness.hasMajorityWithout(List.copyOf(removals.keySet()))) {
       return;
     }
-    addLeavers(membership, removals);
+    removalGuard.addSafeRemovals(leaves, removals);
     var change =
         new Command.ChangeView(
             state.getEpoch(),
@@ -125,47 +129,42 @@ final class ViewPlanner {
     }
   }
 
-  /** Returns the removals by member id. A status may still name a member that has been removed. */
-  private Map<Long, Removal> collectEvictions(List<Removal> failures, Membership membership) {
-    Map<Long, Removal> removals = new LinkedHashMap<>();
-    Consumer<Removal> collector = removal -> removals.putIfAbsent(removal.memberId(), removal);
-    failures.forEach(collector);
-    flow.listLagRemovals().forEach(collector);
-    learnerPolicy.listRemovals(membership).forEach(collector);
-    operatorEviction.findRemoval().ifPresent(collector);
-    if (!removals.isEmpty()) {
-      removals.keySet().retainAll(DurableView.collectIds(membership.listMembers()));
+  /** Returns the evictions of members that may be running. */
+  private List<Removal> listEvictionRequests(Membership membership) {
+    List<Removal> requests = new ArrayList<>(flow.listLagRemovals());
+    requests.addAll(learnerPolicy.listRemovals(membership));
+    operatorEviction.findRemoval().ifPresent(requests::add);
+    return selectRemovalsOf(membership.listMembers(), requests);
+  }
+
+  /** A status may still name a member that has been removed. */
+  private static List<Removal> selectRemovalsOf(List<Peer> members, List<Removal> removals) {
+    if (removals.isEmpty()) {
+      return removals;
     }
-    return removals;
+    Set<Long> memberIds = DurableView.collectIds(members);
+    return removals.stream().filter(it -> memberIds.contains(it.memberId())).toList();
   }
 
   /**
-   * The voters that stay must keep a responsive majority. If all leave, the last one has a complete
-   * archive, because a leaver's application may be unable to take a snapshot. If possible, it is
-   * the leader's delegate.
+   * If all leave, one stays as the only voter. It has a complete archive, because a leaver's
+   * application may be unable to take a snapshot. If possible, it is the leader's delegate.
    */
-  private void addLeavers(Membership membership, Map<Long, Removal> removals) {
+  private List<Removal> listLeaveRequests(Membership membership) {
     long delegateId = ownMembers.getDelegateId();
     Set<Long> syncedIds = archives.listMemberIds(ArchiveMember.State.SYNCED::equals);
-    List<Long> leaverIds =
+    List<ObservedMember> voters =
         membership.voters().stream()
-            .map(Peer::id)
-            .filter(
-                id -> statuses.findFreshReport(id).filter(ObservedMember::isLeaving).isPresent())
-            .sorted(
-                Comparator.<Long, Boolean>comparing(syncedIds::contains)
-                    .thenComparing(id -> id == delegateId))
+            .flatMap(it -> statuses.findFreshReport(it.id()).stream())
             .toList();
-    leaveRequestNanos.keySet().retainAll(Set.copyOf(leaverIds));
-    for (long leaverId : leaverIds) {
-      List<Long> removedIds = new ArrayList<>(removals.keySet());
-      removedIds.add(leaverId);
-      // A voter that crashed silently before the request may still count as responsive.
-      long requestNanos =
-          leaveRequestNanos.computeIfAbsent(leaverId, _ -> platformClock.getAsLong());
-      if (liveness.hasMajorityWithoutSince(removedIds, requestNanos)) {
-        removals.putIfAbsent(leaverId, new Removal(leaverId, true, "it left"));
-      }
-    }
+    return voters.stream()
+        .filter(ObservedMember::isLeaving)
+        .map(it -> it.report().memberId())
+        .sorted(
+            Comparator.<Long, Boolean>comparing(syncedIds::contains)
+                .thenComparing(id -> id == delegateId))
+        .limit(Math.max(voters.size() - 1, 0))
+        .map(id -> new Removal(id, true, "it left"))
+        .toList();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
+import org.baton.core.liveness.Heartbeat.RunningMember;
 import org.baton.core.timing.TimingConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,7 +118,7 @@ class LivenessTableTest {
   private void runProbeRounds(int roundCount, int answerCount) {
     for (int round = 0; round < roundCount; round++) {
       nowNanos += INTERVAL_NANOS;
-      table.recordOwnAnswer(nowNanos, List.of(NODES.getFirst().id()));
+      table.recordOwnAnswer(nowNanos, List.of(new RunningMember(NODES.getFirst().id(), 0)));
       NODES.stream().skip(1).forEach(node -> table.recordProbe(node, nowNanos));
       for (Peer node : NODES.subList(1, 1 + answerCount)) {
         recordHeartbeat(node, nowNanos, UNKNOWN_AGE_NANOS);
@@ -130,7 +131,14 @@ class LivenessTableTest {
     table.recordHeartbeat(
         source,
         new Heartbeat(
-            false, false, 1, 0, Optional.of(echoNanos), majorityAgeNanos, 0, List.of(source.id())));
+            false,
+            false,
+            1,
+            0,
+            Optional.of(echoNanos),
+            majorityAgeNanos,
+            0,
+            List.of(new RunningMember(source.id(), 0))));
   }
 
   private long getSubjectSilenceNanos() {

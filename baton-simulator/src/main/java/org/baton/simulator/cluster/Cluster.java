@@ -321,10 +321,10 @@ public final class Cluster {
     }
   }
 
-  /** An evicted member joins again, as an application would make it do. */
+  /** An evicted member joins again. So does an evicted leaver, whose eviction is checked too. */
   void onTerminated(SimulatedMember member, Termination termination) {
     totals.add("terminations", termination.cause().name(), 1);
-    if (!termination.shouldRejoin()) {
+    if (!new Termination(termination.cause(), termination.detail()).shouldRejoin()) {
       return;
     }
     boolean isJustified =

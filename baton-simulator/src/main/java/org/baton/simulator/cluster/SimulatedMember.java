@@ -153,6 +153,11 @@ public final class SimulatedMember {
     return resolution;
   }
 
+  /** Acts as an operator. Only the leader executes the request. */
+  public CompletableFuture<Optional<String>> requestEviction(SimulatedMember target) {
+    return member.requestEviction(target.getSelf().id(), "an operator evicted it");
+  }
+
   public CompletableFuture<Restart> forceRestart() {
     return member.forceRestart();
   }
