@@ -12,6 +12,7 @@ import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PersistentFaultTest {
@@ -49,6 +50,33 @@ final class PersistentFaultTest {
               PersistentFaultCheck.demandProgress(cluster);
             });
     assertThat(outcome.totals().get("checks", "progress_during_faults")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, 1", "2, false, 0", "2, true, 1"})
+  void viewOfOneProgressesUnlessItHasShrunkAndLacksAHealthyJoiner(
+      int memberCount, boolean hasHealthyJoiner, int expectedCheckCount) {
+    Outcome outcome =
+        Scripts.assertPasses(
+            1,
+            RestartScripts.createSettings(memberCount),
+            cluster -> {
+              cluster.listActive().stream().skip(1).forEach(cluster.getFaults()::leave);
+              cluster.runFor(Duration.ofSeconds(2));
+              cluster.getFaults().fillDisk(cluster.getFaults().join(), 0, RestartScripts.FOREVER);
+              if (hasHealthyJoiner) {
+                var joiner = cluster.getFaults().join();
+                Scripts.awaitCondition(
+                    cluster,
+                    () -> !joiner.getStatus().view().members().isEmpty(),
+                    RestartScripts.TIMEOUT);
+              }
+              assertThat(cluster.listActive()).hasSize(1);
+              PersistentFaultCheck.demandProgress(cluster);
+            });
+
+    assertThat(outcome.totals().get("checks", "progress_during_faults"))
+        .isEqualTo(expectedCheckCount);
   }
 
   @Test

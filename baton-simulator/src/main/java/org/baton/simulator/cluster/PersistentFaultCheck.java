@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.api.View;
 import org.baton.checker.Invariant;
+import org.baton.checker.history.HistoryEvent;
 
 /**
  * Makes the current faults permanent, and demands progress if the members without a fault are a
@@ -82,12 +83,38 @@ public final class PersistentFaultCheck {
         .allMatch(
             view ->
                 2 * view.members().stream().filter(peers::contains).count() > view.members().size()
-                    && !mayLackSecondCopy(view));
+                    && !awaitsSecondCopy(view));
   }
 
-  private boolean mayLackSecondCopy(View view) {
+  /**
+   * A group that has shrunk to one member refuses sends until a healthy second member has joined.
+   */
+  private boolean awaitsSecondCopy(View view) {
     return view.members().size() == 1
-        && cluster.getMembers().size() > 1
-        && cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent();
+        && cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent()
+        && hasHadTwoMembers()
+        && cluster.listRunning().stream()
+            .filter(it -> !faultyNodes.contains(it.getIndex()) && !it.getApplication().hasJoined())
+            .noneMatch(learner -> learner.getStatus().view().members().equals(view.members()));
+  }
+
+  /** Tells whether an application has received a view of two since the last forced restart. */
+  private boolean hasHadTwoMembers() {
+    List<HistoryEvent> events =
+        cluster.getIncarnations().stream()
+            .flatMap(it -> it.readHistory().getEvents().stream())
+            .toList();
+    long forcedNanos =
+        events.stream()
+            .filter(it -> it instanceof HistoryEvent.Restarted restart && restart.forced())
+            .mapToLong(HistoryEvent::timeNanos)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    return events.stream()
+        .anyMatch(
+            it ->
+                it instanceof HistoryEvent.ViewInstalled view
+                    && view.memberIds().size() > 1
+                    && view.timeNanos() >= forcedNanos);
   }
 }
