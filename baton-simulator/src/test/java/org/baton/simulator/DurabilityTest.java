@@ -179,9 +179,6 @@ final class DurabilityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H36: a learner whose snapshots fail keeps the only free nomination",
-      withExceptions = AssertionError.class)
   void secondMemberWhoseSnapshotsFailKeepsNoOtherJoinerOut() {
     Scripts.assertPasses(
         1,

@@ -5,7 +5,7 @@ import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.losePower;
 import static org.baton.simulator.RestartScripts.restart;
-import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.restartWithoutFilesOf;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
@@ -118,13 +118,5 @@ final class FailedDiskRepairTest {
         Stream.generate(cluster.getFaults()::join).limit(joinerCount).toList();
     awaitCondition(cluster, () -> joiners.stream().allMatch(SimulatedMember::isActive), TIMEOUT);
     return joiners;
-  }
-
-  private static void restartWithoutFilesOf(Cluster cluster, SimulatedMember member) {
-    cluster.runFor(Duration.ofSeconds(1));
-    losePower(cluster, cluster.listRunning());
-    cluster.getFaults().liftAll();
-    cluster.getDirectories().emptyDirectory(member);
-    restartAll(cluster);
   }
 }

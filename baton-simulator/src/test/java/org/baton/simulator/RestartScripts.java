@@ -103,6 +103,14 @@ final class RestartScripts {
     awaitFullArchive(cluster);
   }
 
+  static void restartWithoutFilesOf(Cluster cluster, SimulatedMember member) {
+    cluster.runFor(Duration.ofSeconds(1));
+    losePower(cluster, cluster.listRunning());
+    cluster.getFaults().liftAll();
+    cluster.getDirectories().emptyDirectory(member);
+    restartAll(cluster);
+  }
+
   static PendingRestart getPendingRestart(SimulatedMember member) {
     return member.getStatus().archive().pendingRestart().orElseThrow();
   }

@@ -117,7 +117,8 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
         records.getMarkedRevision(durability.getGeneration()),
         records.isUnwritable(),
         records.getDirectoryId(),
-        durability.record().lacksSecondCopy() && !areSendsAccepted.getAsBoolean());
+        durability.record().lacksSecondCopy() && !areSendsAccepted.getAsBoolean(),
+        archiver.hasFirstSnapshotFailed());
   }
 
   @Override

@@ -180,6 +180,10 @@ final class ArchiveSession {
   }
 
   boolean hasFirstSnapshotFailed() {
+    return !hasSnapshot && lastSnapshotFailed;
+  }
+
+  boolean awaitsFirstSnapshotRetry() {
     return !hasSnapshot && clock.getNanos() < nextSnapshotNanos;
   }
 

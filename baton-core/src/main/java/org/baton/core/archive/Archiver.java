@@ -13,6 +13,7 @@ import org.baton.core.state.Durability;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.timing.Backoff;
 import org.baton.core.transfer.JarLibrary;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
@@ -32,6 +33,7 @@ final class Archiver {
   private static final Logger LOG = PlainTextLogger.getLogger(Archiver.class);
   private static final long MIN_BACKLOG_LIMIT_BYTES = 16 << 20;
   private static final long MAX_BACKLOG_LIMIT_BYTES = 256 << 20;
+  private static final long MAX_SNAPSHOT_BACKOFF_NANOS = SECONDS.toNanos(600);
 
   private final LocalMember local;
   private final ArchiveQueues queues;
@@ -44,6 +46,7 @@ final class Archiver {
   private final Counters.Counter failureCount;
   private final SpaceReserve reserve = new SpaceReserve();
   private final long backlogLimitBytes;
+  private final Backoff snapshotBackoff = new Backoff(MAX_SNAPSHOT_BACKOFF_NANOS);
   private @Nullable ArchivedJars jars;
 
   private @Nullable ArchiveSession session;
@@ -52,6 +55,7 @@ final class Archiver {
   private long lastOpenNanos;
   private long nextOpenNanos = Long.MIN_VALUE;
   private long failureEndNanos = Long.MIN_VALUE;
+  private long snapshotFailureEndNanos = Long.MIN_VALUE;
 
   /** {@code onProgress} must call {@link #reconcile}. */
   Archiver(
@@ -111,7 +115,7 @@ final class Archiver {
           ArchivePosition.ORIGIN, hasFailed() ? State.FAILED : State.NO_SNAPSHOT, false);
       return;
     }
-    if (!durability.established() && session.hasFirstSnapshotFailed()) {
+    if (!durability.established() && session.awaitsFirstSnapshotRetry()) {
       // The first view waits for most nominees' snapshots, so this nominee should be replaced.
       failureEndNanos = clock.getNanos() + RETRY_DELAY_NANOS;
     }
@@ -147,6 +151,15 @@ final class Archiver {
     return durability.established()
         && durability.record().views().stream()
             .anyMatch(it -> it.archiveMembers().equals(List.of(local.self())));
+  }
+
+  /**
+   * Stays true for a growing time after the session, so that the leader tries every other member.
+   */
+  boolean hasFirstSnapshotFailed() {
+    return session == null
+        ? clock.getNanos() < snapshotFailureEndNanos
+        : session.hasFirstSnapshotFailed();
   }
 
   boolean hasFailed() {
@@ -195,6 +208,12 @@ final class Archiver {
 
   void closeSession() {
     if (session != null) {
+      if (session.hasFirstSnapshotFailed()) {
+        snapshotFailureEndNanos =
+            clock.getNanos() + snapshotBackoff.recordAttempt(RETRY_DELAY_NANOS);
+      } else if (session.hasSnapshot()) {
+        snapshotBackoff.reset();
+      }
       session.close();
 
       session = null;

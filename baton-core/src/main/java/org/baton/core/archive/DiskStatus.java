@@ -15,6 +15,7 @@ import java.util.List;
  * @param directoryId the oldest identity of its data directory, or 0
  * @param isDrainingSends it refuses new sends for lack of a second copy, and earlier ones are not
  *     durable yet
+ * @param firstSnapshotFailed its archive has lately failed to get its first snapshot
  */
 public record DiskStatus(
     long recordedRevision,
@@ -23,7 +24,9 @@ public record DiskStatus(
     long markedRevision,
     boolean unwritable,
     long directoryId,
-    boolean isDrainingSends) {
+    boolean isDrainingSends,
+    boolean firstSnapshotFailed) {
 
-  public static final DiskStatus UNUSED = new DiskStatus(0, List.of(), false, 0, false, 0, false);
+  public static final DiskStatus UNUSED =
+      new DiskStatus(0, List.of(), false, 0, false, 0, false, false);
 }

@@ -78,10 +78,15 @@ final class ArchivePolicy {
           .forEach(candidates::addLast);
     }
 
+    // A member without a snapshot keeps leavers and joiners waiting, so any other one precedes it.
+    List<Peer> snapshotless =
+        candidates.stream().filter(it -> hasFirstSnapshotFailed(it.id())).toList();
+    snapshotless.forEach(candidates::remove);
     Set<String> hosts = new HashSet<>();
     Set<Peer> ranking = new LinkedHashSet<>();
     candidates.stream().filter(candidate -> hosts.add(candidate.host())).forEach(ranking::add);
     ranking.addAll(candidates);
+    ranking.addAll(snapshotless);
     members.stream().filter(durability.getArchiveMembers()::contains).forEach(ranking::add);
     ranking.addAll(members);
     members.forEach(member -> hosts.add(member.host()));
@@ -92,8 +97,14 @@ final class ArchivePolicy {
   /**
    * Tells whether the nominees should be the archive members now. They wait until most of them have
    * snapshots, unless delivery would wait too. A restart then reads the former members' files.
+   * Nominees whose snapshots fail do not count, as long as two others have one.
    */
   boolean canAdopt(List<Long> nomineeIds) {
+    List<Long> capableIds = nomineeIds.stream().filter(id -> !hasFirstSnapshotFailed(id)).toList();
+    return hasSnapshotMajority(capableIds.size() > 1 ? capableIds : nomineeIds);
+  }
+
+  boolean hasSnapshotMajority(List<Long> nomineeIds) {
     Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
 
     return 2 * nomineeIds.stream().filter(completeIds::contains).count() > nomineeIds.size();
@@ -197,6 +208,13 @@ final class ArchivePolicy {
   /** Returns the disk status of a responsive member. */
   private Optional<DiskStatus> findDiskStatus(long memberId) {
     return statuses.findFreshReport(memberId).map(ObservedMember::getDisk);
+  }
+
+  boolean hasFirstSnapshotFailed(long memberId) {
+    return statuses
+        .findLastReport(memberId)
+        .filter(it -> it.getDisk().firstSnapshotFailed())
+        .isPresent();
   }
 
   private boolean hasFailed(Peer member) {

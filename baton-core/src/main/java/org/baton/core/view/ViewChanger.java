@@ -1,5 +1,6 @@
 package org.baton.core.view;
 
+import org.baton.api.Peer;
 import static org.baton.core.state.DurableView.collectIds;
 import static org.baton.core.state.DurableView.listIds;
 
@@ -20,7 +21,9 @@ import org.baton.core.state.GroupState;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
+import org.slf4j.Logger;
 
 /**
  * Turns the change that the leader currently requires into commands.
@@ -31,6 +34,8 @@ import org.baton.spi.ModuleContext;
  * former archive members.
  */
 final class ViewChanger {
+  private static final Logger LOG = PlainTextLogger.getLogger(ViewChanger.class);
+
   private final PeerLiveness liveness;
   private final Archives archives;
   private final ArchivePolicy policy;
@@ -41,6 +46,7 @@ final class ViewChanger {
   private boolean hasDurableView;
   private long seenEpoch;
   private long seenRevision;
+  private long warnedEpoch;
 
   ViewChanger(ModuleContext context) {
     this.liveness = context.require(PeerLiveness.SERVICE);
@@ -116,6 +122,7 @@ final class ViewChanger {
           currentIds.size() == 1
               && nomineeIds.size() > 1
               && nomineeIds.equals(policy.selectNominees(change, durability, membership));
+      warnIfSnapshotsDelayLeave(change, nomineeIds, currentIds, membership);
       // An archive member leaves only once its successors no longer need its files.
       change =
           restrict(
@@ -141,6 +148,29 @@ final class ViewChanger {
       return Optional.of(new Command.CancelView(durability.getRevision()));
     }
     return change.isEmpty() ? Optional.empty() : Optional.of(change);
+  }
+
+  private void warnIfSnapshotsDelayLeave(
+      Command.ChangeView change,
+      List<Long> nomineeIds,
+      List<Long> archiveIds,
+      Membership membership) {
+    if (warnedEpoch == change.epoch()
+        || change.removals().stream()
+            .noneMatch(it -> it.voluntary() && archiveIds.contains(it.memberId()))) {
+      return;
+    }
+    List<Peer> failing =
+        nomineeIds.stream()
+            .filter(policy::hasFirstSnapshotFailed)
+            .flatMap(id -> membership.findMember(id).stream())
+            .toList();
+    if (!failing.isEmpty()) {
+      warnedEpoch = change.epoch();
+      LOG.warn(
+          "an archive member cannot leave, because the snapshots of its successors {} fail; repair them, or start another member",
+          failing);
+    }
   }
 
   /**
@@ -226,7 +256,7 @@ final class ViewChanger {
       return Optional.of(change);
     }
     List<List<Long>> formerIds = policy.listFormerIdentities(membership.voters());
-    if (policy.canAdopt(nomineeIds)
+    if (policy.hasSnapshotMajority(nomineeIds)
         && (membership.voters().size() > 1 || !durability.record().soleVoters().needsSecondCopy())
         && durability.getBaseViews().stream()
             .allMatch(view -> DurableView.hasDirectoryMajority(view.voters(), formerIds))) {
