@@ -30,7 +30,8 @@ The model with markers has 1.0 million states, and no violation.
 ## What still waits, and why
 
 If half of the voters can store neither the record nor a marker, for example because their disks hang, no view commits. Their directories are then the same whether or
-not the group has continued elsewhere. With one more faulty directory, no restart can tell the two apart, and the model's loss follows.
+not the group has continued elsewhere. With one more faulty directory, no restart can tell the two apart, and the model's loss follows. This is still open:
+`FailedDiskRepairTest.newMembersReplaceAMajorityOfHungDisks` is expected to fail. A disk [without inodes](H35-moved-member-beside-unwritable-disk.md) can store a marker.
 
 With one hung disk of three and one restarted member, the view without the dead identity cannot be recorded. The leader changes only the archives first,
 and evicts that identity together with its successor's promotion.

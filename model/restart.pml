@@ -24,6 +24,9 @@
  * With MARKERS, a disk may be too full for a prepared record, and stores a marker with its version
  * instead. A restart to which that disk answers then needs that record, or a later one.
  *
+ * Disk n + 2 is a copy of each disk n in MOVED, and a running generation counts it for that disk's
+ * member too. That is safe only if the original counts as the faulty disk.
+ *
  * With FORCED, the last disk alone forces that generation, and crashes after any of its writes before
  * its first view is delivered. Other restarts have lower and higher generations.
  *
@@ -43,6 +46,9 @@
 #endif
 #ifndef MARKERS
 #define MARKERS 0 /* A subset of disks 1 and 2. */
+#endif
+#ifndef MOVED
+#define MOVED 0
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1
@@ -170,6 +176,7 @@ inline checkSafety() {
 /* Clears isEnabled unless a majority of each view in viewSet has the generation's record. */
 inline requireRecord() {
   holders = views[getView(self.record)].syncedDisks | views[getView(self.record)].markedDisks | FAULTY;
+  holders = holders | (holders >> 2 & MOVED);
   for (i : 0 .. VIEW_COUNT - 1) {
     isEnabled = isEnabled && (!contains(viewSet, i) || isMajority(matchHolders(i), views[i].voters))
   }

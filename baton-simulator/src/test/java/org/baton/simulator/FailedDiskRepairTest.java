@@ -18,6 +18,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Joiners repair a running group whose voters have too few working disks. */
@@ -62,14 +63,18 @@ final class FailedDiskRepairTest {
   }
 
   /** Without the marker, the two directories would look like those of a group that had stopped. */
-  @Test
-  void fullDiskAndAnOldCopyDoNotRestartWithoutTheNewMembers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullDiskAndAnOldCopyDoNotRestartWithoutTheNewMembers(boolean lacksInodes) {
     Scripts.assertPasses(
         1,
         RestartScripts.createSettings(2),
         cluster -> {
           List<SimulatedMember> founders = cluster.listActive();
           SimulatedDisk backup = cluster.getDirectories().copyDirectory(founders.getFirst());
+          if (lacksInodes) {
+            cluster.getFaults().exhaustInodes(founders.getLast(), 0, FOREVER);
+          }
           List<SimulatedMember> joiners = replaceFullDisks(cluster, 1, 2);
           losePower(cluster, cluster.listRunning());
           cluster.getFaults().liftAll();
@@ -85,9 +90,6 @@ final class FailedDiskRepairTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H35: a directory counts for its former identity only at its former address",
-      withExceptions = AssertionError.class)
   void movedMemberResumesAGroupOfThreeWithAHungDisk() {
     runScript(
         3,
@@ -96,11 +98,69 @@ final class FailedDiskRepairTest {
           cluster.getFaults().hangDisk(members.getLast(), FOREVER);
           cluster.getFaults().crash(members.get(1), false);
           cluster.runFor(Duration.ofSeconds(1));
-          cluster
-              .findDisk(members.size())
-              .orElseThrow()
-              .getFiles()
-              .restore(cluster.getDirectories().copyDirectory(members.get(1)));
+
+          SimulatedMember moved = cluster.getDirectories().moveMember(members.get(1));
+
+          awaitCondition(cluster, moved::isActive, TIMEOUT);
+        });
+  }
+
+  /** Otherwise, the three original directories would restart without the later messages. */
+  @Test
+  void cloneWithAnotherNameDoesNotCountForItsOriginal() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          cluster.getFaults().hangDisk(members.getLast(), FOREVER);
+          cluster.getFaults().crash(members.get(1), false);
+          cluster.runFor(Duration.ofSeconds(1));
+          SimulatedDisk backup = cluster.getDirectories().copyDirectory(members.getFirst());
+          cluster.getDirectories().joinWithClone(members.get(1));
+          cluster.runFor(TIMEOUT);
+          losePower(cluster, cluster.listRunning());
+          cluster.getFaults().liftAll();
+          cluster.getDirectories().restoreDirectory(members.getFirst(), backup);
+
+          awaitCondition(cluster, restart(cluster, members).getFirst()::isActive, TIMEOUT);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, false", "3, 2, false", "3, 1, true"})
+  void newMemberReplacesDisksWithoutInodes(
+      int memberCount, int faultyCount, boolean crashesMember) {
+    Scripts.assertPasses(
+        1,
+        RestartScripts.createSettings(memberCount),
+        cluster -> {
+          for (SimulatedMember member : cluster.listActive().reversed().subList(0, faultyCount)) {
+            cluster.getFaults().exhaustInodes(member, 0, FOREVER);
+          }
+          if (crashesMember) {
+            cluster.getFaults().crash(cluster.listActive().get(1), false);
+          }
+          cluster.runFor(Duration.ofSeconds(2));
+
+          SimulatedMember joiner = cluster.getFaults().join();
+
+          awaitCondition(cluster, joiner::isActive, TIMEOUT);
+          restartWithoutFilesOf(cluster, joiner);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H3: hung disks cannot record that the group has continued without them",
+      withExceptions = AssertionError.class)
+  void newMembersReplaceAMajorityOfHungDisks() {
+    runScript(
+        3,
+        cluster -> {
+          cluster.listActive().stream()
+              .skip(1)
+              .forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          cluster.getFaults().join();
 
           awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
         });

@@ -183,7 +183,7 @@ final class StorageFaultTest {
           assertThat(listFiles(disk, ".snapshot")).isNotEmpty();
 
           cluster.runFor(Duration.ofSeconds(30));
-          assertThat(disk.listFiles()).containsExactly("view");
+          assertThat(disk.listFiles()).containsExactly("marker.spare", "view");
         });
   }
 

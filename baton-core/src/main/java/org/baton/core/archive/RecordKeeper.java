@@ -184,6 +184,7 @@ public final class RecordKeeper {
     if (hasMarker) {
       RecordMarker.deleteObsolete(disk.orElseThrow(), record.view());
     }
+    RecordMarker.reserveFile(disk.orElseThrow());
     return record;
   }
 

@@ -1,6 +1,7 @@
 package org.baton.core.archive;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -18,6 +19,8 @@ public final class RecordMarker {
   private static final Pattern NAME_PATTERN =
       Pattern.compile("view-(-?\\d+)-(\\d{1,18})-(\\d{1,18})\\.marker");
 
+  private static final String SPARE_NAME = "marker.spare";
+
   private RecordMarker() {}
 
   /** Returns the highest version of which the directory has a marker. */
@@ -26,16 +29,31 @@ public final class RecordMarker {
         .reduce((first, second) -> first.isAfter(second) ? first : second);
   }
 
-  /** Returns the version of {@code record} once its marker is durable. */
+  /** Reserves the inode of the next marker, unless the disk has none left. */
+  static void reserveFile(Disk disk) {
+    try {
+      disk.createFile(SPARE_NAME).close();
+    } catch (IOException _) {
+      // The file exists already, or write() reports the failure if a marker is needed.
+    }
+  }
+
+  /**
+   * Returns the version of {@code record} once its marker is durable. Reuses an existing file if it
+   * can.
+   */
   static ViewRecord.Version write(Disk disk, ViewRecord record) throws IOException {
     ViewRecord.Version version = record.version();
-
-    String name =
-        "view-%s-%s-%s.marker"
-            .formatted(record.groupId(), version.generation(), version.revision());
-    // A file whose sync has failed may exist only in memory.
-    disk.deleteFile(name);
-    try (Disk.File file = disk.createFile(name)) {
+    String sourceName = listObsolete(disk, record).stream().findFirst().orElse(SPARE_NAME);
+    if (!disk.listFiles().contains(sourceName)) {
+      disk.createFile(sourceName).close();
+    }
+    String prefix = "view-%s-%s-".formatted(record.groupId(), version.generation());
+    String suffix = version.revision() + ".marker";
+    // A name whose sync has failed may exist only in memory, so a retry adds a leading zero.
+    String name = prefix + (sourceName.equals(prefix + suffix) ? "0" : "") + suffix;
+    disk.renameFile(sourceName, name);
+    try (Disk.File file = disk.openFile(name)) {
       file.sync();
     }
     disk.syncDirectory();
@@ -44,11 +62,16 @@ public final class RecordMarker {
 
   /** Deletes the markers that the durable {@code record} makes obsolete. */
   static void deleteObsolete(Disk disk, ViewRecord record) throws IOException {
-    for (var marker : listMarkers(disk, record.groupId()).entrySet()) {
-      if (!marker.getValue().isAfter(record.version())) {
-        disk.deleteFile(marker.getKey());
-      }
+    for (String name : listObsolete(disk, record)) {
+      disk.deleteFile(name);
     }
+  }
+
+  private static List<String> listObsolete(Disk disk, ViewRecord record) throws IOException {
+    return listMarkers(disk, record.groupId()).entrySet().stream()
+        .filter(marker -> !marker.getValue().isAfter(record.version()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static Map<String, ViewRecord.Version> listMarkers(Disk disk, long groupId)

@@ -150,12 +150,23 @@ final class DiskQuorums {
     return directories;
   }
 
-  /** A directory at another address may be a copy, whose original still answers for that id. */
-  private static boolean isPredecessor(long formerId, Peer member, Membership membership) {
+  /**
+   * With another address and another name, a directory may be a clone, whose original still answers
+   * for that id.
+   */
+  private boolean isPredecessor(long formerId, Peer member, Membership membership) {
     return membership
         .findMember(formerId)
-        .filter(it -> it.address().equals(member.address()))
+        .filter(it -> it.address().equals(member.address()) || hasMoved(it, member, membership))
         .isPresent();
+  }
+
+  private boolean hasMoved(Peer former, Peer member, Membership membership) {
+    return statuses.findFreshReport(former.id()).isEmpty()
+        && membership.voters().stream()
+            .filter(it -> it.name().equals(member.name()))
+            .toList()
+            .equals(List.of(former));
   }
 
   private Optional<DiskStatus> findDiskStatus(long memberId) {

@@ -1,6 +1,5 @@
 package org.baton.core.view;
 
-import org.baton.api.Peer;
 import static org.baton.core.state.DurableView.collectIds;
 import static org.baton.core.state.DurableView.listIds;
 
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.archive.Archives;
 import org.baton.core.liveness.PeerLiveness;

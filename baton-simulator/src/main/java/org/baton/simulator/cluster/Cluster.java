@@ -50,6 +50,7 @@ public final class Cluster {
   private final FaultInjector faults;
   private final StepFaults stepFaults = new StepFaults(this);
   private final List<SimulatedMember> members = new ArrayList<>();
+  private final Map<Integer, String> inheritedNames = new HashMap<>();
   private final List<SimulatedMember> incarnations = new ArrayList<>();
   private final Map<Integer, NodeDisk> disks = new HashMap<>();
   private final List<Violation> violations = new ArrayList<>();
@@ -267,6 +268,11 @@ public final class Cluster {
     }
   }
 
+  /** Gives the members at the next new address the name of {@code predecessor}. */
+  void inheritName(SimulatedMember predecessor) {
+    inheritedNames.put(members.size(), predecessor.getSelf().name());
+  }
+
   /** Starts a new incarnation at an existing node, or at the next unused one. */
   SimulatedMember startMember(int nodeIndex) {
     List<String> seeds =
@@ -283,8 +289,8 @@ public final class Cluster {
     long id = random.getGenerator().nextLong() | 1;
 
     long sharedMemoryId = isInOwnContainer(nodeIndex) ? 0 : config.host().hashCode();
-    Peer self =
-        new Peer(id, config.name(), config.host(), config.advertisedAddress(), sharedMemoryId);
+    String name = inheritedNames.getOrDefault(nodeIndex, config.name());
+    Peer self = new Peer(id, name, config.host(), config.advertisedAddress(), sharedMemoryId);
     SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config, founder);
     print(member, "starts");
     incarnations.add(member);

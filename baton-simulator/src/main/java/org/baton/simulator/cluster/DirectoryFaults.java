@@ -34,6 +34,12 @@ public final class DirectoryFaults {
     return cluster.getFaults().join();
   }
 
+  /** Starts a member at a new address, with the name and the directory of {@code stopped}. */
+  public SimulatedMember moveMember(SimulatedMember stopped) {
+    cluster.inheritName(stopped);
+    return joinWithClone(stopped);
+  }
+
   /** Gives each directory of two stopped members the address and the name of the other. */
   public void swapAddresses(SimulatedMember first, SimulatedMember second) {
     cluster.getFaults().count("swapped_addresses", first + " and " + second);

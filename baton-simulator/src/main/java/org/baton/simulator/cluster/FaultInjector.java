@@ -348,15 +348,31 @@ public final class FaultInjector {
   }
 
   public void fillDisk(SimulatedMember member, long freeBytes, Duration duration) {
+    limitDisk("full_disk", member, freeBytes, Long.MAX_VALUE, duration);
+  }
+
+  /** Fills the disk, and takes every inode, also each one that the member frees. */
+  public void exhaustInodes(SimulatedMember member, long freeBytes, Duration duration) {
+    limitDisk("no_inodes", member, freeBytes, 0, duration);
+  }
+
+  private void limitDisk(
+      String name, SimulatedMember member, long freeBytes, long maxFileCount, Duration duration) {
     SimulatedDisk files = cluster.getDirectories().getFiles(member);
     long capacityBytes = files.getCapacityBytes();
     applyToMember(
-        "full_disk",
+        name,
         Effect.DEGRADE,
         member,
         duration,
-        () -> files.setCapacityBytes(Math.min(capacityBytes, files.getUsedBytes() + freeBytes)),
-        () -> files.setCapacityBytes(capacityBytes));
+        () -> {
+          files.setCapacityBytes(Math.min(capacityBytes, files.getUsedBytes() + freeBytes));
+          files.setMaxFileCount(maxFileCount);
+        },
+        () -> {
+          files.setCapacityBytes(capacityBytes);
+          files.setMaxFileCount(Long.MAX_VALUE);
+        });
   }
 
   /** Lifts every fault that has a duration, and cancels the crashes that wait for a disk. */

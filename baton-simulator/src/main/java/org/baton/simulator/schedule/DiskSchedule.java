@@ -87,8 +87,7 @@ final class DiskSchedule {
                   it ->
                       faults.slowDisk(it, Duration.ofNanos(random.nextNanos(20, 1500)), duration));
       case HUNG_DISK -> chooseTargets().forEach(it -> faults.hangDisk(it, duration));
-      case FULL_DISK ->
-          chooseTargets().forEach(it -> faults.fillDisk(it, random.nextInt(0, 3000), duration));
+      case FULL_DISK -> chooseTargets().forEach(it -> fillDisk(it, duration));
       case DELETED_FILES -> faultyDirectory.ifPresent(FaultyDirectory::deleteFiles);
       case FAILING_SNAPSHOTS ->
           (random.nextBoolean(0.5) ? cluster.listRunning() : chooseTargets())
@@ -97,6 +96,15 @@ final class DiskSchedule {
     // The archives now differ, which is when a restart can choose the wrong one.
     if (kind != Kind.POWER_LOSS && random.nextBoolean(0.5)) {
       period.schedule(random.nextNanos(50, 5000), powerLosses::losePower);
+    }
+  }
+
+  private void fillDisk(SimulatedMember member, Duration duration) {
+    int freeBytes = random.nextInt(0, 3000);
+    if (freeBytes % 3 == 0) {
+      faults.exhaustInodes(member, freeBytes, duration);
+    } else {
+      faults.fillDisk(member, freeBytes, duration);
     }
   }
 
