@@ -21,6 +21,6 @@ The search for the same mistake found four more:
 The third was a regression of H19's fix. That test had caught it, and had been changed to wait instead.
 
 **Cost.** The removal of a running voter waits for the next probe, up to 100 ms. Beside idle followers it can need two.
-A crash *after* those answers can still stop the group.
+A crash *after* those answers [can still stop the group](O10-crash-before-view-delivery.md).
 
 **Test.** `DepartureTest.leaveWaitsForTheRemovalOfAFollowerThatHasJustStopped`.
