@@ -130,15 +130,38 @@ final class MajorityCheck {
   }
 
   private void checkView(GroupView previous, GroupView view) {
-    long causeNanos =
+    List<Incarnation> removed =
         previous.memberIds().stream()
             .filter(id -> !view.memberIds().contains(id))
             .flatMap(id -> timeline.findMember(id).stream())
+            .toList();
+    if (mayBeAnnouncedByOwnMajority(previous, view, removed)) {
+      return;
+    }
+    long causeNanos =
+        removed.stream()
             .mapToLong(member -> findFirstFault(member, previous.timeNanos()))
             .filter(timeNanos -> timeNanos <= view.timeNanos())
             .max()
             .orElse(Long.MIN_VALUE);
     checkCommit("view " + view.id(), view.installer(), previous, causeNanos, view.timeNanos());
+  }
+
+  /**
+   * Tells whether {@code previous} could commit the removal of these stopped members before its
+   * outage, and {@code view} still has a majority. Such a view is announced once it is durable,
+   * however long that takes.
+   */
+  private boolean mayBeAnnouncedByOwnMajority(
+      GroupView previous, GroupView view, List<Incarnation> removed) {
+    long outageNanos =
+        timeline
+            .findOutageStart(view.installer(), previous, view.timeNanos())
+            .orElse(Long.MIN_VALUE);
+    return !removed.isEmpty()
+        && removed.stream()
+            .allMatch(member -> member.getStopNanos() < outageNanos - MAX_BACKLOG_NANOS)
+        && timeline.findOutageStart(view.installer(), view, view.timeNanos()).isEmpty();
   }
 
   /**

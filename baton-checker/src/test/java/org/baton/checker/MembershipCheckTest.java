@@ -269,6 +269,30 @@ class MembershipCheckTest extends CheckerTestBase {
     assertOnlyViolation(MAJORITY_REQUIRED, "committed view");
   }
 
+  /** Two of five members crash, and a third one before the view without the two is announced. */
+  private void announceRemovalAfterThirdCrash(int crashIntervalMillis) {
+    group.kill(3, 4);
+    group.advance(crashIntervalMillis);
+    var members = List.copyOf(group.active);
+    group.kill(2);
+    group.advance(2000);
+    group.installView(members);
+  }
+
+  @Test
+  void viewThatWasCommittedBeforeAnOutageMayBeAnnouncedLate() {
+    announceRemovalAfterThirdCrash(2500);
+    group.installView(group.active);
+    assertNoViolation();
+  }
+
+  @Test
+  void minorityMustNotRemoveACrashedMajorityInTwoSteps() {
+    announceRemovalAfterThirdCrash(10);
+    group.installView(group.active);
+    assertOnlyViolation(MAJORITY_REQUIRED, "committed view");
+  }
+
   @Test
   void groupMayShrinkOneMajorityAtATime() {
     for (Integer[] crashed : List.of(new Integer[] {3, 4}, new Integer[] {2})) {
