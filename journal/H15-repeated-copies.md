@@ -18,3 +18,9 @@ A run that is known not to be under way no longer gets the tenfold timeout. A bl
 is what is unknown.
 
 **Cost.** A lost block of 16 KiB or more takes one more repair attempt if it is requested from the node that sent it. A requester still gets one copy from each source that it asks.
+
+## A leaf repeated the runs of its own lane
+
+A longer status changed the timing of `CongestionTest.overloadRepeatsAlmostNoRuns`, which then counted 59 repeated runs and allows 49. A trace showed two writers that became
+leaves, and sent their own lanes' runs to another writer, over the uplink on which their blocks were still queued. The leader multicasts a leaf's blocks anyway,
+so the outbox now repeats only the runs that it has sent to another leaf.

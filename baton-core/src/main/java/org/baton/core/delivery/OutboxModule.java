@@ -95,10 +95,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.timer = new Timer(context, this::sendRuns);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
-    context.subscribe(
-        Leaves.SERVICE,
-        (_, newLeaves) ->
-            resend(writer -> writer != null && newLeaves.contains(writer), multicast::multicast));
+    context.subscribe(Leaves.SERVICE, (_, newLeaves) -> resendAroundLeaves(newLeaves));
     context.provide(Outbox.SERVICE, this);
   }
 
@@ -246,6 +243,13 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
         .flatMap(sent -> sent.batch.getRuns().stream())
         .anyMatch(
             run -> isResolved(run) || group.isHeldBack(run.getSenderId(), run.getFirstSequence()));
+  }
+
+  /** The runs in this node's own lane would only queue behind their first copies on its uplink. */
+  private void resendAroundLeaves(List<Peer> newLeaves) {
+    resend(
+        writer -> writer != null && !writer.equals(self) && newLeaves.contains(writer),
+        multicast::multicast);
   }
 
   private void resendOverdueBatches(SentBatch oldest) {
