@@ -15,6 +15,6 @@ work then counted as an application that consumes nothing.
 | Infer the end of a restore from the socket | Java cannot read the length of a socket's queue, and the client reads ahead. |
 
 **Cost.** Delivery pauses for a round trip at each snapshot. A hung client that gets a request is excused for 10 s, because the request may
-only be behind unread events. Clients of version 1 work as before, without the allowances.
+only be behind unread events. Clients of version 1 got [their allowances](O18-snapshot-to-slow-disk.md) later.
 
 **Tests.** `SnapshotProgressTest`, and `test_next_receive_acknowledges_a_restore_and_a_capture` in `test_interrupts.py`.

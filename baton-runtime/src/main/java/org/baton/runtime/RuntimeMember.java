@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
@@ -168,6 +169,11 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public long offer(ByteBuffer payload) {
     return member.offer(payload);
+  }
+
+  @Override
+  public void watchSnapshotWork(BooleanSupplier isRunning) {
+    member.watchSnapshotWork(isRunning);
   }
 
   @Override

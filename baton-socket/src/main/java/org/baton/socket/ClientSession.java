@@ -18,6 +18,8 @@ import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.member.ManagedMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.transfer.SnapshotDelay;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -25,14 +27,20 @@ import org.slf4j.Logger;
  * that member's only sender, because it assigns the sequence numbers.
  *
  * <p>A slow client blocks the callbacks, so the group treats it like any slow application. {@link
- * #takeSnapshot} and {@link #restore} last as long as the client's own work, because the group
- * excuses only the time in those callbacks.
+ * #takeSnapshot} and {@link #restore} last as long as the client's own work, if the client reports
+ * it. {@link #isBusyWithSnapshot} covers the rest.
  */
 public final class ClientSession implements Application {
   private static final Logger LOG = PlainTextLogger.getLogger(ClientSession.class);
   private static final int READ_BUFFER_BYTES = 64 << 10;
   private static final int RESTORE_CHUNK_BYTES = 256 << 10;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
+
+  /** More than the daemon, the socket and a client buffer. */
+  private static final int READ_AHEAD_BYTES = 4 << 20;
+
+  /** A client that reports no progress has finished its restore at the first of these limits. */
+  private record RestoreEnd(long deadlineNanos, long writtenBytes) {}
 
   private final SocketChannel channel;
   private final boolean hasState;
@@ -43,6 +51,7 @@ public final class ClientSession implements Application {
   private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
   private final CompletableFuture<Boolean> outputEnded = new CompletableFuture<>();
   private volatile boolean hasSuccessor;
+  private volatile @Nullable RestoreEnd restoreEnd;
   private final Thread writerThread =
       Thread.ofPlatform().daemon().name("baton-socket-writer").unstarted(this::writeFrames);
 
@@ -61,6 +70,7 @@ public final class ClientSession implements Application {
   public void attach(Member member) {
     output.addEvent(
         new FrameBuilder(FrameType.WELCOME).putPeer(member.getSelf()).putInt(sendBufferBytes));
+    ((ManagedMember) member).watchSnapshotWork(this::isBusyWithSnapshot);
     attachedMember.complete(member);
     writerThread.start();
     Thread.ofPlatform().daemon().name("baton-socket-reader").start(() -> readFrames(member));
@@ -122,10 +132,8 @@ public final class ClientSession implements Application {
   @Override
   public Snapshot takeSnapshot() {
     attachedMember.join();
-    SnapshotPipe pipe = snapshots.requestSnapshot();
-    if (reportsProgress) {
-      pipe.awaitCapture();
-    }
+    SnapshotPipe pipe = snapshots.requestSnapshot(reportsProgress);
+    pipe.awaitCapture();
     return pipe;
   }
 
@@ -141,7 +149,20 @@ public final class ClientSession implements Application {
     getOutput().addEvent(new FrameBuilder(FrameType.RESTORE_END).putLong(index));
     if (reportsProgress) {
       CompletableFuture.anyOf(restored, inputEnded).join();
+    } else {
+      restoreEnd =
+          new RestoreEnd(
+              System.nanoTime() + SnapshotDelay.MAX_NANOS,
+              output.getWrittenBytes() + READ_AHEAD_BYTES);
     }
+  }
+
+  private boolean isBusyWithSnapshot() {
+    RestoreEnd end = restoreEnd;
+    return snapshots.isClientBusy()
+        || (end != null
+            && System.nanoTime() - end.deadlineNanos() < 0
+            && output.getWrittenBytes() < end.writtenBytes());
   }
 
   @Override

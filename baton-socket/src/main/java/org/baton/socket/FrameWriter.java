@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.baton.api.Message;
@@ -32,6 +33,7 @@ final class FrameWriter {
   private volatile long acceptedSequence;
   private long reportedSequence;
   private boolean ended;
+  private final AtomicLong writtenBytes = new AtomicLong();
   private volatile boolean isWriting;
   private volatile long lastWriteNanos = System.nanoTime();
 
@@ -104,7 +106,7 @@ final class FrameWriter {
       for (ByteBuffer bytes = takeBatch(); bytes.hasRemaining(); bytes = takeBatch()) {
         isWriting = true;
         while (bytes.hasRemaining()) {
-          channel.write(bytes);
+          writtenBytes.addAndGet(channel.write(bytes));
         }
         lastWriteNanos = System.nanoTime();
         isWriting = false;
@@ -123,6 +125,10 @@ final class FrameWriter {
   /** Returns the {@link System#nanoTime} at which the last batch was completely written. */
   long getLastWriteNanos() {
     return lastWriteNanos;
+  }
+
+  long getWrittenBytes() {
+    return writtenBytes.get();
   }
 
   void endOutput() {

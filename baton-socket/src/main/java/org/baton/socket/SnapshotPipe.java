@@ -33,6 +33,9 @@ final class SnapshotPipe implements Snapshot {
   private static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(5);
 
   private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+  private final boolean reportsProgress;
+  private final long requestNanos = System.nanoTime();
+  private long chunkNanos = requestNanos - MEMBER_TIMEOUT.toNanos();
   private int capacityBytes = CAPACITY_BYTES;
   private int queuedBytes;
   private boolean started;
@@ -40,15 +43,32 @@ final class SnapshotPipe implements Snapshot {
   private boolean complete;
   private @Nullable String failure;
 
+  SnapshotPipe(boolean reportsProgress) {
+    this.reportsProgress = reportsProgress;
+  }
+
   /** Waits while the pipe is full. Discards {@code chunk} if the snapshot has failed. */
   synchronized void addChunk(byte[] chunk) {
     markCaptured();
+    chunkNanos = System.nanoTime();
     waitOrFail(() -> queuedBytes < capacityBytes, MEMBER_TIMEOUT, "the member read");
     if (failure == null) {
       chunks.add(chunk);
       queuedBytes += CHUNK_OVERHEAD_BYTES + chunk.length;
       notifyAll();
     }
+  }
+
+  /** Tells whether chunks are flowing. Their speed is the member's, and the client waits for it. */
+  synchronized boolean isReceivingChunks() {
+    return failure == null && System.nanoTime() - chunkNanos < MEMBER_TIMEOUT.toNanos();
+  }
+
+  /** Tells whether a client that reports no progress may still be capturing its state. */
+  synchronized boolean mayBeCapturing() {
+    return !reportsProgress
+        && !captured
+        && System.nanoTime() - requestNanos < CAPTURE_TIMEOUT.toNanos();
   }
 
   synchronized void enlargeCapacity() {
@@ -58,7 +78,7 @@ final class SnapshotPipe implements Snapshot {
 
   /** Waits while the client captures its state. After a timeout, the snapshot can still succeed. */
   synchronized void awaitCapture() {
-    if (waitUntil(() -> started, START_TIMEOUT)) {
+    if (reportsProgress && waitUntil(() -> started, START_TIMEOUT)) {
       var _ = waitUntil(() -> captured, CAPTURE_TIMEOUT);
     }
   }
@@ -99,7 +119,10 @@ final class SnapshotPipe implements Snapshot {
 
   /** Returns null after the last chunk. */
   private synchronized byte @Nullable [] takeChunk() throws IOException {
-    waitOrFail(() -> complete || !chunks.isEmpty(), CLIENT_TIMEOUT, "the client sent");
+    waitOrFail(
+        () -> complete || !chunks.isEmpty(),
+        captured || reportsProgress ? CLIENT_TIMEOUT : CAPTURE_TIMEOUT,
+        "the client sent");
     if (failure != null) {
       throw new IOException(failure);
     }

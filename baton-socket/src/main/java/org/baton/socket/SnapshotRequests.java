@@ -1,8 +1,8 @@
 package org.baton.socket;
 
 import java.net.ProtocolException;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -14,7 +14,7 @@ final class SnapshotRequests {
   private static final String DISCONNECTED = "the client has disconnected";
 
   private final FrameWriter output;
-  private final Map<Long, SnapshotPipe> pipes = new HashMap<>();
+  private final NavigableMap<Long, SnapshotPipe> pipes = new TreeMap<>();
   private long lastRequestId;
   private boolean closed;
   private CompletableFuture<Boolean> restored = CompletableFuture.completedFuture(true);
@@ -24,10 +24,17 @@ final class SnapshotRequests {
   }
 
   /** Requests the client's state after the events that are queued so far. */
-  SnapshotPipe requestSnapshot() {
-    var pipe = new SnapshotPipe();
+  SnapshotPipe requestSnapshot(boolean reportsProgress) {
+    var pipe = new SnapshotPipe(reportsProgress);
     output.addEvent(new FrameBuilder(FrameType.SNAPSHOT_REQUEST).putLong(addPipe(pipe)));
     return pipe;
+  }
+
+  /** Only the oldest request counts as a capture, so further ones do not excuse a hung client. */
+  synchronized boolean isClientBusy() {
+    return !pipes.isEmpty()
+        && (pipes.firstEntry().getValue().mayBeCapturing()
+            || pipes.values().stream().anyMatch(SnapshotPipe::isReceivingChunks));
   }
 
   /** Returns a future that the client's {@link FrameType#RESTORED} completes. */

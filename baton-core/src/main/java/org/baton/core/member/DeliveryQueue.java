@@ -132,6 +132,11 @@ final class DeliveryQueue implements SnapshotPort, RecoveryPort {
   }
 
   @Override
+  public boolean hasExternalSnapshotWork() {
+    return snapshotDelay.hasExternalWork();
+  }
+
+  @Override
   public boolean isSnapshotOverdue() {
     return snapshotDelay.isOverdue();
   }

@@ -2,6 +2,7 @@ package org.baton.core.member;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.baton.api.Member;
 import org.baton.api.Refusal;
 import org.baton.core.diagnostics.Diagnostics;
@@ -27,6 +28,12 @@ public interface ManagedMember extends Member {
    * @param onAccepted runs on the result thread after {@link #getAcceptedSequence} has advanced
    */
   PipelinedSender createPipelinedSender(Runnable onAccepted);
+
+  /**
+   * Makes the group excuse lag, as in {@code takeSnapshot}, while an application in another process
+   * is occupied with a snapshot. The protocol thread calls {@code isRunning}.
+   */
+  void watchSnapshotWork(BooleanSupplier isRunning);
 
   /** The future fails if the member terminates, and stays incomplete while its stack is stuck. */
   CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage);

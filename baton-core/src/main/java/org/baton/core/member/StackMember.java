@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Departure;
@@ -45,6 +46,7 @@ public final class StackMember implements ManagedMember {
   private final boolean permitsOperatorSends;
   private final SendQueue sendQueue;
   private final Runnable sendQueueCheck;
+  private final SnapshotDelay snapshotDelay;
   private final Lifecycle lifecycle;
   private final StackDriver driver;
   private final MemberModules modules;
@@ -64,12 +66,13 @@ public final class StackMember implements ManagedMember {
             platform::getCurrentThreadRole,
             this::notifySendQueued);
     sendQueueCheck = sendQueue::throwIfFailed;
+    snapshotDelay = new SnapshotDelay(platform::nanoTime);
     DeliveryQueue deliveryQueue =
         new DeliveryQueue(
             self,
             application,
             platform.getDeliveryExecutor(),
-            new SnapshotDelay(platform::nanoTime),
+            snapshotDelay,
             new DeliveryObserver());
     sendQueue.watchCallbacks(deliveryQueue::getCallbackPosition, local.config().retentionBytes());
     lifecycle = new Lifecycle(local, sendQueue, deliveryQueue);
@@ -163,6 +166,11 @@ public final class StackMember implements ManagedMember {
   @Override
   public long offer(ByteBuffer payload) {
     return sendQueue.offer(payload);
+  }
+
+  @Override
+  public void watchSnapshotWork(BooleanSupplier isRunning) {
+    snapshotDelay.setExternalWork(isRunning);
   }
 
   @Override

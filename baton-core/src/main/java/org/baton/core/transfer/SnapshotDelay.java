@@ -2,12 +2,13 @@ package org.baton.core.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * The part of an application's lag that {@code takeSnapshot} explains, and for which the group
- * neither waits nor evicts. It grows during that callback, and then shrinks, until the application
- * has caught up. Thread-safe.
+ * neither waits nor evicts. It grows during that callback or {@linkplain #setExternalWork external
+ * work}, and then shrinks, until the application has caught up. Thread-safe.
  */
 public final class SnapshotDelay {
   /** A callback that takes longer is assumed to hang. */
@@ -17,6 +18,8 @@ public final class SnapshotDelay {
   private static final int CATCH_UP_FACTOR = 4;
 
   private final LongSupplier clock;
+  private BooleanSupplier externalWork = () -> false;
+  private boolean hasExternalWork;
   private boolean takingSnapshot;
   private long changeNanos;
   private long delayAtChangeNanos;
@@ -26,10 +29,18 @@ public final class SnapshotDelay {
     changeNanos = clock.getAsLong();
   }
 
+  /** {@code isRunning} tells whether snapshots occupy an application outside of its callbacks. */
+  public synchronized void setExternalWork(BooleanSupplier isRunning) {
+    externalWork = isRunning;
+  }
+
+  public synchronized boolean hasExternalWork() {
+    return externalWork.getAsBoolean();
+  }
+
   public synchronized void setTakingSnapshot(boolean value) {
     if (value != takingSnapshot) {
-      delayAtChangeNanos = getNanos();
-      changeNanos = clock.getAsLong();
+      beginInterval();
       takingSnapshot = value;
     }
   }
@@ -45,9 +56,24 @@ public final class SnapshotDelay {
   }
 
   public synchronized long getNanos() {
+    if (!takingSnapshot && hasExternalWork() != hasExternalWork) {
+      beginInterval();
+      hasExternalWork = !hasExternalWork;
+    }
+    return computeNanos();
+  }
+
+  private void beginInterval() {
+    delayAtChangeNanos = computeNanos();
+    changeNanos = clock.getAsLong();
+  }
+
+  private long computeNanos() {
     long elapsedNanos = clock.getAsLong() - changeNanos;
-    long growthNanos =
-        takingSnapshot ? Math.min(elapsedNanos, MAX_NANOS) : -elapsedNanos / CATCH_UP_FACTOR;
+    if (takingSnapshot) {
+      return delayAtChangeNanos + Math.min(elapsedNanos, MAX_NANOS);
+    }
+    long growthNanos = hasExternalWork ? elapsedNanos : -elapsedNanos / CATCH_UP_FACTOR;
     return Math.max(delayAtChangeNanos + growthNanos, 0);
   }
 }

@@ -93,7 +93,13 @@ final class SnapshotDonor {
   boolean isPreparing(Content content) {
     return application.getSnapshotDelayNanos() > 0
         && !application.isSnapshotOverdue()
-        && entries.values().stream().anyMatch(entry -> entry.content == content && !entry.taken);
+        && entries.values().stream()
+            .anyMatch(
+                entry ->
+                    entry.content == content
+                        && (!entry.taken
+                            || (content.getStoredPrefix() == 0
+                                && application.hasExternalSnapshotWork())));
   }
 
   /** See {@link StateTransfer#getFirstDonationProgress}. */

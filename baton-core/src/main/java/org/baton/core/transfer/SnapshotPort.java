@@ -18,6 +18,11 @@ public interface SnapshotPort {
   /** See {@link SnapshotDelay}. */
   long getSnapshotDelayNanos();
 
+  /** See {@link SnapshotDelay#setExternalWork}. */
+  default boolean hasExternalSnapshotWork() {
+    return false;
+  }
+
   /** See {@link SnapshotDelay#isOverdue}. */
   boolean isSnapshotOverdue();
 
