@@ -68,9 +68,17 @@ class MemberLifecycleTest extends GroupTestBase {
     member.whenTerminated().cancel(true);
     assertThat(member.whenTerminated().orTimeout(1, MILLISECONDS)).failsWithin(TIMEOUT);
 
+    int dependentCount = terminated.getNumberOfDependents();
+    for (int i = 0; i < 100; i++) {
+      assertThat(member.whenTerminated().completeOnTimeout(null, 1, MILLISECONDS).join()).isNull();
+    }
+
+    assertThat(terminated.getNumberOfDependents()).isLessThan(dependentCount + 10);
     assertThat(terminated).isNotDone();
+    var timed = member.whenTerminated().orTimeout(TIMEOUT.toMillis(), MILLISECONDS);
     member.close();
     assertThat(terminated.get().cause()).isEqualTo(Termination.Cause.CLOSED);
+    assertThat(timed.get()).isEqualTo(terminated.get());
   }
 
   @Test

@@ -42,6 +42,20 @@ final class SharedFuture<T> extends GuardedFuture<T> {
     return copy().completeAsync(supplier, executor);
   }
 
+  /** Unlike any other stage, {@code anyOf} leaves this future when the copy completes first. */
+  @Override
+  public CompletableFuture<T> copy() {
+    CompletableFuture<T> result = newIncompleteFuture();
+    var _ =
+        anyOf(this, result)
+            .handle(
+                (_, error) ->
+                    error == null
+                        ? isDone() && result.complete(resultNow())
+                        : result.completeExceptionally(error));
+    return result;
+  }
+
   @Override
   public CompletableFuture<T> orTimeout(long timeout, TimeUnit unit) {
     return copy().orTimeout(timeout, unit);
