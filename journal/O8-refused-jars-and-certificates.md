@@ -10,3 +10,17 @@ A model-run review listed these from earlier reports. They had no script.
 
 A broken class of the module in another package now fails at its first use, and not at the load. A certificate from another
 authority keeps its own start. The clock limits on signed requests are unchanged.
+
+## A signer whose clock is ahead
+
+A request that left the history raised one threshold to its expiry, and every earlier expiry was rejected as a possible repeat. After 128 requests
+from a clock that was ahead, nobody else could swap for up to a day.
+
+The history now keeps the forgotten expiries themselves, as at most 1,024 ranges, and merges the two closest. No number of requests from one clock
+thus covers the time between it and another. A new request is rejected only if its expiry equals a forgotten one, or falls in a merged burst. The history
+also drops its oldest entry again, instead of that with the earliest expiry. It grows by at most 14 kB.
+
+A threshold for each signer was rejected, because several machines usually share one operator certificate. The tests are in `SwapHistoryTest`.
+
+`sign-jars` also stopped at the first aborted dry run, so one failing module left the later jars unsigned. It now continues
+(`AdminCommandsTest.signJarsContinuesAfterAFailedTrial`).

@@ -81,6 +81,26 @@ class AdminCommandsTest extends AdminTestBase {
     assertThat(run("sign-jars").assertExitCode(0).output()).contains("validated: " + module);
   }
 
+  @Test
+  void signJarsContinuesAfterAFailedTrial() throws Exception {
+    Path marker = directory.resolve("fail");
+    String failingJar =
+        new ExampleJar(directory)
+            .replaceText(
+                ExampleJar.FACTORY_FILE,
+                "return new Chain",
+                "if (new java.io.File(\"%s\").exists()) throw new Error(\"planted\"); return new Chain"
+                    .formatted(marker))
+            .build();
+    String jar = copyBuiltInModules().toString();
+    run("swap", "--jar", jar, "--module=sequencer").assertExitCode(0);
+    run("swap", "--jar", failingJar).assertExitCode(0);
+    Files.createFile(marker);
+
+    assertThat(run("sign-jars").assertExitCode(1).output())
+        .containsSubsequence("planted", "validated: sequencer@");
+  }
+
   /** Only the second version reads {@code hop_count}, so the outcomes show which code ran. */
   @Test
   void swapsBetweenTwoVersionsOfOneClassAndRecordsTheirHashesAndIndexes() throws Exception {

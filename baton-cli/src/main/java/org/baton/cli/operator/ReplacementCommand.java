@@ -37,7 +37,7 @@ abstract class ReplacementCommand extends AdminCommand {
 
   private @Nullable SwapProgress lastProgress;
 
-  /** Returns the requests, which run in order until one fails. */
+  /** Returns the requests, which run in order unless an outcome is unknown. */
   abstract List<SwapRequest> createRequests(AdminClient client)
       throws IOException, UnavailableException;
 
@@ -51,13 +51,14 @@ abstract class ReplacementCommand extends AdminCommand {
     if (!checkMajority(report, "nothing was submitted")) {
       return EXIT_FAILED;
     }
+    int exitCode = ExitCode.OK;
     for (SwapRequest request : createRequests(client)) {
-      int exitCode = submitRequest(client, report, signRequest(request));
-      if (exitCode != ExitCode.OK) {
-        return exitCode;
+      exitCode = Math.max(exitCode, submitRequest(client, report, signRequest(request)));
+      if (exitCode == EXIT_UNKNOWN) {
+        break;
       }
     }
-    return ExitCode.OK;
+    return exitCode;
   }
 
   private int submitRequest(AdminClient client, MemberReport report, SwapRequest request)

@@ -15,15 +15,19 @@ import org.baton.spi.codec.Codec;
  * The group's record of swap requests, which lets each request run at most once.
  *
  * <p>The history is bounded. A signed request that has left it still cannot run again, because its
- * expiry is not after {@code forgottenExpiryMillis}. No member's clock has a part in that. An
- * unsigned request has no expiry, and leaves a digest of its id. See journal/swap-history.md.
+ * expiry is in {@code forgottenExpiries}. No member's clock has a part in that. An unsigned request
+ * has no expiry, and leaves a digest of its id. See journal/swap-history.md.
  *
  * @param entries oldest first
- * @param forgottenExpiryMillis the latest expiry of any request that has left {@code entries}
+ * @param forgottenExpiryMillis every expiry up to this one counts as forgotten, in state that an
+ *     earlier release stored
  * @param forgottenIdDigests one for each unsigned swap or rollback that has left {@code entries}
  */
 public record SwapHistory(
-    List<Entry> entries, long forgottenExpiryMillis, List<Long> forgottenIdDigests) {
+    List<Entry> entries,
+    long forgottenExpiryMillis,
+    List<Long> forgottenIdDigests,
+    ForgottenExpiries forgottenExpiries) {
   public static final SwapHistory EMPTY =
       new SwapHistory(List.of(), SwapProposal.UNSIGNED, List.of());
 
@@ -61,6 +65,11 @@ public record SwapHistory(
     }
   }
 
+  public SwapHistory(
+      List<Entry> entries, long forgottenExpiryMillis, List<Long> forgottenIdDigests) {
+    this(entries, forgottenExpiryMillis, forgottenIdDigests, ForgottenExpiries.EMPTY);
+  }
+
   public List<SwapRecord> listRecords() {
     return entries.stream().map(Entry::swap).toList();
   }
@@ -88,6 +97,7 @@ public record SwapHistory(
                   .formatted(MAX_ID_DIGESTS)));
     }
     if ((isSigned && proposal.expiryMillis() <= forgottenExpiryMillis)
+        || forgottenExpiries.containsExpiry(proposal.expiryMillis())
         || forgottenIdDigests.contains(computeIdDigest(proposal.id()))) {
       return Optional.of(
           proposal.createRejection(
@@ -105,37 +115,23 @@ public record SwapHistory(
         retained.stream()
             .filter(entry -> entry.changedModules() == added.changedModules() && !entry.isPending())
             .collect(Collectors.toCollection(ArrayList::new));
-    long expiryMillis = forgottenExpiryMillis;
+    ForgottenExpiries expiries = forgottenExpiries;
     List<Long> idDigests = new ArrayList<>(forgottenIdDigests);
     int maxCount = added.changedModules() ? MAX_CHANGES : MAX_OTHER_ENTRIES;
     while (sameCategory.size() >= maxCount || countBytes(sameCategory) > MAX_CATEGORY_BYTES) {
-      Entry forgotten = selectEntryToForget(sameCategory);
+      Entry forgotten = sameCategory.removeFirst();
       retained.remove(forgotten);
-      sameCategory.remove(forgotten);
-      expiryMillis = Math.max(expiryMillis, forgotten.expiryMillis);
+
+      if (forgotten.isSigned()) {
+        expiries = expiries.addExpiry(forgotten.expiryMillis);
+      }
       if (forgotten.needsIdDigest() && idDigests.size() < MAX_ID_DIGESTS) {
         idDigests.add(computeIdDigest(forgotten.swap.id()));
       }
     }
     retained.add(added);
-    return new SwapHistory(List.copyOf(retained), expiryMillis, List.copyOf(idDigests));
-  }
-
-  /**
-   * Selects the oldest entry, but of the signed ones only that with the earliest expiry: an expiry
-   * from a clock that runs ahead would reject new requests.
-   */
-  private static Entry selectEntryToForget(List<Entry> candidates) {
-    long minExpiryMillis =
-        candidates.stream()
-            .filter(Entry::isSigned)
-            .mapToLong(Entry::expiryMillis)
-            .min()
-            .orElse(SwapProposal.UNSIGNED);
-    return candidates.stream()
-        .filter(entry -> !entry.isSigned() || entry.expiryMillis == minExpiryMillis)
-        .findFirst()
-        .orElseThrow();
+    return new SwapHistory(
+        List.copyOf(retained), forgottenExpiryMillis, List.copyOf(idDigests), expiries);
   }
 
   private static long computeIdDigest(String id) {

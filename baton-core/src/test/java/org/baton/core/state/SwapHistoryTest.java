@@ -14,7 +14,6 @@ import org.baton.api.SwapRecord.State;
 import org.baton.api.SwapRequest;
 import org.baton.spi.codec.Codec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SwapHistoryTest {
   private final List<SwapProposal> proposals = new ArrayList<>();
@@ -43,15 +42,23 @@ class SwapHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "O8: a full history of expiries from a clock that is ahead rejects other signers",
-      withExceptions = AssertionError.class)
   void manyRequestsOfASignerWhoseClockIsAheadDoNotBlockOthers() {
     for (int i = 0; i <= SwapHistory.MAX_OTHER_ENTRIES; i++) {
       addRequest(State.ABORTED, 1_000_000);
     }
 
     assertThat(history.findRecord(createProposal(1000), 0)).isEmpty();
+  }
+
+  @Test
+  void mergedExpiriesRejectEveryRepeatButNoOtherClock() {
+    for (int i = 0; i < 2000; i++) {
+      addRequest(State.ABORTED, (i < 200 ? 1 : 80_000_000) + 1000L * i);
+    }
+
+    assertThat(proposals).allMatch(proposal -> history.findRecord(proposal, 0).isPresent());
+    assertThat(history.findRecord(createProposal(300_000), 0)).isEmpty();
+    assertThat(Codec.of(SwapHistory.class).encode(history).length).isLessThan(16_000);
   }
 
   @Test
