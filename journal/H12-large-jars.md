@@ -21,5 +21,10 @@ Concurrent loads now hold at most 64 MiB of jars, and a restart reads its jars o
 ## Test and cost
 
 `JarModuleLoaderTest.keepsLargeResourcesOffTheHeap`. A large jar takes its size once more in the temporary directory, and one
-descriptor, until its classes are collected. A restart reads each jar once more. The member that an operator contacts still
-receives the whole jar on its heap before it can refuse it.
+descriptor, until its classes are collected. A restart reads each jar once more.
+
+## The contacted member
+
+It copied a request three times before it could refuse the jar, and ran out of memory. The requests of all open admin connections now share a
+sixth of the heap, reserved when a frame's length arrives. A frame that does not fit is read and discarded, and the operator gets a rejection with the cause.
+Closing at once would have reset the upload, and the command would have retried until its timeout. `SmallHeapTest` shows it with a real heap.

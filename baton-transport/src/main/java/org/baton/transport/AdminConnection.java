@@ -23,10 +23,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.baton.api.Credentials;
+import org.baton.api.Member;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.text.PlainTextLogger;
@@ -45,14 +47,32 @@ public final class AdminConnection implements AutoCloseable {
   /** An operator is no member, so the peer in its hello is a placeholder. */
   private static final Peer OPERATOR = new Peer(-1, "operator", "", "");
 
+  /** A request up to this size, such as any message to multicast, needs no reservation. */
+  private static final int UNRESERVED_BYTES = Member.MAX_MESSAGE_BYTES + (64 << 10);
+
+  /** The message was discarded. The connection can still carry a reply. */
+  public static final class MessageTooLargeException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private MessageTooLargeException(int byteCount) {
+      super(
+          "the member's heap has no room for a request of "
+              + Math.ceilDiv(byteCount, 1 << 20)
+              + " MiB");
+    }
+  }
+
   private final Channel channel;
   private final FrameDecoder decoder;
   private final List<X509Certificate> peerCertificates;
 
-  /** The received messages, then an empty element once the connection has closed. */
+  /**
+   * The received messages, then an empty element once the connection has closed or one was skipped.
+   */
   private final BlockingQueue<Optional<byte[]>> messages = new LinkedBlockingQueue<>();
 
   private volatile long lastReadNanos = System.nanoTime();
+  private volatile int skippedBytes;
 
   private AdminConnection(Channel channel) {
     this.channel = channel;
@@ -127,9 +147,14 @@ public final class AdminConnection implements AutoCloseable {
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  /** Runs {@code handler} for an accepted channel, off the event loop. */
-  static void serve(Channel channel, Consumer<AdminConnection> handler) {
+  /**
+   * Runs {@code handler} for an accepted channel, off the event loop.
+   *
+   * @param heapBytes has a permit for each byte that the requests of all open connections may have
+   */
+  static void serve(Channel channel, Consumer<AdminConnection> handler, Semaphore heapBytes) {
     var connection = new AdminConnection(channel);
+    connection.decoder.setAdmission(byteCount -> connection.reserveHeap(byteCount, heapBytes));
     Workers.BLOCKING.execute(
         () -> {
           try (connection) {
@@ -138,6 +163,16 @@ public final class AdminConnection implements AutoCloseable {
             LOGGER.warn("The admin handler failed for {}", channel.remoteAddress(), e);
           }
         });
+  }
+
+  private boolean reserveHeap(int byteCount, Semaphore heapBytes) {
+    int permitCount = Math.max(byteCount - UNRESERVED_BYTES, 0);
+    if (!heapBytes.tryAcquire(permitCount)) {
+      skippedBytes = byteCount;
+      return false;
+    }
+    channel.closeFuture().addListener(_ -> heapBytes.release(permitCount));
+    return true;
   }
 
   /** Returns the other side's verified chain, which is empty if security is disabled. */
@@ -165,6 +200,7 @@ public final class AdminConnection implements AutoCloseable {
   /**
    * Returns the next message.
    *
+   * @throws MessageTooLargeException on a member whose heap has no room for it
    * @throws EOFException if the connection is closed
    * @throws SocketTimeoutException if no byte arrives for {@code timeout}
    */
@@ -188,7 +224,9 @@ public final class AdminConnection implements AutoCloseable {
     }
     if (message.isEmpty()) {
       messages.add(message);
-      throw new EOFException("the admin connection is closed");
+      throw skippedBytes > 0
+          ? new MessageTooLargeException(skippedBytes)
+          : new EOFException("the admin connection is closed");
     }
     return message.get();
   }
@@ -223,7 +261,7 @@ public final class AdminConnection implements AutoCloseable {
       long nowNanos = System.nanoTime();
       lastReadNanos = nowNanos;
       if (channel.parent() != null
-          && decoder.getPartialFrame() != null
+          && decoder.isInsideFrame()
           && nowNanos - nextAcknowledgementNanos >= 0) {
         nextAcknowledgementNanos = nowNanos + SilenceDetector.ACKNOWLEDGEMENT_INTERVAL_NANOS;
         context.writeAndFlush(Unpooled.copyInt(FrameDecoder.ACKNOWLEDGEMENT));
@@ -235,6 +273,13 @@ public final class AdminConnection implements AutoCloseable {
       // Reading resumes when receive() needs another message, which bounds the queue.
       channel.config().setAutoRead(false);
       messages.add(Optional.of(ByteBufUtil.getBytes(frame)));
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event == FrameDecoder.Event.FRAME_SKIPPED) {
+        messages.add(Optional.empty());
+      }
     }
 
     @Override

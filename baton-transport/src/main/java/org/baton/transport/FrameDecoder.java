@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** The length that is acknowledged like a frame, and has no other effect. */
   static final int PROBE = -3;
 
-  /** The user events for {@link #CLOSE_NOTICE} and {@link #PROBE}. */
+  /** The user events for {@link #CLOSE_NOTICE}, {@link #PROBE} and {@link #setAdmission}. */
   enum Event {
     CLOSE_NOTICE_RECEIVED,
-    PROBE_RECEIVED
+    PROBE_RECEIVED,
+    FRAME_SKIPPED
   }
 
   private static final int NO_LENGTH = -1;
@@ -45,6 +47,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private int frameLength;
   private @Nullable ByteBuf partialFrame;
   private boolean stopped;
+  private IntPredicate admission = _ -> true;
+  private int bytesToSkip;
 
   FrameDecoder(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
@@ -52,6 +56,15 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   void setMaxFrameBytes(int value) {
     maxFrameBytes = value;
+  }
+
+  /** A frame whose length {@code value} rejects is read without a buffer, and discarded. */
+  void setAdmission(IntPredicate value) {
+    admission = value;
+  }
+
+  boolean isInsideFrame() {
+    return partialFrame != null || bytesToSkip > 0;
   }
 
   /** Applies from the next frame on. */
@@ -103,7 +116,14 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private void consumeByCopy(ChannelHandlerContext context, ByteBuf input) {
     while (input.isReadable() && !stopped) {
       ByteBuf frame = partialFrame;
-      if (frame == null && prefixByteCount == 0 && input.isReadable(PREFIX_BYTES)) {
+      if (bytesToSkip > 0) {
+        int byteCount = Math.min(input.readableBytes(), bytesToSkip);
+        input.skipBytes(byteCount);
+        bytesToSkip -= byteCount;
+        if (bytesToSkip == 0) {
+          context.fireUserEventTriggered(Event.FRAME_SKIPPED);
+        }
+      } else if (frame == null && prefixByteCount == 0 && input.isReadable(PREFIX_BYTES)) {
         prefix = input.readInt();
         startFrame(context);
       } else if (frame == null) {
@@ -169,6 +189,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   }
 
   private void allocateFrame(ChannelHandlerContext context, int length) {
+    if (!admission.test(length)) {
+      bytesToSkip = length;
+      stopped = false;
+      return;
+    }
     frameLength = length;
     int capacity = frameLength + PREFIX_BYTES;
     ByteBuf frame = context.alloc().directBuffer(capacity, capacity);

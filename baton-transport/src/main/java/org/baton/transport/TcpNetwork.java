@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.baton.api.MemberConfig;
@@ -29,6 +30,7 @@ import org.baton.core.platform.Network;
 import org.baton.core.platform.Network.Priority;
 import org.baton.core.platform.Network.Receiver;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.transfer.JarLibrary;
 import org.baton.transport.Counters.Counter;
 import org.baton.transport.Handshake.Hello;
 import org.baton.transport.Handshake.Purpose;
@@ -50,6 +52,14 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
   private static final long IDLE_MEMORY_SECONDS = 2;
+
+  /** The members of one JVM share its heap. */
+  private static final Semaphore ADMIN_REQUEST_BYTES =
+      new Semaphore(
+          (int)
+              Math.min(
+                  Runtime.getRuntime().maxMemory() / JarLibrary.HEAP_BYTES_PER_JAR_BYTE,
+                  Integer.MAX_VALUE));
 
   private final String group;
   private final IoLoop loop;
@@ -304,7 +314,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     public void onAccepted(Channel channel, Hello hello) {
       if (hello.purpose() == Purpose.ADMIN) {
         adminChannels.add(channel);
-        AdminConnection.serve(channel, adminHandler);
+        AdminConnection.serve(channel, adminHandler, ADMIN_REQUEST_BYTES);
       } else {
         Priority priority = hello.purpose().toPriority();
         Connection connection = getLinks().addConnection(channel, hello.sender(), priority);

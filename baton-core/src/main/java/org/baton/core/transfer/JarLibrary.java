@@ -45,7 +45,7 @@ public final class JarLibrary implements ProtocolModule {
   private static final int MAX_CHUNK_COUNT = Artifact.MAX_BYTES / Spool.CHUNK_BYTES + 1;
 
   /** Reading a jar briefly takes three copies, and the archive may read it during its load. */
-  private static final int HEAP_BYTES_PER_JAR_BYTE = 6;
+  public static final int HEAP_BYTES_PER_JAR_BYTE = 6;
 
   /** A module's code, which does not depend on its parameters. */
   private record CodeKey(ModuleKind kind, String name, String hash) {

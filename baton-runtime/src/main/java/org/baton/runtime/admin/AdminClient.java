@@ -199,6 +199,10 @@ public final class AdminClient {
       try (AdminConnection connection = sendRequest(address, message)) {
         return awaitOutcome(connection, deadlineNanos, listener);
       } catch (IOException e) {
+        // After an earlier attempt, the group may have the request.
+        if (e instanceof RefusedException && failures.isEmpty()) {
+          return createRejection(request, describeFailure(e));
+        }
         failures.put(address, describeFailure(e));
       }
       if (System.nanoTime() - deadlineNanos >= 0) {
@@ -209,6 +213,17 @@ public final class AdminClient {
         Thread.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  private SwapRecord createRejection(SwapRequest request, String reason)
+      throws UnavailableException {
+    return new SwapRecord(
+        request.id(),
+        "",
+        request.modules(),
+        SwapRecord.State.REJECTED,
+        getStatus().status().orderedIndex(),
+        reason);
   }
 
   /**

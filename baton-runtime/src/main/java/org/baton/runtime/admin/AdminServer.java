@@ -19,6 +19,7 @@ import org.baton.core.diagnostics.MessageTap;
 import org.baton.core.member.ManagedMember;
 import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.core.transfer.JarLibrary;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;
@@ -76,6 +77,11 @@ public final class AdminServer implements Consumer<AdminConnection> {
         case AdminMessage other ->
             new AdminMessage.Failure(other.getClass().getSimpleName() + " is not a request");
       };
+    } catch (AdminConnection.MessageTooLargeException e) {
+      return new AdminMessage.Refused(
+          "%s: %s; raise -Xmx to %d times the size of all concurrent requests"
+              .formatted(
+                  member.getSelf().name(), e.getMessage(), JarLibrary.HEAP_BYTES_PER_JAR_BYTE));
     } catch (MalformedMessageException | IllegalArgumentException | IllegalStateException e) {
       return new AdminMessage.Failure(String.valueOf(e.getMessage()));
     }

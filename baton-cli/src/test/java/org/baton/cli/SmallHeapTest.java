@@ -1,0 +1,50 @@
+package org.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Scanner;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleKind;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.runtime.admin.AdminClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class SmallHeapTest {
+  @Test
+  void contactedMemberRejectsAJarThatExceedsItsHeap(@TempDir Path directory) throws Exception {
+    ProcessBuilder builder = CommandProcess.createFounder(directory);
+    builder.command().addAll(1, List.of("-Xmx112m", "-XX:+ExitOnOutOfMemoryError"));
+    Process member = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      String address =
+          new Scanner(member.inputReader()).findWithinHorizon("127\\.0\\.0\\.1:\\d+", 0);
+      var client = new AdminClient(List.of(address), "orders", Optional.empty());
+
+      SwapRecord tooLarge = swapJar(client, Artifact.MAX_BYTES);
+
+      assertThat(tooLarge.state()).isEqualTo(SwapRecord.State.REJECTED);
+      assertThat(tooLarge.reason()).contains("heap", "-Xmx");
+      for (int i = 0; i < 3; i++) {
+        assertThat(swapJar(client, 7 << 20).state())
+            .as("a file that fits, but is no jar")
+            .isEqualTo(SwapRecord.State.ABORTED);
+      }
+    } finally {
+      member.destroyForcibly().waitFor();
+    }
+  }
+
+  private static SwapRecord swapJar(AdminClient client, int byteCount) throws Exception {
+    var jar = new Artifact(new byte[byteCount]);
+    SwapRequest request = SwapRequest.of(jar.selectModule(ModuleKind.TOTAL_ORDER, "large"));
+    return client.swap(request.withArtifacts(jar), Duration.ofSeconds(20), _ -> {});
+  }
+}
