@@ -30,4 +30,9 @@ that the threshold was too high, and halved it in vain. The marks had the transp
 they never reached the node side.
 
 A module now sends at most 512 small messages per round trip to a peer. A frame of the stack can still wait behind one window,
-or behind one message of 1 MiB. A dry run is too short to show an echo, so it may be `validated`.
+or behind one message of 1 MiB.
+
+A trial used to end before an echo reached the limit, so a dry run could be `validated`, and the test had stopped demanding otherwise. A module now passes
+its trial only without a backlog to most of its peers, and the test demands the abort again, on fast and on slow links. With that rule alone, the
+longer echo made the live log open a recovery on slow links. So a trial also fails as soon as such a backlog has doubled over two windows. A backlog
+after a pause shrinks, and one slow peer is no majority.

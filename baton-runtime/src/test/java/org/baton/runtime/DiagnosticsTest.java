@@ -15,6 +15,7 @@ import org.baton.api.Departure;
 import org.baton.api.Member;
 import org.baton.api.Message;
 import org.baton.api.Peer;
+import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.api.Termination;
 import org.baton.core.diagnostics.MessageTap;
@@ -119,8 +120,12 @@ class DiagnosticsTest extends GroupTestBase {
       assertThat(evicted.termination.get())
           .isEqualTo(new Termination(Termination.Cause.EVICTED, departure.reason()));
       members.remove(evicted);
-      assertThat(members.getFirst().getMember().multicast(new byte[1]).get())
-          .isInstanceOf(members.size() > 1 ? SendResult.Accepted.class : SendResult.Refused.class);
+      SendResult result = members.getFirst().getMember().multicast(new byte[1]).get();
+      if (members.size() > 1) {
+        assertThat(result).isInstanceOf(SendResult.Accepted.class);
+      } else { // A sole archive has no second copy.
+        assertThat(result).isEqualTo(new SendResult.Refused(Refusal.NO_MAJORITY));
+      }
     }
     assertThatThrownBy(
             () -> client.evictMember(members.getFirst().getMember().getSelf(), "", TIMEOUT))

@@ -72,12 +72,11 @@ public final class NodeStack {
     for (ModuleKind kind : ModuleKind.values()) {
       services.declareSwappable(SwappableServices.getService(kind));
     }
-    stack
-        .getTransport()
-        .setModuleFrames(
-            stack.install(
-                FixedModule.MODULE_FRAMES,
-                context -> new ModuleFrames(context, network, services::hasModule)));
+    ModuleFrames frames =
+        stack.install(
+            FixedModule.MODULE_FRAMES,
+            context -> new ModuleFrames(context, network, services::hasModule));
+    stack.getTransport().setModuleFrames(frames);
     // The first subscriber, so that the others find the members of each new state.
     members =
         stack.install(
@@ -106,7 +105,8 @@ public final class NodeStack {
     views = stack.install(FixedModule.VIEW, context -> new ViewModule(context, local));
     replacement =
         stack.install(
-            FixedModule.REPLACEMENT, context -> new ReplacementModule(context, local, services));
+            FixedModule.REPLACEMENT,
+            context -> new ReplacementModule(context, local, services, frames));
     stack.install(FixedModule.RELAY, context -> new RelayModule(context, local));
     stack.install(FixedModule.ENDORSER, context -> new EndorserModule(context, local));
     DurabilityModule durability = stack.install(FixedModule.DURABILITY, DurabilityModule::new);

@@ -19,6 +19,7 @@ import org.baton.core.state.Deployment;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
+import org.baton.core.system.ModuleFrames;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -59,7 +60,8 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
   private long lastCheckpointNanos;
   private long healthySinceNanos;
 
-  public ReplacementModule(FixedModuleContext context, LocalMember local, ServiceStack stack) {
+  public ReplacementModule(
+      FixedModuleContext context, LocalMember local, ServiceStack stack, ModuleFrames frames) {
     this.stack = stack;
 
     this.clock = context.require(Clock.SERVICE);
@@ -70,7 +72,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
     this.loaded = new LoadedModules(context, this::reconcile);
     this.events = context.getNotifier(Replacement.SERVICE);
     this.running = new RunningModules(context, local, stack, loaded, this::onModuleFault);
-    this.voter = new SwapVoter(context, local, stack, loaded, () -> timer.schedule(0));
+    this.voter = new SwapVoter(context, local, stack, frames, loaded, () -> timer.schedule(0));
     context.subscribe(Group.SERVICE, this);
     context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
     context.provide(Replacement.SERVICE, this);

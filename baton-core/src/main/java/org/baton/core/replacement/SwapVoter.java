@@ -22,6 +22,7 @@ import org.baton.core.state.Membership;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.RankSet;
 import org.baton.core.system.LocalMember;
+import org.baton.core.system.ModuleFrames;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ModuleFactory;
@@ -46,6 +47,7 @@ final class SwapVoter {
   private final LocalMember local;
   private final Peer self;
   private final ServiceStack stack;
+  private final ModuleFrames frames;
   private final Clock clock;
   private final LoadedModules loaded;
   private final NodeMembers members;
@@ -66,11 +68,13 @@ final class SwapVoter {
       ModuleContext context,
       LocalMember local,
       ServiceStack stack,
+      ModuleFrames frames,
       LoadedModules loaded,
       Runnable onFailure) {
     this.local = local;
     this.self = local.self();
     this.stack = stack;
+    this.frames = frames;
     this.clock = context.require(Clock.SERVICE);
     this.loaded = loaded;
     this.members = context.require(NodeMembers.SERVICE);
@@ -207,7 +211,7 @@ final class SwapVoter {
   /** A member that has passed keeps its trial running, because others rely on it as a relay. */
   private void runTrial(Map<ModuleSpec, ModuleFactory> factories, Roster initial, Roster current) {
     if (trial == null) {
-      trial = new Trial(stack, local, initial, trialId, this::onTrialFailed);
+      trial = new Trial(stack, frames, local, initial, trialId, this::onTrialFailed);
       trialStartNanos = clock.getNanos();
       factories.forEach(trial::start);
     } else if (!trialPassed) {
@@ -215,6 +219,9 @@ final class SwapVoter {
           || hasNewDemotion(initial, current)
           || !leaves.findRoutingRoster().orElse(current).isEligible(self)) {
         trialStartNanos = clock.getNanos();
+      }
+      if (refusal == null) {
+        trial.failFloodingModules();
       }
       String shortfall = trial.findShortfall();
       trialPassed = shortfall == null;

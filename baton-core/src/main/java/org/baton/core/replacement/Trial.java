@@ -16,6 +16,7 @@ import org.baton.core.stack.Scope;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.system.LocalMember;
+import org.baton.core.system.ModuleFrames;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleFactory;
 import org.baton.spi.ProtocolModule;
@@ -41,6 +42,9 @@ final class Trial {
       new Scope("trial", Set.of(ReliableMulticast.SERVICE, BlockStore.SERVICE, Lanes.SERVICE));
   private static final Scope DETECTOR_SCOPE = new Scope("trial", Set.of(FailureDetector.SERVICE));
 
+  private static final String BACKLOG_SHORTFALL =
+      "sends messages faster than its peers receive them";
+
   // Offsets from the trial's first module id. They are on the wire, so never change one.
   private static final int DETECTOR_DRIVER_OFFSET = 0;
   private static final int DETECTOR_OFFSET = 1;
@@ -51,6 +55,7 @@ final class Trial {
   private static final int ORDER_OFFSET = 6;
 
   private final ServiceStack stack;
+  private final ModuleFrames frames;
   private final LocalMember local;
   private final Roster roster;
   private final long firstModuleId;
@@ -61,11 +66,13 @@ final class Trial {
 
   Trial(
       ServiceStack stack,
+      ModuleFrames frames,
       LocalMember local,
       Roster roster,
       long firstModuleId,
       Consumer<String> failureHandler) {
     this.stack = stack;
+    this.frames = frames;
     this.local = local;
     this.roster = roster;
     this.firstModuleId = firstModuleId;
@@ -79,18 +86,13 @@ final class Trial {
           case RELIABLE_MULTICAST -> MULTICAST_SCOPE;
           case FAILURE_DETECTOR -> DETECTOR_SCOPE;
         };
-    int idOffset =
-        switch (spec.kind()) {
-          case TOTAL_ORDER -> ORDER_OFFSET;
-          case RELIABLE_MULTICAST -> MULTICAST_OFFSET;
-          case FAILURE_DETECTOR -> DETECTOR_OFFSET;
-        };
+
     Service<?, ?, ?> service = SwappableServices.getService(spec.kind());
     stack.declareSwappable(scope.resolve(service));
     drivers.put(spec, installDriver(spec.kind(), scope));
     stack.start();
     stack.launch(
-        new ModuleIdentity(firstModuleId + idOffset, spec.name(), scope),
+        new ModuleIdentity(getModuleId(spec.kind()), spec.name(), scope),
         service,
         SwappableServices.bindConstructor(factory, spec, roster),
         SwappableServices.createSupervisor(
@@ -104,14 +106,38 @@ final class Trial {
         timeAccount);
   }
 
+  private long getModuleId(ModuleKind kind) {
+    return firstModuleId
+        + switch (kind) {
+          case TOTAL_ORDER -> ORDER_OFFSET;
+          case RELIABLE_MULTICAST -> MULTICAST_OFFSET;
+          case FAILURE_DETECTOR -> DETECTOR_OFFSET;
+        };
+  }
+
   boolean isDelayedByLiveModule() {
     return stack.isDelayedByOthers(timeAccount);
+  }
+
+  /** A flood competes with the live traffic, so it must not last until the trial's timeout. */
+  void failFloodingModules() {
+    for (ModuleSpec spec : drivers.keySet()) {
+      if (frames.hasGrowingBacklog(getModuleId(spec.kind()))) {
+        failureHandler.accept(
+            spec
+                + " failed "
+                + SwappableServices.describeFault(local.self(), "it " + BACKLOG_SHORTFALL));
+      }
+    }
   }
 
   /** Returns what a module has yet to show, or null if all have passed. */
   @Nullable String findShortfall() {
     for (Map.Entry<ModuleSpec, TrialDriver> entry : drivers.entrySet()) {
-      String shortfall = entry.getValue().findShortfall();
+      String shortfall =
+          frames.hasLastingBacklog(getModuleId(entry.getKey().kind()))
+              ? BACKLOG_SHORTFALL
+              : entry.getValue().findShortfall();
       if (shortfall != null) {
         return entry.getKey() + " " + shortfall;
       }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
 import org.baton.core.timing.TimingConfig;
@@ -53,6 +54,9 @@ public final class ModuleFrames implements ProtocolModule {
 
     /** What has left {@code waitingFrames} since that was last empty. */
     long delayedCost;
+
+    /** The length of {@code waitingFrames} when the first of those left. */
+    int initialWaitingCount;
   }
 
   private final Network network;
@@ -76,6 +80,26 @@ public final class ModuleFrames implements ProtocolModule {
       removeRetiredSenders();
     }
     senders.computeIfAbsent(moduleId, Sender::new).addFrame(destination, frame);
+  }
+
+  /** Tells whether frames to most of the module's peers wait, although those peers answer. */
+  public boolean hasLastingBacklog(long moduleId) {
+    return matchesMostFlows(moduleId, flow -> flow.delayedCost > 0);
+  }
+
+  /** Tells whether those backlogs have grown over several windows. One from a pause shrinks. */
+  public boolean hasGrowingBacklog(long moduleId) {
+    return matchesMostFlows(
+        moduleId,
+        flow ->
+            flow.delayedCost > 2 * MAX_WINDOW_COST
+                && flow.waitingFrames.size() > 2 * flow.initialWaitingCount);
+  }
+
+  private boolean matchesMostFlows(long moduleId, Predicate<Flow> condition) {
+    Sender sender = senders.get(moduleId);
+    return sender != null
+        && 2 * sender.flows.values().stream().filter(condition).count() > sender.flows.size();
   }
 
   private void onMessage(Peer source, Message message) {
@@ -138,6 +162,9 @@ public final class ModuleFrames implements ProtocolModule {
         return;
       }
       flow.acknowledgedCost = Math.clamp(sentCost, flow.acknowledgedCost, flow.sentCost);
+      if (flow.delayedCost == 0) {
+        flow.initialWaitingCount = flow.waitingFrames.size();
+      }
       while (!flow.waitingFrames.isEmpty() && hasRoom(flow)) {
         byte[] frame = flow.waitingFrames.remove();
         int cost = computeCost(frame);

@@ -47,7 +47,8 @@ enum ModuleMistake {
           }),
   RECURSES_THROUGH_SERVICES("StackOverflowError", ModuleMistake::declareRecursion),
   CALLS_FROM_OWN_THREAD("outside its handlers", ModuleMistake::declareThread),
-
+  ECHOES_TO_PEERS(
+      "faster than its peers", (context, roster) -> declareEcho(context, listOthers(roster))),
   ECHOES_TO_ITSELF(
       "without a break", (context, roster) -> declareEcho(context, List.of(roster.getSelf()))),
   PASSES_NULL("is null", (context, _) -> declareSend(context, null)),

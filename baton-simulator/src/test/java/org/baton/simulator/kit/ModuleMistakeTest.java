@@ -133,7 +133,7 @@ final class ModuleMistakeTest {
   /** On these links, the echo stays far below the limit on a module's calls. */
   @ParameterizedTest
   @FieldSource("BUILT_IN_NAMES")
-  void echoOnSlowLinksHarmsNoDryRunAndIsRolledBack(String builtInName) {
+  void echoOnSlowLinksAbortsADryRunAndIsRolledBack(String builtInName) {
     var factory =
         new Factory(
             builtInName,
@@ -150,7 +150,9 @@ final class ModuleMistakeTest {
               .setConditions(
                   new NetworkConditions(
                       clean.delayNanos(), clean.jitterNanos(), 10_000_000, 0, 0, 0, true));
-          factory.requestSwap(cluster, SwapRequest.Mode.DRY_RUN);
+          SwapRecord dryRun = factory.requestSwap(cluster, SwapRequest.Mode.DRY_RUN);
+          assertThat(dryRun.state()).isEqualTo(SwapRecord.State.ABORTED);
+          assertThat(dryRun.reason()).contains("faster than its peers");
           assertThat(cluster.sumCounter("recoveries_opened")).isZero();
 
           factory.isEnabled().set(false);
