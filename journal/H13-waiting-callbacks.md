@@ -15,7 +15,8 @@ only for a callback's own messages, or a future that the callback itself waited 
 
 **A failed attempt.** The first version released a whole queue at once. Three members then sent 32 MiB each in one burst, and on 3 busy CPUs the group accepted nothing
 in 3 of 7 runs, for up to 27 s, until the test gave up. The one log that we kept shows a new leader every 3 s. A limit of 2 MiB unaccepted for each member still grew with the group: 20 simulated members on links of 4 MB/s had 752 of 812 messages pending after 22 s.
-All senders together now have one window of exempt messages unaccepted. That run then ends within 18 s, without a recovery. Links of 2 MB/s still see one.
+All senders together now have the window of an idle group unaccepted. That run then ends within 18 s, without a recovery. Links of 2 MB/s still see one.
+Using the current window instead was a mistake that the original script caught: slow callbacks had shrunk it, and the queue drained at 700 messages/s.
 Why the lower layers recover so slowly from seconds of queued blocks is not diagnosed.
 
 **Beyond the limits.** A member sees the same in two situations: a callback waits for a worker's send, or a callback hangs beside an

@@ -7,7 +7,8 @@
 **Cause.** Each call returned a new copy, which the source future retains until it completes. So did `leave`, and `whenJoined`
 before the first view.
 
-**Fix.** All callers get one `SharedFuture`, which none of them can complete or cancel. Its timeouts return a copy.
+**Fix.** All callers get one `SharedFuture`, which none of them can complete or cancel. Its timeouts return a copy. At first,
+the source retained those copies too. They now use `anyOf`, the only stage that the JDK unlinks when another input completes.
 
 **Rejected.** Holding the copies weakly. `anyOf` and `allOf` do not refer to their inputs, so a collected copy would never
 complete them.

@@ -20,9 +20,6 @@ public final class SendCredit {
   /** A sender may queue this many messages, whatever their cost. */
   private static final int MIN_QUEUED_COUNT = 64;
 
-  /** Whole send buffers at once would queue for longer than the timeouts of writers and leaders. */
-  private static final long MAX_EXEMPT_UNACCEPTED_COST = 2 << 20;
-
   /** A run that so many windows have overtaken waits for its own node, not for the group. */
   private static final long OVERDUE_TICKS = 2 * Window.TICKS_PER_WINDOW;
 
@@ -82,11 +79,11 @@ public final class SendCredit {
 
   /**
    * Like {@link #getAvailableCost}, for messages that wait only for acceptance, not for the pace.
-   * All senders together have one window of them, because more could congest the links.
+   * All senders together have the window of an idle group. More could congest the links, and the
+   * current window follows the blocked callbacks.
    */
   public long getExemptCost() {
-    long equalShare = credit.allowance() / 2;
-    long limit = Math.clamp(equalShare, 1, MAX_EXEMPT_UNACCEPTED_COST);
+    long limit = Math.max((long) (getEqualFraction() * Window.MIN_COST), Window.MIN_COST_PER_VOTER);
     return Math.max(getAvailableCost(), limit - unaccepted.getTotalCost());
   }
 
@@ -100,9 +97,12 @@ public final class SendCredit {
    * and {@code addedCost}.
    */
   public boolean isWithinEqualShareOf(double groupCost, long addedCost) {
+    return getBacklogCost() + addedCost <= getEqualFraction() * groupCost;
+  }
+
+  private double getEqualFraction() {
     // The allowance is twice an equal share of the window.
-    double fraction = credit.allowance() / (2.0 * credit.window());
-    return getBacklogCost() + addedCost <= fraction * groupCost;
+    return credit.allowance() / (2.0 * credit.window());
   }
 
   private long getBacklogCost() {

@@ -287,8 +287,7 @@ final class SendQueue implements SendPort {
         deadlock.complete(CallbackWaits.DEADLOCK_MESSAGE);
         deadlock = new CompletableFuture<>();
       }
-      resumes = isWaitingForCredit && getSendableCost() > 0;
-      isWaitingForCredit &= !resumes;
+      resumes = pollResumption();
       if (wasFull) {
         notifyAll();
       }
@@ -296,6 +295,12 @@ final class SendQueue implements SendPort {
     if (resumes) {
       wakeConsumer.run();
     }
+  }
+
+  private synchronized boolean pollResumption() {
+    boolean resumes = isWaitingForCredit && getSendableCost() > 0;
+    isWaitingForCredit &= !resumes;
+    return resumes;
   }
 
   synchronized Command.Credit getCredit() {
@@ -311,7 +316,18 @@ final class SendQueue implements SendPort {
   }
 
   /** The newly accepted messages are among those from {@code firstIndex} to {@code lastIndex}. */
-  synchronized void acceptUpTo(long sequence, long firstIndex, long lastIndex) {
+  void acceptUpTo(long sequence, long firstIndex, long lastIndex) {
+    boolean resumes;
+    synchronized (this) {
+      recordAccepted(sequence, firstIndex, lastIndex);
+      resumes = callbackWaits.isExempt(takenSequence) && pollResumption();
+    }
+    if (resumes) {
+      wakeConsumer.run();
+    }
+  }
+
+  private void recordAccepted(long sequence, long firstIndex, long lastIndex) {
     callbackWaits.recordAcceptance(acceptedSequence);
     acceptedSequence = sequence;
     unacceptedBytes -= runs.releaseRuns(sequence);

@@ -39,8 +39,10 @@ class StalledSendQueueTest {
   private ThreadRole role = ThreadRole.OTHER;
   private long callbackPosition;
   private long nowNanos;
+  private int wakeupCount;
   private final SendQueue queue =
-      new SendQueue(7, CAPACITY_BYTES, () -> nowNanos, resultTasks::add, () -> role, () -> {});
+      new SendQueue(
+          7, CAPACITY_BYTES, () -> nowNanos, resultTasks::add, () -> role, () -> wakeupCount++);
 
   @BeforeEach
   void exhaustCredit() {
@@ -79,6 +81,27 @@ class StalledSendQueueTest {
     queue.acceptUpTo(runs.getLast().getLastSequence(), 2, lastSequence);
     runGroup(100);
     assertThat(queue.isFullyAccepted()).isTrue();
+  }
+
+  /** Slow callbacks shrink the window to a few messages, and credits are rare during a stall. */
+  @Test
+  void exemptMessagesDependNeitherOnTheWindowNorOnTheNextCredit() {
+    queue.applyCredit(createLightCredit(0), 0);
+    role = ThreadRole.DELIVERY;
+    fillQueue();
+    queue.applyCredit(STALLED, 0);
+
+    long takenSequence =
+        Stream.generate(queue::pollRun)
+            .takeWhile(Objects::nonNull)
+            .toList()
+            .getLast()
+            .getLastSequence();
+    wakeupCount = 0;
+    queue.acceptUpTo(takenSequence, 2, takenSequence);
+
+    assertThat(takenSequence).isGreaterThan(300);
+    assertThat(wakeupCount).isOne();
   }
 
   @Test
