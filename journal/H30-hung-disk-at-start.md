@@ -9,6 +9,6 @@ Writes and syncs blocked on one of three members. It logged nothing, and the oth
 **Fix.** After 5 s, it logs the hung sync, reads the directory without changing it, and answers as a damaged one.
 
 My first plan was to answer like an empty directory. That would let a slow sync after a power loss hide the
-only complete archive, and one old copy elsewhere would then lose messages. For that reason, a disk whose *reads* hang stays silent.
+only complete archive, and one old copy elsewhere would then lose messages. A disk whose *reads* hang has [a longer timeout](H5-faulty-archives-block-restart.md).
 
 **Test.** `RestartSetupTest.memberWhoseSyncsHangAnswers`.

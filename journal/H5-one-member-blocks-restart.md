@@ -13,8 +13,9 @@
 ## The hung candidate
 
 The candidate gives up after 30 s without a byte or slot of progress. A slow application looks the same, so a
-fixed timeout would make a long `restore` a livelock. The timeout doubles with each generation that has reached no view,
-which needs no stored counter. The candidate adds its own id to its record, so the next attempt sees which directory
+fixed timeout would make a long `restore` a livelock. The timeout first doubled with each generation that had reached no view.
+A model-labelled reading showed that crashes then count too: after ten, a hung candidate blocks the restart for over eight hours.
+It now doubles with each resignation. The members pass that count on in their statuses, so it needs no file. The candidate adds its own id to its record, so the next attempt sees which directory
 failed, and ranks it last.
 
 The suggested fix was to terminate. That is not enough: a hung application never gets `onTerminated`, so it never

@@ -12,4 +12,5 @@ itself wasted, and a wait that named no cause:
 - [Interrupted restarts](H6-snapshots-block-restart.md) no longer pile up snapshots.
 - A member without room for the next slot [fails, is replaced and logs the bytes it needs](H3-full-archive-not-failed.md).
 
+Other members now [copy the history](H5-faulty-archives-block-restart.md) if the archives have no room for it.
 A directory below the documented minimum size still stops the group if no other member has room.

@@ -27,6 +27,9 @@
  * Disk n + 2 is a copy of each disk n in MOVED, and a running generation counts it for that disk's
  * member too. That is safe only if the original counts as the faulty disk.
  *
+ * With SUBSTITUTES, a disk without an archive accepts a proposal at once, and may copy its history
+ * later. A majority of the voters with that history replaces the majority of the archives.
+ *
  * With FORCED, the last disk alone forces that generation, and crashes after any of its writes before
  * its first view is delivered. Other restarts have lower and higher generations.
  *
@@ -49,6 +52,9 @@
 #endif
 #ifndef MOVED
 #define MOVED 0
+#endif
+#ifndef SUBSTITUTES
+#define SUBSTITUTES 0
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1
@@ -315,13 +321,18 @@ inline proposeRestart() {
 /* A disk accepts a proposal only after it has copied what follows its own last entry. */
 #define getTail(disk) (self.log & ~(getStored(disk) | getStored(disk) >> 1 | getStored(disk) >> 2))
 #define canRecord(disk) \
-  (canWrite(disk) && disks[disk].record != self.record && (isProposing || getStage(self.record) != PROPOSED))
+  (canWrite(disk) && (disks[disk].record != self.record || (SUBSTITUTES && isProposing)) && \
+   (isProposing || getStage(self.record) != PROPOSED))
 inline syncRecord(disk) {
   viewSet = listViews(self.record);
   findSource();
+  j = !SUBSTITUTES;
+  for (i : 0 .. VIEW_COUNT - 1) {
+    j = j || (contains(viewSet, i) && contains(views[i].archivers, disk))
+  }
   if
 #ifndef BUG_REPLAY_BEFORE_COPY
-  :: isProposing && getTail(disk) != 0 ->
+  :: isProposing && getTail(disk) != 0 && (j || disks[disk].record == self.record) ->
     disks[disk].copies[source] = disks[disk].copies[source] | getTail(disk)
 #endif
   :: else ->
@@ -356,8 +367,17 @@ inline replayHistory() {
   viewSet = listViews(self.record);
   requireRecord();
   findSource();
+  j = SUBSTITUTES && isEnabled;
   requireArchives();
-  self.delivered = (isEnabled -> self.log : 0);
+#ifndef BUG_COUNT_VOTER_WITHOUT_COPY
+  for (i : 0 .. DISK_COUNT - 1) {
+    holders = holders & ~((getTail(i) != 0) << i) | FAULTY
+  }
+#endif
+  for (i : 0 .. VIEW_COUNT - 1) {
+    j = j && (!contains(viewSet, i) || isMajority(matchHolders(i), views[i].voters))
+  }
+  self.delivered = (isEnabled || j -> self.log : 0);
   checkSafety()
 }
 

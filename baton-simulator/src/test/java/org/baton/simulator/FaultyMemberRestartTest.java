@@ -6,9 +6,12 @@ import static org.baton.simulator.RestartScripts.losePower;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
+import org.baton.core.archive.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -102,6 +105,117 @@ final class FaultyMemberRestartTest {
           awaitCondition(cluster, first::isActive, TIMEOUT);
           files.failAfter(Long.MAX_VALUE);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12})
+  void votersReplaceOneOfTwoArchivesThatCannotWrite(int memberCount) {
+    runScript(
+        ClusterSettings.of(memberCount).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster -> {
+          SimulatedDisk files =
+              cluster.getDirectories().getFiles(RestartScripts.listArchiving(cluster).getLast());
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          files.failAfter(0);
+          restart(cluster, members);
+          awaitAcceptedSend(cluster, TIMEOUT);
+          files.failAfter(Long.MAX_VALUE);
+        });
+  }
+
+  @Test
+  void votersReplaceTheArchivesThatHaveNoSpaceForTheEndOfTheHistory() {
+    runScript(
+        5,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          List<SimulatedMember> full = RestartScripts.listArchiving(cluster).subList(1, 3);
+          full.forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(305)));
+          byte[] payload = new byte[200_000];
+          new SplittableRandom(1).nextBytes(payload);
+          members.getFirst().send(payload);
+          cluster.runFor(Duration.ofMillis(300));
+          losePower(cluster, members);
+          restart(cluster, members);
+          full.forEach(
+              it ->
+                  cluster
+                      .getFaults()
+                      .fillDisk(cluster.getMembers().get(it.getIndex()), 20_000, FOREVER));
+          awaitAcceptedSend(cluster, TIMEOUT);
+        });
+  }
+
+  @Test
+  void diskWhoseReadsHangAnswersForItsMember() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          SimulatedMember hung = restart(cluster, members).getLast();
+          cluster.getFaults().hangDisk(hung, FOREVER);
+          RestartScripts.assertNoGroupForms(cluster, cluster.listRunning());
+          awaitAcceptedSend(cluster, TIMEOUT);
+
+          cluster.getFaults().liftAll();
+          awaitCondition(cluster, hung::isActive, TIMEOUT);
+        });
+  }
+
+  @Test
+  void crashesDoNotProlongTheTimeoutOfAHungCandidate() {
+    runScript(
+        3,
+        cluster -> {
+          for (int count = 0; count < 5; count++) {
+            losePower(cluster, cluster.listRunning());
+            restart(cluster, List.copyOf(cluster.getMembers()))
+                .forEach(it -> it.getProcess().getDeliveryExecutor().suspend());
+            cluster.runFor(Duration.ofSeconds(3));
+          }
+          // Only the replaying candidate has no promise of another member.
+          SimulatedMember candidate =
+              cluster.listRunning().stream()
+                  .filter(it -> readPromise(cluster, it).founderId() == it.getSelf().id())
+                  .findAny()
+                  .orElseThrow();
+          cluster.listRunning().forEach(it -> it.getProcess().getDeliveryExecutor().resume());
+          cluster.getFaults().blockConsumer(candidate, FOREVER);
+          awaitAcceptedSend(cluster, SECOND_ATTEMPT_TIMEOUT);
+        });
+  }
+
+  @Test
+  void timeoutGrowsUntilASlowReplayEnds() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          cluster.getWorkload().stop();
+          // The candidates resign after 30 s and a further 60 s, and the third one has 120 s.
+          List<SimulatedMember> successors = restart(cluster, members);
+          successors.forEach(it -> cluster.getFaults().blockConsumer(it, Duration.ofSeconds(130)));
+          awaitCondition(
+              cluster,
+              () -> successors.stream().anyMatch(SimulatedMember::isActive),
+              Duration.ofSeconds(150));
+        });
+  }
+
+  private static MemberRecord.Ballot readPromise(Cluster cluster, SimulatedMember member) {
+    return assertDoesNotThrow(() -> MemberRecord.read(cluster.getDirectories().getFiles(member)))
+        .orElseThrow()
+        .promise();
+  }
+
+  private static void awaitAcceptedSend(Cluster cluster, Duration timeout) {
+    awaitCondition(
+        cluster,
+        () -> cluster.listActive().stream().anyMatch(it -> it.getAcceptedSequence() > 0),
+        timeout);
   }
 
   /**

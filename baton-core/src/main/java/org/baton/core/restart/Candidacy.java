@@ -3,6 +3,7 @@ package org.baton.core.restart;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,9 @@ final class Candidacy {
 
   /** Forced restarts that cannot reach each other must not pick the same generation. */
   private static final int FORCED_STEP_RANGE = 1_000_000;
+
+  /** Limits the concurrent copies, because their source spools each file that it sends. */
+  private static final int MAX_SUBSTITUTE_COUNT = 4;
 
   /** A generation that this member may start. {@code record} is the highest that it knows. */
   record Decision(Restart restart, ArchiveReplay replay, ViewRecord record) {}
@@ -139,6 +143,9 @@ final class Candidacy {
     if (!offered.hasArchiveMember(ownIds) || copier.copyTail(offered.history())) {
       records.recordView(record, assignedIds);
     }
+    if (offered.substituteIds().contains(self.id())) {
+      copier.copyTail(offered.history());
+    }
   }
 
   /** Starts again with a new ballot if the end of the available history has changed. */
@@ -159,7 +166,11 @@ final class Candidacy {
       return Optional.empty();
     }
     Proposal current =
-        new Proposal(record, history, new DirectoryMatching(table).assignIds(record));
+        new Proposal(
+            record,
+            history,
+            new DirectoryMatching(table).assignIds(record),
+            selectSubstitutes(original, history, table));
     channel.send(selectRecipients(current, table), current);
     acceptProposal(current);
 
@@ -168,7 +179,10 @@ final class Candidacy {
         table.listMembers(it -> it.hasRecorded(record)).contains(self)
             ? copier.prepareReplay(history)
             : Optional.empty();
-    if (replay.isPresent() && current.isCommittedBy(accepting)) {
+    List<List<Long>> holders =
+        table.listDirectories(it -> it.hasRecorded(record) && history.isHeldBy(it.inventory()));
+    if (replay.isPresent()
+        && (current.isCommittedBy(accepting) || current.isCommittedByHolders(holders))) {
       Restart restart = new Restart(generation, end.lastIndex(), false, List.of());
       return Optional.of(new Decision(restart, replay.get(), record));
     }
@@ -184,6 +198,25 @@ final class Candidacy {
     return Optional.empty();
   }
 
+  /** Returns the next voters to copy {@code history}, if too few archive members can store it. */
+  private static List<Long> selectSubstitutes(
+      Proposal current, PooledHistory history, StatusTable table) {
+    if (current.hasArchiveMajorities(
+        table.listDirectories(it -> !it.copyFailed() || history.isHeldBy(it.inventory())))) {
+      return List.of();
+    }
+    return table
+        .selectEntries(
+            it ->
+                it.getMemberIds().stream().anyMatch(current.record()::hasVoter)
+                    && !current.hasArchiveMember(it.getMemberIds())
+                    && !history.isHeldBy(it.inventory()))
+        .sorted(Comparator.comparing(it -> it.status().copyFailed()))
+        .limit(MAX_SUBSTITUTE_COUNT)
+        .map(it -> it.member().id())
+        .toList();
+  }
+
   /** Asks for no copy if the others suffice, because it uses the space for the next snapshot. */
   private List<Peer> selectRecipients(Proposal current, StatusTable table) {
     Predicate<RestartStatus> isReady =
@@ -191,13 +224,14 @@ final class Candidacy {
             !it.isStalled()
                 && !it.getMemberIds().isEmpty()
                 && (!current.hasArchiveMember(it.getMemberIds())
-                    || current.history().listTailOffers(it.inventory()).isEmpty());
+                    || current.history().isHeldBy(it.inventory()));
     boolean needsCopies = !current.isCommittedBy(table.listDirectories(isReady));
     return table
         .selectEntries(it -> needsCopies || isReady.test(it))
         .filter(
             it ->
                 !it.status().hasRecorded(current.record())
+                    || current.substituteIds().contains(it.member().id())
                     || current.assignedIds().containsKey(it.member().id()))
         .map(StatusTable.Entry::member)
         .filter(it -> !it.equals(self))
@@ -247,7 +281,7 @@ final class Candidacy {
             highest.formerArchiveMembers(),
             highest.lineage(),
             highest.soleVoters());
-    return new Proposal(record, history, Map.of());
+    return new Proposal(record, history, Map.of(), List.of());
   }
 
   /** Keeps the ballot unless another member has used its generation, or a later one. */

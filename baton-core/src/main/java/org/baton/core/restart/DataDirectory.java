@@ -43,9 +43,16 @@ final class DataDirectory {
 
   private final Disk disk;
   private final ArchiveCatalog catalog;
+  private final Runnable onProgress;
   private boolean readFailed;
 
   DataDirectory(Disk disk) {
+    this(disk, () -> {});
+  }
+
+  /** {@code onProgress} runs after each step of {@link #inspectFiles}. */
+  DataDirectory(Disk disk, Runnable onProgress) {
+    this.onProgress = onProgress;
     this.disk = disk;
     this.catalog = new ArchiveCatalog(disk);
   }
@@ -72,6 +79,7 @@ final class DataDirectory {
     } catch (IOException e) {
       recordReadFailure(e);
     }
+    onProgress.run();
   }
 
   /** Throws {@code cause} if it is a missing permission, which is a mistake in the setup. */
@@ -90,6 +98,7 @@ final class DataDirectory {
   private boolean verifyJar(String hash) {
     try {
       catalog.readJar(hash);
+      onProgress.run();
       return true;
     } catch (IOException e) {
       LOG.warn("data directory {}: {}", disk, e.getMessage());
@@ -140,6 +149,7 @@ final class DataDirectory {
                   .formatted(extent.archiveName(), reader.getPosition(), extent.end()));
         }
         consumer.accept(ArchivedSlot.decode(entry), entry.previous().lastIndex());
+        onProgress.run();
       }
     }
   }
@@ -238,7 +248,7 @@ final class DataDirectory {
   }
 
   private Extent inspectArchive(Archive archive) throws IOException {
-    ArchiveState state = archive.inspect();
+    ArchiveState state = archive.inspect(onProgress);
     Stream.concat(state.warnings().stream(), state.damage().stream())
         .forEach(fault -> LOG.warn("data directory {}: {}", disk, fault));
     Extent extent =

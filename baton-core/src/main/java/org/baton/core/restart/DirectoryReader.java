@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.platform.Disk;
@@ -19,21 +20,25 @@ import org.slf4j.Logger;
 /**
  * Reads the data directory of a starting member. If its sync hangs, it is read without one, and
  * answers as damaged. Answering before the read would let a slow disk hide the only complete
- * archive.
+ * archive, so a directory counts as unreadable only if the read makes no progress.
  */
 final class DirectoryReader {
   private static final Logger LOG = PlainTextLogger.getLogger(DirectoryReader.class);
   private static final long SYNC_TIMEOUT_SECONDS = 5;
+  private static final long READ_TIMEOUT_SECONDS = 30;
 
   private final LocalMember local;
   private final DiskQueue syncedQueue;
   private final DiskQueue unsyncedQueue;
   private final Timer syncTimer;
+  private final Timer progressTimer;
+  private final AtomicLong idleSeconds = new AtomicLong();
 
   /** Set by the one of the two reads whose result counts. Only the synced one changes files. */
   private final AtomicBoolean decided = new AtomicBoolean();
 
   private Consumer<DirectoryContents> onRead = _ -> {};
+  private Runnable onHung = () -> {};
 
   DirectoryReader(ModuleContext context, LocalMember local, Executor protocolExecutor) {
     Clock clock = context.require(Clock.SERVICE);
@@ -41,11 +46,21 @@ final class DirectoryReader {
     this.syncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
     this.unsyncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
     this.syncTimer = new Timer(context, this::readWithoutSync);
+    this.progressTimer = new Timer(context, this::checkProgress);
   }
 
-  /** Calls at most one of the callbacks, once. */
-  void readContents(Consumer<DirectoryContents> onSuccess, Consumer<Throwable> onFailure) {
-    onRead = onSuccess;
+  /**
+   * Calls {@code onSuccess} or {@code onFailure} at most once. {@code onTimeout} may precede it.
+   */
+  void readContents(
+      Consumer<DirectoryContents> onSuccess, Consumer<Throwable> onFailure, Runnable onTimeout) {
+    onRead =
+        contents -> {
+          progressTimer.cancel();
+          onSuccess.accept(contents);
+        };
+    onHung = onTimeout;
+    progressTimer.schedule(SECONDS.toNanos(1));
     syncTimer.schedule(SECONDS.toNanos(SYNC_TIMEOUT_SECONDS));
     syncedQueue.run(
         this::syncAndRead,
@@ -56,9 +71,25 @@ final class DirectoryReader {
         onFailure);
   }
 
+  private void checkProgress() {
+    if (idleSeconds.incrementAndGet() < READ_TIMEOUT_SECONDS) {
+      progressTimer.schedule(SECONDS.toNanos(1));
+    } else {
+      LOG.error(
+          "{} answers a restart without its data directory, because reading it has made no progress for {} s",
+          local.self(),
+          READ_TIMEOUT_SECONDS);
+      onHung.run();
+    }
+  }
+
+  private DataDirectory openDirectory() {
+    return new DataDirectory(local.platform().getDisk().orElseThrow(), () -> idleSeconds.set(0));
+  }
+
   private Optional<DirectoryContents> syncAndRead() throws IOException {
     Disk disk = local.platform().getDisk().orElseThrow();
-    DataDirectory directory = new DataDirectory(disk);
+    DataDirectory directory = openDirectory();
     // A process that crashed may have left a record that is visible, but not durable.
     directory.tryRead(disk::syncDirectory);
     return decided.getAndSet(true)
@@ -70,7 +101,7 @@ final class DirectoryReader {
     if (decided.get()) {
       return;
     }
-    DataDirectory directory = new DataDirectory(local.platform().getDisk().orElseThrow());
+    DataDirectory directory = openDirectory();
     unsyncedQueue.run(
         () -> {
           directory.recordReadFailure(

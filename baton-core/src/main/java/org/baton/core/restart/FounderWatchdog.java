@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 
 /**
  * Makes the founder of a generation resign if its application, on which all other members depend,
- * makes no progress. A slow application looks like a hung one, so each failed attempt doubles the
+ * makes no progress. A slow application looks like a hung one, so each resignation doubles the
  * timeout.
  */
 final class FounderWatchdog {
@@ -20,12 +20,20 @@ final class FounderWatchdog {
 
   private final ArchiveReplay replay;
   private final long timeoutSeconds;
+  private final int resignationCount;
   private OptionalLong lastProgress = OptionalLong.empty();
   private long deadlineNanos;
 
-  FounderWatchdog(ArchiveReplay replay, long failedAttemptCount) {
+  FounderWatchdog(ArchiveReplay replay, int earlierResignationCount) {
+    this.resignationCount = earlierResignationCount + 1;
     this.replay = replay;
-    timeoutSeconds = FIRST_TIMEOUT_SECONDS << Math.clamp(failedAttemptCount, 0, MAX_DOUBLING_COUNT);
+    timeoutSeconds =
+        FIRST_TIMEOUT_SECONDS << Math.clamp(earlierResignationCount, 0, MAX_DOUBLING_COUNT);
+  }
+
+  /** Returns the {@link RestartStatus#resignationCount} after this founder's resignation. */
+  int getResignationCount() {
+    return resignationCount;
   }
 
   boolean isReplayStalled(long nowNanos) {
@@ -68,6 +76,7 @@ final class FounderWatchdog {
         true,
         Optional.empty(),
         Optional.empty(),
-        true);
+        true,
+        resignationCount);
   }
 }

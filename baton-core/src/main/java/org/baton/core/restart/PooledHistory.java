@@ -69,6 +69,11 @@ record PooledHistory(
     return listOffers(localEnd, local.jarHashes());
   }
 
+  /** Tells whether {@code local} holds the end durably. */
+  boolean isHeldBy(Inventory local) {
+    return !local.extents().isEmpty() && listTailOffers(local).isEmpty();
+  }
+
   /** Returns the alternatives for the next file that a member lacks, or none. */
   List<Offer> listOffers(Optional<ArchivePosition> localEnd, List<String> localJarHashes) {
     if (localEnd.isEmpty()) {

@@ -33,8 +33,14 @@ sealed interface RestartMessage {
    *
    * @param assignedIds the identities that a directory has answered for by name, by the id of its
    *     running member
+   * @param substituteIds the running members that copy {@code history} although they have no
+   *     archive
    */
-  record Proposal(ViewRecord record, PooledHistory history, Map<Long, List<Long>> assignedIds)
+  record Proposal(
+      ViewRecord record,
+      PooledHistory history,
+      Map<Long, List<Long>> assignedIds,
+      List<Long> substituteIds)
       implements RestartMessage {
     boolean hasArchiveMember(Collection<Long> memberIds) {
       return listArchiveSets().stream()
@@ -51,9 +57,21 @@ sealed interface RestartMessage {
 
     /** Tells whether every later restart finds this proposal in one of {@code directories}. */
     boolean isCommittedBy(List<List<Long>> directories) {
-      return record.hasVoterMajorities(directories)
-          && listArchiveSets().stream()
-              .allMatch(it -> DurableView.hasDirectoryMajority(it, directories));
+      return record.hasVoterMajorities(directories) && hasArchiveMajorities(directories);
+    }
+
+    /**
+     * Tells whether {@code holders}, which have the record and the history, replace the archive
+     * majorities. Every later restart hears two directories of a majority of the voters.
+     */
+    boolean isCommittedByHolders(List<List<Long>> holders) {
+      return record.views().stream().anyMatch(view -> view.voters().size() > 1)
+          && record.hasVoterMajorities(holders);
+    }
+
+    boolean hasArchiveMajorities(List<List<Long>> directories) {
+      return listArchiveSets().stream()
+          .allMatch(it -> DurableView.hasDirectoryMajority(it, directories));
     }
   }
 

@@ -82,6 +82,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private boolean resigned;
   private boolean isCoordinator;
   private int roundCount;
+  private int resignationCount;
 
   public RestartModule(
       ModuleContext context,
@@ -120,6 +121,11 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
           copier.setInventory(found.inventory());
           found.record().ifPresent(records::adopt);
           found.markedVersion().ifPresent(records::adoptMarker);
+          roundTimer.schedule(0);
+        },
+        () -> {
+          participating = true;
+          readFailed = true;
           roundTimer.schedule(0);
         });
   }
@@ -225,7 +231,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         copier.hasFailed() || startup.isReplayAbandoned(),
         entered ? Optional.empty() : candidate,
         candidacy.getUnmetRequirement(),
-        readFailed);
+        readFailed,
+        resignationCount);
   }
 
   private RestartQuorum createQuorum(StatusTable table) {
@@ -304,9 +311,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private void startGeneration(Candidacy.Decision decision, StatusTable table) {
     replaying = true;
     if (!decision.restart().forced() && table.selectCandidates().count() > 1) {
-      long attemptCount =
-          decision.restart().generation() - table.findArchiveGeneration().orElse(0L);
-      watchdog = new FounderWatchdog(decision.replay(), attemptCount - 1);
+
+      watchdog = new FounderWatchdog(decision.replay(), resignationCount);
     }
     if (forceRequest != null) {
       forceRequest.onFounding().run();
@@ -340,6 +346,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   private void runActive(StatusTable table) {
     candidacy.withdraw();
     if (durability != null && durability.established()) {
+      resignationCount = 0;
       copyProbes.inquireFormerIdentities(durability.record(), archive.getDiskStatus().formerIds());
       return;
     }
@@ -361,10 +368,11 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     } else if (durability != null && hasFounderResigned(durability, table)) {
       startup.terminateToRejoin("the founder of generation " + generation + " has resigned");
     } else {
-      inquire(table, replaying);
+      boolean isFounder = replaying;
       if (watchdog != null) {
         resignIfStalled(watchdog);
       }
+      inquire(table, isFounder);
     }
   }
 
@@ -378,6 +386,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     } else {
       return;
     }
+    resignationCount = own.getResignationCount();
     LOG.error("{}: {}", self, own.describeStall());
   }
 
@@ -456,7 +465,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         }
       }
       case RestartMessage.Proposal proposal -> {
-        if (getPhase() == Phase.WAITING) {
+        if (getPhase() == Phase.WAITING && !startup.isReadingDirectory()) {
           candidacy.acceptProposal(proposal);
         }
       }
@@ -497,9 +506,11 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   private boolean addStatus(StatusTable table, Peer source, RestartStatus status) {
-    return table.addStatus(source, status, clock.getNanos())
-        && suitsGroup(status)
-        && !yieldsTo(source, status);
+    if (!table.addStatus(source, status, clock.getNanos())) {
+      return false;
+    }
+    resignationCount = Math.max(resignationCount, status.resignationCount());
+    return suitsGroup(status) && !yieldsTo(source, status);
   }
 
   /**

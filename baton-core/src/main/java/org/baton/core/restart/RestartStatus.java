@@ -17,6 +17,7 @@ import org.baton.core.state.ViewRecord;
  * @param copyFailed its directory could not store the last file that it copied, or its replay hangs
  * @param candidate the member that it expects to restart the group
  * @param unmetRequirement why it does not restart the group, if it is the candidate
+ * @param resignationCount how many founders it knows to have timed out since the last view
  */
 record RestartStatus(
     Phase phase,
@@ -26,7 +27,8 @@ record RestartStatus(
     boolean copyFailed,
     Optional<Peer> candidate,
     Optional<String> unmetRequirement,
-    boolean readFailed) {
+    boolean readFailed,
+    int resignationCount) {
   enum Phase {
     /** Not admitted. Every identity that has used its directory has stopped for good. */
     WAITING,

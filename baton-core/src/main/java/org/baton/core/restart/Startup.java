@@ -42,6 +42,8 @@ public final class Startup {
   private final DiskQueue diskQueue;
   private final DirectoryReader directoryReader;
   private boolean awaitingGroup;
+  private boolean readingDirectory;
+  private boolean knowsOfGroup;
   private volatile @Nullable String abandonmentReason;
 
   public Startup(
@@ -66,27 +68,39 @@ public final class Startup {
     this.node = context.require(OwnNode.SERVICE);
   }
 
-  /** With a used data directory, even a founder joins. */
-  void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead) {
+  /**
+   * With a used data directory, even a founder joins. {@code onReadHung} may precede {@code
+   * onDirectoryRead}.
+   */
+  void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onReadHung) {
     if (local.platform().getDisk().isEmpty()) {
       startAfresh(founder);
       return;
     }
+    readingDirectory = true;
     directoryReader.readContents(
         contents -> {
+          readingDirectory = false;
           onDirectoryRead.accept(contents);
-          if (contents.used()) {
+          if (contents.used() || knowsOfGroup) {
             awaitGroup(contents.record().stream().mapToLong(it -> it.view().groupId()).findFirst());
           } else {
             startAfresh(founder);
           }
         },
-        this::onDirectoryFailed);
+        this::onDirectoryFailed,
+        onReadHung);
+  }
+
+  /** Until the read has ended, this member must not write to its directory or enter a group. */
+  boolean isReadingDirectory() {
+    return readingDirectory;
   }
 
   /** Applies for admission without a timeout, and never founds a group. Idempotent. */
   void awaitGroup(OptionalLong groupId) {
-    if (!awaitingGroup) {
+    knowsOfGroup = true;
+    if (!awaitingGroup && !readingDirectory) {
       awaitingGroup = true;
       joinClient.joinFromUsedDirectory(groupId);
     }

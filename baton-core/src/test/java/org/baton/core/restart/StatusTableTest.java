@@ -72,7 +72,8 @@ class StatusTableTest {
             false,
             Optional.empty(),
             Optional.empty(),
-            false),
+            false,
+            0),
         0);
   }
 

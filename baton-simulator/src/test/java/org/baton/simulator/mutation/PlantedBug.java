@@ -79,7 +79,7 @@ enum PlantedBug {
   RESTART_MARGIN_WITHOUT_STALE_DIRECTORY(
       "restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
   PROVISIONAL_STATE_IS_FINAL("archive/DurabilityGate", "!state.isProvisional()", "true"),
-  REPLAY_BEFORE_COPY("restart/Candidacy", "copier.copyTail(offered.history())", "true");
+  REPLAY_BEFORE_COPY("restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
 
   private final String className;
   private final String original;

@@ -95,7 +95,12 @@ public final class Archive {
 
   /** Reads the newest intact snapshot and all later entries, or all entries if there is none. */
   public ArchiveState inspect() throws IOException {
-    return new ArchiveInspection(this).inspectFiles();
+    return inspect(() -> {});
+  }
+
+  /** Calls {@code onProgress} for each entry, and for each chunk of a snapshot. */
+  public ArchiveState inspect(Runnable onProgress) throws IOException {
+    return new ArchiveInspection(this, onProgress).inspectFiles();
   }
 
   /** Returns the position before the oldest retained entry. */

@@ -2,7 +2,6 @@ package org.baton.core.archive.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,13 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies everything that a restart would read from one archive. */
 final class ArchiveInspection {
+  private static final int CHUNK_BYTES = 16 << 10;
+
   private final Archive archive;
+  private final Runnable onProgress;
   private final List<String> warnings = new ArrayList<>();
   private ArchivePosition end = ArchivePosition.ORIGIN;
   private ArchivePosition syncedEnd = ArchivePosition.ORIGIN;
   private @Nullable String damage;
 
-  ArchiveInspection(Archive archive) {
+  ArchiveInspection(Archive archive, Runnable onProgress) {
+    this.onProgress = onProgress;
     this.archive = archive;
   }
 
@@ -47,7 +50,10 @@ final class ArchiveInspection {
       throws ClosedChannelException {
     for (ArchivePosition position : snapshots.reversed()) {
       try (InputStream input = archive.openSnapshot(position)) {
-        input.transferTo(OutputStream.nullOutputStream());
+        byte[] chunk = new byte[CHUNK_BYTES];
+        while (input.read(chunk) >= 0) {
+          onProgress.run();
+        }
         return Optional.of(position);
       } catch (IOException e) {
         warnings.add("the snapshot at " + position + " is unusable: " + describeDamage(e));
@@ -76,6 +82,7 @@ final class ArchiveInspection {
     try {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
         end = entry.position();
+        onProgress.run();
       }
     } finally {
       if (reader.getSyncedPosition().isAfter(syncedEnd)) {
