@@ -52,6 +52,12 @@ final class SimulateCommand implements Callable<Integer> {
   private boolean archive;
 
   @Option(
+      names = "--backlog",
+      description =
+          "Give the harsh seeds slow applications, and traffic that fills their retention.")
+  private boolean backlog;
+
+  @Option(
       names = "--overload",
       description =
           "Give work a cost, draw bursts and slow hosts, and check goodput and delivery gaps during them. The defaults become 6..60 members, 1 to 10 per host.")
@@ -67,6 +73,9 @@ final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--overload and --archive exclude each other; most overload seeds have an archive");
     }
+    if (overload && backlog) {
+      throw new IllegalArgumentException("--overload and --backlog exclude each other");
+    }
     if (overload) {
       seeds.limitThreadsToHeap(
           OverloadSettings.estimateHeapBytes(memberCounts.map(CountRange::max).orElse(0)));
@@ -78,6 +87,7 @@ final class SimulateCommand implements Callable<Integer> {
             seed -> runSeed(seed, memberCounts, hostSizes, seeds.getTraceOutput(output)),
             "bin/baton simulate"
                 + (archive ? " --archive" : "")
+                + (backlog ? " --backlog" : "")
                 + (overload ? " --overload" : "")
                 + members.map(text -> " --members " + text).orElse("")
                 + membersPerHost.map(text -> " --members-per-host " + text).orElse(""),
@@ -101,6 +111,9 @@ final class SimulateCommand implements Callable<Integer> {
     RunSettings settings = RunSettings.draw(seed, memberCount);
     if (hostSize > 0) {
       settings = settings.withMembersPerHost(hostSize);
+    }
+    if (backlog) {
+      settings = settings.withBacklog();
     }
     return RandomRun.run(seed, archive ? settings.withArchive(seed) : settings, traceOutput);
   }

@@ -15,6 +15,7 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cluster.Violation;
+import org.baton.simulator.schedule.Profile;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
 import org.junit.jupiter.api.Tag;
@@ -43,6 +44,20 @@ final class SeedTest {
   @MethodSource("listSampleSeeds")
   void sampleSeedPasses(long seed) {
     assertThat(RandomRun.run(seed, 0, null).violations()).isEmpty();
+  }
+
+  @Test
+  void backlogSeedsPassUntilOneReadsFromTheArchives() {
+    long fetchedCount = 0;
+    for (long seed = 1; fetchedCount == 0 && seed <= 200; seed++) {
+      RunSettings settings = RunSettings.draw(seed, 5).withBacklog().withArchive(seed);
+      if (settings.profile() == Profile.HARSH) {
+        Outcome outcome = RandomRun.run(seed, settings, null);
+        assertThat(outcome.violations()).as("seed %d", seed).isEmpty();
+        fetchedCount = outcome.totals().get("protocol", "history_messages_fetched");
+      }
+    }
+    assertThat(fetchedCount).isPositive();
   }
 
   /**

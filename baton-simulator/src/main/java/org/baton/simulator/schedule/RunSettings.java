@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.simulator.CountRange;
@@ -107,15 +108,41 @@ public record RunSettings(
     return withCluster(cluster.withHostCount(Math.ceilDiv(cluster.memberCount(), count)));
   }
 
+  /**
+   * Gives a harsh run slow applications, and traffic that fills half of {@code retentionBytes} in
+   * about a second. Lagging members then drop their backlog and read it from the archives, or are
+   * evicted.
+   */
+  public RunSettings withBacklog() {
+    if (profile != Profile.HARSH) {
+      return this;
+    }
+    return withLoad(
+        cluster.withBuffers(2 << 20, 4 << 20),
+        new Workload.Settings(200, 1, workload.skew(), 200_000, 0, workload.largeRate()),
+        Stream.concat(
+                faultKinds.stream(),
+                Stream.of(
+                    FaultKind.SLOW_CONSUMER,
+                    FaultKind.BLOCKED_CONSUMER,
+                    FaultKind.BLOCKED_CONSUMER))
+            .toList());
+  }
+
   private RunSettings withCluster(ClusterSettings newCluster) {
+    return withLoad(newCluster, workload, faultKinds);
+  }
+
+  private RunSettings withLoad(
+      ClusterSettings newCluster, Workload.Settings newWorkload, List<FaultKind> newFaultKinds) {
     return new RunSettings(
         profile,
         newCluster,
         network,
-        workload,
+        newWorkload,
         maxTaskDelayNanos,
         duration,
-        faultKinds,
+        newFaultKinds,
         meanFaultInterval,
         maxFaultMillis,
         triggerRate,
