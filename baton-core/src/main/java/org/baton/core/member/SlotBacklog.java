@@ -154,6 +154,16 @@ final class SlotBacklog implements CatchUpPort {
     memory = newMemory;
   }
 
+  /**
+   * Tells whether a terminated member can deliver the slots in memory, and they take no more shared
+   * memory than a running member may keep without dropping any.
+   */
+  synchronized boolean canOutlastTermination() {
+    var limit =
+        new Footprint(Long.MAX_VALUE, Long.MAX_VALUE, getDropLimit(memory.getLimit()).logBytes());
+    return position != null && !needsArchives() && queue.measureUsage(limit).usage() <= 1;
+  }
+
   /** Drops all slots in memory, as if they exceeded its limit. */
   synchronized void dropAllSlots() {
     retainSlotInUse();
@@ -217,13 +227,17 @@ final class SlotBacklog implements CatchUpPort {
     }
     Footprint limit = memory.getLimit();
     if (maxStoredBytes < Long.MAX_VALUE) {
-      dropExcessSlots(new Footprint(maxStoredBytes, limit.heapBytes() / 2, limit.logBytes() / 4));
+      dropExcessSlots(getDropLimit(limit));
     }
     usage = queue.measureUsage(limit);
     if (slotInUse == null || releaseSlotInUse != null) {
       releasedSlot = removedSlot;
       consumedSlot = Math.min(reachedSlot, removedSlot);
     }
+  }
+
+  private Footprint getDropLimit(Footprint limit) {
+    return new Footprint(maxStoredBytes, limit.heapBytes() / 2, limit.logBytes() / 4);
   }
 
   private void dropExcessSlots(Footprint limit) {
