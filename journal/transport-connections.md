@@ -159,4 +159,4 @@ verified every second, off the protocol thread.
 `java.security` sets `networkaddress.cache.negative.ttl=10`, which overrides the system property in `bin/jvm.options`.
 `-Djava.security.properties` needs a path, which an argument file cannot give relative to itself. Netty's resolver would bypass
 `nsswitch.conf`. So Baton copies the system property to the security property. That is too late in an application that has
-already resolved a name, which must set the property itself.
+already resolved a name. [The lookup now bypasses that cache](O10-cached-lookups.md).

@@ -38,7 +38,7 @@ record TransportSettings(
     return new TransportSettings(
         SocketBackend.selectAvailable(),
         ALLOCATOR,
-        host -> List.of(InetAddress.getAllByName(host)),
+        NameCache::resolveHost,
         Duration.ofMinutes(1),
         // RFC 8446, section 5.5, allows 2^38.5 bytes, and BoringSSL never starts a key update.
         1L << 37,
