@@ -24,6 +24,7 @@
     <module>baton-runtime</module>
     <module>baton-socket</module>
     <module>baton-monitor</module>
+    <module>baton-embedded</module>
     <module>baton-checker</module>
     <module>baton-simulator</module>
     <module>baton-scenario</module>

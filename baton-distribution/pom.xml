@@ -22,6 +22,14 @@
       <artifactId>baton-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The archive's repository must have it before the assembly runs. -->
+    <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-embedded</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>

@@ -10,9 +10,8 @@ import java.util.stream.Stream;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
-import org.baton.cli.daemon.NettyLogging;
+import org.baton.runtime.NettyLogging;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application in its own JVM, with the libraries that it shares with Baton. */
 class LibraryVersionsTest {
@@ -47,29 +46,12 @@ class LibraryVersionsTest {
 
   @Test
   void errorNamesTheRequiredNettyVersion() throws Exception {
-    assertThat(runWithOldNetty().errors()).contains("Baton needs Netty 4.2");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "O9: a member does not start beside Netty 4.1",
-      withExceptions = AssertionError.class)
-  void memberRunsWithNetty41() throws Exception {
-    assertThat(runWithOldNetty().output()).contains("Accepted");
+    assertThat(runWithOldNetty().errors()).contains("Baton needs Netty 4.2", "baton-embedded");
   }
 
   @Test
   void daemonQueuesTheLinesOfNetty() throws Exception {
     assertThat(runGateway(System.getProperty("java.class.path"), "daemon").errors())
-        .containsPattern(QUEUED_NETTY_LINE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "O9: in an application, Netty calls the log backend directly",
-      withExceptions = AssertionError.class)
-  void embeddedMemberQueuesTheLinesOfNetty() throws Exception {
-    assertThat(runGateway(System.getProperty("java.class.path")).errors())
         .containsPattern(QUEUED_NETTY_LINE);
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.baton.api.Member;
 import org.baton.core.member.ManagedMember;
 import org.baton.core.text.PlainTextLogger;
+import org.baton.runtime.NettyLogging;
 import org.baton.transport.Addresses;
 import org.slf4j.Logger;
 
@@ -18,6 +19,10 @@ import org.slf4j.Logger;
  * incarnations: {@link #attach} each new one. Thread-safe.
  */
 public final class Monitor implements AutoCloseable {
+  static {
+    NettyLogging.configurePrivateNetty();
+  }
+
   private static final Logger LOG = PlainTextLogger.getLogger(Monitor.class);
 
   private final HttpServer server;

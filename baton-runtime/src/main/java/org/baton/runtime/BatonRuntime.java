@@ -26,6 +26,10 @@ import org.baton.transport.security.CredentialGenerator;
 public final class BatonRuntime implements Baton.Implementation {
   private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
 
+  static {
+    NettyLogging.configurePrivateNetty();
+  }
+
   /**
    * Throws {@link IllegalStateException} if the application's dependencies have selected Netty 4.1.
    */
@@ -34,7 +38,7 @@ public final class BatonRuntime implements Baton.Implementation {
       Class.forName("io.netty.channel.IoHandler", false, BatonRuntime.class.getClassLoader());
     } catch (ClassNotFoundException e) {
       throw new IllegalStateException(
-          "Baton needs Netty 4.2, but the class path has an older version or none; import io.netty:netty-bom 4.2, or set netty.version in Spring Boot",
+          "Baton needs Netty 4.2, but the class path has an older version or none; depend on org.baton:baton-embedded instead of baton-runtime and baton-monitor",
           e);
     }
   }

@@ -1,4 +1,4 @@
-package org.baton.cli.daemon;
+package org.baton.runtime;
 
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
@@ -6,11 +6,11 @@ import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
-import org.slf4j.event.Level;
 
 /**
  * Passes Netty's own lines through {@link PlainTextLogger}, because Netty logs on the protocol
- * thread. The setting is JVM-wide, so only the daemon makes it.
+ * thread. The setting applies to all users of Netty, so Baton makes it only in the daemon, and for
+ * its private copy.
  */
 public final class NettyLogging extends Handler {
   private static final Logger LOGGER = PlainTextLogger.getLogger(NettyLogging.class);
@@ -20,6 +20,16 @@ public final class NettyLogging extends Handler {
       java.util.logging.Logger.getLogger("io.netty");
 
   private NettyLogging() {}
+
+  /** Configures the copy in baton-embedded, which the options in bin/jvm.options do not reach. */
+  public static synchronized void configurePrivateNetty() {
+    String prefix = NETTY_ROOT.getName();
+    if (prefix.startsWith("org.baton.") && NETTY_ROOT.getUseParentHandlers()) {
+      System.getProperties().putIfAbsent(prefix + ".leakDetection.level", "disabled");
+      System.getProperties().putIfAbsent(prefix + ".machineId", "02:00:00:00:00:00");
+      installHandler();
+    }
+  }
 
   /** Call it before the first use of Netty, whose classes keep their loggers. */
   public static void installHandler() {
@@ -33,17 +43,13 @@ public final class NettyLogging extends Handler {
 
   @Override
   public void publish(LogRecord line) {
-    Level level =
-        switch (line.getLevel().getName()) {
-          case "SEVERE" -> Level.ERROR;
-          case "WARNING" -> Level.WARN;
-          case "INFO" -> Level.INFO;
-          default -> Level.DEBUG;
-        };
-    LOGGER
-        .atLevel(level)
-        .setCause(line.getThrown())
-        .log("{}: {}", line.getLoggerName(), line.getMessage());
+    Object[] arguments = {line.getLoggerName(), line.getMessage(), line.getThrown()};
+    switch (line.getLevel().getName()) { // SLF4J 1.7 has no method that takes a level.
+      case "SEVERE" -> LOGGER.error("{}: {}", arguments);
+      case "WARNING" -> LOGGER.warn("{}: {}", arguments);
+      case "INFO" -> LOGGER.info("{}: {}", arguments);
+      default -> LOGGER.debug("{}: {}", arguments);
+    }
   }
 
   @Override
