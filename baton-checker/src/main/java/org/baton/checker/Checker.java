@@ -19,6 +19,14 @@ public final class Checker {
     return check(timeline, Map.of());
   }
 
+  /** Returns the evicted members that had no logged fault beyond a tolerated pause. */
+  public static List<Incarnation> listUnexplainedEvictions(Timeline timeline) {
+    var check = new RemovalCheck(timeline, new Findings());
+    return timeline.getMembers().stream()
+        .filter(member -> check.findUnexplainedEviction(member).isPresent())
+        .toList();
+  }
+
   /** The keys of {@code finalViews} are member ids. */
   public static Map<Invariant, InvariantResult> check(
       Timeline timeline, Map<Long, FinalViews> finalViews) {

@@ -204,9 +204,13 @@ public final class Incarnation {
     return slowCpuSpans;
   }
 
-  /** Returns whether its CPU time or its bandwidth was limited at any time in {@code span}. */
+  /**
+   * Returns whether its application, CPU time or bandwidth was limited at any time in {@code span}.
+   */
   boolean isThrottled(TimeSpan span) {
-    return span.overlapsAny(slowCpuSpans) || span.overlapsAny(bandwidthCapSpans);
+    return span.overlapsAny(slowSpans)
+        || span.overlapsAny(slowCpuSpans)
+        || span.overlapsAny(bandwidthCapSpans);
   }
 
   /**
@@ -214,11 +218,18 @@ public final class Incarnation {
    * had not by {@code endNanos}, the lag counts until then.
    */
   public long measureDeliveryLag(Incarnation reference, long index, long endNanos) {
-    long ownNanos = Math.min(history.getDeliveries().readTimes().findTime(index), endNanos);
+    long ownNanos = findDeliveryTime(index, endNanos);
     long referenceNanos = reference.history.getDeliveries().readTimes().findTime(index);
     return index > reference.history.getDeliveries().getRestoredIndex() && ownNanos > referenceNanos
         ? ownNanos - referenceNanos
         : 0;
+  }
+
+  /**
+   * Returns when it delivered the message at {@code index}, or {@code endNanos} if that is earlier.
+   */
+  long findDeliveryTime(long index, long endNanos) {
+    return Math.min(history.getDeliveries().readTimes().findTime(index), endNanos);
   }
 
   /** Returns the spans in which it was paused, slowed or on degraded links. */

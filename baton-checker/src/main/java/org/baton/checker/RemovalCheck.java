@@ -6,6 +6,7 @@ import static org.baton.checker.TimeSpan.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.baton.checker.history.HistoryEvent;
 
 /** Checks that every survivor removes a crashed member in time, and that no short pause evicts. */
@@ -13,11 +14,14 @@ final class RemovalCheck {
   private static final long DEADLINE_NANOS = 5 * SECOND;
   private static final long CATCH_UP_NANOS = SECOND;
 
+  /** After a long outage, only a new timeout tells a crashed member from one that reconnects. */
+  private static final long DETECTION_NANOS = 4 * SECOND;
+
   /** One second, plus the time that signalling a process can take on a loaded machine. */
   private static final long MAX_HARMLESS_PAUSE_NANOS = 1100 * MILLISECOND;
 
   /** Pauses that are closer than this give a member no time to be heard, and count as one. */
-  private static final long MIN_PAUSE_GAP_NANOS = 200 * MILLISECOND;
+  private static final long MIN_PAUSE_GAP_NANOS = 50 * MILLISECOND;
 
   private final Timeline timeline;
   private final Findings findings;
@@ -54,8 +58,9 @@ final class RemovalCheck {
               .orElse(NEVER);
       long strictDeadlineNanos = computeDeadline(observer, crashNanos);
       long deadlineNanos =
-          strictDeadlineNanos
-              + (installedNanos > strictDeadlineNanos ? measureThrottledLag(observer, crashed) : 0);
+          installedNanos > strictDeadlineNanos
+              ? extendByBacklog(observer, crashed, strictDeadlineNanos)
+              : strictDeadlineNanos;
       boolean remains =
           deadlineNanos < Math.min(observer.getStopNanos(), timeline.getFaultLog().endNanos())
               && timeline
@@ -79,36 +84,45 @@ final class RemovalCheck {
     }
   }
 
-  /**
-   * The 5 s restart after an outage or a slow callback. A member paused at the deadline catches up.
-   */
+  /** The 5 s count only the time in which {@code observer} has a majority. */
   private long computeDeadline(Incarnation observer, long crashNanos) {
-    List<TimeSpan> interruptions = new ArrayList<>(timeline.getOutages(observer));
-    interruptions.addAll(observer.getSlowSpans());
-    observer.getPauses().stream().filter(this::isLongOutage).forEach(interruptions::add);
+    List<TimeSpan> outages = new ArrayList<>(timeline.getOutages(observer));
+    observer.getPauses().stream().filter(this::isLongOutage).forEach(outages::add);
     long deadlineNanos = crashNanos + DEADLINE_NANOS;
-    for (TimeSpan span : TimeSpan.merge(interruptions, 0)) {
-      if (span.overlaps(new TimeSpan(crashNanos, deadlineNanos))) {
-        deadlineNanos = span.endNanos() + DEADLINE_NANOS;
+    for (TimeSpan outage : TimeSpan.merge(outages, MIN_PAUSE_GAP_NANOS)) {
+      if (outage.overlaps(new TimeSpan(crashNanos, deadlineNanos))) {
+        long remainingNanos = deadlineNanos - Math.max(outage.startNanos(), crashNanos);
+        boolean isLong = outage.getDurationNanos() > MAX_HARMLESS_PAUSE_NANOS;
+        deadlineNanos =
+            outage.endNanos() + Math.max(remainingNanos, isLong ? DETECTION_NANOS : CATCH_UP_NANOS);
       }
     }
-    for (TimeSpan pause : observer.getPauses()) {
-      if (pause.extend(0, CATCH_UP_NANOS).contains(deadlineNanos)) {
-        deadlineNanos = pause.endNanos() + CATCH_UP_NANOS;
-      }
-    }
-    return deadlineNanos;
+    return extendBySuspensions(observer, deadlineNanos);
   }
 
   /**
-   * A view cannot overtake messages. Returns by how much limited CPU time or bandwidth delayed the
-   * last message before the removal of {@code crashed} on {@code observer}.
+   * A member that is paused at the deadline, or in a slowed callback, can get no other callback.
    */
-  private long measureThrottledLag(Incarnation observer, Incarnation crashed) {
+  private static long extendBySuspensions(Incarnation observer, long deadlineNanos) {
+    List<TimeSpan> spans = new ArrayList<>(observer.getPauses());
+    spans.addAll(observer.getSlowSpans());
+    return TimeSpan.merge(spans, CATCH_UP_NANOS).stream()
+        .map(span -> span.extend(0, CATCH_UP_NANOS))
+        .filter(span -> span.contains(deadlineNanos))
+        .mapToLong(TimeSpan::endNanos)
+        .findFirst()
+        .orElse(deadlineNanos);
+  }
+
+  /**
+   * A view cannot overtake messages. An observer with a slow application, CPU or link must get it
+   * right after the last of them.
+   */
+  private long extendByBacklog(Incarnation observer, Incarnation crashed, long deadlineNanos) {
     GroupView removal = timeline.findRemoval(crashed).orElse(null);
     if (removal == null
-        || !observer.isThrottled(new TimeSpan(crashed.getStopNanos(), removal.timeNanos()))) {
-      return 0;
+        || !observer.isThrottled(new TimeSpan(crashed.getStopNanos(), deadlineNanos))) {
+      return deadlineNanos;
     }
     long index =
         removal.installer().getViews().stream()
@@ -116,8 +130,11 @@ final class RemovalCheck {
             .findFirst()
             .orElseThrow()
             .deliveredIndex();
-    return observer.measureDeliveryLag(
-        removal.installer(), index, timeline.getFaultLog().endNanos());
+    long endNanos = timeline.getFaultLog().endNanos();
+    return Math.clamp(
+        observer.findDeliveryTime(index, endNanos) + CATCH_UP_NANOS,
+        deadlineNanos,
+        deadlineNanos + observer.measureDeliveryLag(removal.installer(), index, endNanos));
   }
 
   /** Tells whether {@code pause} exceeds the tolerated length, and its end restores a majority. */
@@ -129,30 +146,56 @@ final class RemovalCheck {
   }
 
   private void checkPauses(Incarnation member) {
-    List<TimeSpan> otherCauses = new ArrayList<>(timeline.getPartitionSpans());
-    otherCauses.addAll(member.getSlowSpans());
-    otherCauses.addAll(member.getDegradedSpans());
-    otherCauses.addAll(member.getSlowCpuSpans());
-    List<TimeSpan> shortPauses = new ArrayList<>();
-    for (TimeSpan pause : TimeSpan.merge(member.getPauses(), MIN_PAUSE_GAP_NANOS)) {
-      (pause.getDurationNanos() <= MAX_HARMLESS_PAUSE_NANOS ? shortPauses : otherCauses).add(pause);
-    }
+    List<TimeSpan> shortPauses = listPauses(member, false);
     findings.addChecked(shortPauses.size());
-    timeline
-        .findEviction(member)
+    findUnexplainedEviction(member)
+        .filter(view -> shortPauses.stream().anyMatch(pause -> mayHaveCaused(pause, view)))
         .ifPresent(
-            view -> {
-              TimeSpan recent = new TimeSpan(view.timeNanos() - DEADLINE_NANOS, view.timeNanos());
-              if (recent.overlapsAny(shortPauses)
-                  && !recent.extend(DEADLINE_NANOS, 0).overlapsAny(otherCauses)) {
+            view ->
                 findings.addViolation(
                     member,
                     "was evicted by view",
                     view.id(),
                     "at",
                     timeline.formatTime(view.timeNanos()),
-                    "after a pause of at most 1 s");
-              }
-            });
+                    "after a pause of at most 1 s"));
+  }
+
+  /** Returns the view that evicted {@code member}, unless it had a fault beyond a short pause. */
+  Optional<GroupView> findUnexplainedEviction(Incarnation member) {
+    return timeline
+        .findEviction(member)
+        .filter(
+            view ->
+                listEvictionCauses(member).stream().noneMatch(cause -> mayHaveCaused(cause, view)));
+  }
+
+  private List<TimeSpan> listEvictionCauses(Incarnation member) {
+    List<TimeSpan> causes = new ArrayList<>(listPauses(member, true));
+    timeline.getPartitionSpans().stream()
+        .filter(partition -> partition.overlapsAny(timeline.getOutages(member)))
+        .forEach(causes::add);
+    causes.addAll(member.getDegradedSpans());
+    causes.addAll(member.getSlowCpuSpans());
+    // A slow application can exceed a limit on its backlog, but silences nobody.
+    if (member
+        .getTermination()
+        .filter(it -> it.termination().detail().contains("silent"))
+        .isEmpty()) {
+      causes.addAll(member.getSlowSpans());
+    }
+    return causes;
+  }
+
+  private boolean mayHaveCaused(TimeSpan fault, GroupView view) {
+    return fault.startNanos() < view.timeNanos()
+        && (view.timeNanos() <= fault.endNanos()
+            || view.timeNanos() <= computeDeadline(view.installer(), fault.endNanos()));
+  }
+
+  private static List<TimeSpan> listPauses(Incarnation member, boolean isLong) {
+    return TimeSpan.merge(member.getPauses(), MIN_PAUSE_GAP_NANOS).stream()
+        .filter(pause -> (pause.getDurationNanos() > MAX_HARMLESS_PAUSE_NANOS) == isLong)
+        .toList();
   }
 }

@@ -57,6 +57,7 @@ public final class Cluster {
   private final Totals totals = new Totals();
   private BiConsumer<Milestone, SimulatedMember> observer = (_, _) -> {};
   private boolean evictionForbidden;
+  private boolean areUnexplainedEvictionsForbidden;
   private int pendingRejoinCount;
   private int swapCount;
 
@@ -176,6 +177,15 @@ public final class Cluster {
   /** Makes any eviction of a running member a violation. */
   public void forbidEvictions() {
     evictionForbidden = true;
+  }
+
+  /** Makes an eviction a violation unless the fault log has a cause for it. */
+  public void forbidUnexplainedEvictions() {
+    areUnexplainedEvictionsForbidden = true;
+  }
+
+  boolean areUnexplainedEvictionsForbidden() {
+    return areUnexplainedEvictionsForbidden;
   }
 
   public void schedule(long delayNanos, Runnable action) {

@@ -34,7 +34,7 @@ public final class FaultInjector {
   private static final double TOLERATED_LOSS_RATE = 0.05;
 
   private final Cluster cluster;
-  private final List<TimeSpan> severeSpans = new ArrayList<>();
+  private final List<LiftedFault> severeFaults = new ArrayList<>();
   private final SimulatedNetwork network;
   private final List<Fault> log = new ArrayList<>();
   private final Set<ActiveFault> activeFaults = new LinkedHashSet<>();
@@ -46,6 +46,8 @@ public final class FaultInjector {
   /** {@code nodes} is empty for a fault of the whole network. */
   private record ActiveFault(
       String key, List<Integer> nodes, boolean isSevere, long startNanos, Runnable lift) {}
+
+  private record LiftedFault(List<Integer> nodes, TimeSpan span) {}
 
   FaultInjector(Cluster cluster) {
     this.cluster = cluster;
@@ -258,7 +260,7 @@ public final class FaultInjector {
           "partition",
           2 * exclude(existing, outside).size() <= existing.size() ? inside : outside,
           duration,
-          true,
+          false,
           () -> {
             record(Fault.Kind.HEAL, List.of());
             network.unblock(links);
@@ -287,10 +289,15 @@ public final class FaultInjector {
 
   /** Drops all frames on a random {@code share} of the directed links. */
   public void breakLinks(double share, long seed, Duration duration) {
-    SimulatedNetwork.LinkSet links =
-        selectByInterface(
-            (source, destination) ->
-                new SeededRandom(seed + 4099L * source + destination).nextBoolean(share));
+    breakLinks(
+        (source, destination) ->
+            new SeededRandom(seed + 4099L * source + destination).nextBoolean(share),
+        duration);
+  }
+
+  /** Drops all frames on the directed links between the selected network interfaces. */
+  public void breakLinks(SimulatedNetwork.LinkSet interfaceLinks, Duration duration) {
+    SimulatedNetwork.LinkSet links = selectByInterface(interfaceLinks);
     apply(
         "broken_links",
         Effect.BREAK_LINKS,
@@ -398,10 +405,14 @@ public final class FaultInjector {
   }
 
   /**
-   * Returns the spans of all lifted faults, except pauses, slow consumers and a loss of up to 5%.
+   * Returns the spans of a node's lifted faults, except pauses, partitions, slow consumers and a
+   * loss of up to 5%.
    */
-  List<TimeSpan> getSevereSpans() {
-    return TimeSpan.merge(severeSpans, 0);
+  List<TimeSpan> listSevereSpans(int nodeIndex) {
+    return severeFaults.stream()
+        .filter(fault -> fault.nodes().isEmpty() || fault.nodes().contains(nodeIndex))
+        .map(LiftedFault::span)
+        .toList();
   }
 
   List<Fault> getLog() {
@@ -538,7 +549,9 @@ public final class FaultInjector {
     if (activeFaults.remove(fault)) {
       busyTargets.remove(fault.key());
       if (fault.isSevere()) {
-        severeSpans.add(new TimeSpan(fault.startNanos(), cluster.getWorld().getNanos()));
+        severeFaults.add(
+            new LiftedFault(
+                fault.nodes(), new TimeSpan(fault.startNanos(), cluster.getWorld().getNanos())));
       }
       cluster.print(Trace.SIMULATOR, "lifts " + fault.key());
       fault.lift().run();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.baton.api.View;
 import org.baton.checker.Checker;
 import org.baton.checker.Fault;
 import org.baton.checker.FaultLog;
@@ -42,6 +43,14 @@ final class HistoryCheck {
     Map<Invariant, InvariantResult> results = checkAndCountSituations(cluster.getFaults().getLog());
     results.computeIfPresent(Invariant.CRASH_REMOVAL_WITHIN_5_S, this::excuseSevereFaults);
     report(results);
+    if (cluster.areUnexplainedEvictionsForbidden()) {
+      Checker.listUnexplainedEvictions(createTimeline(cluster.getFaults().getLog()))
+          .forEach(
+              member ->
+                  cluster.reportViolation(
+                      "no_false_eviction",
+                      member + " had no fault, but ended with " + member.getTermination()));
+    }
   }
 
   /** For a run that has not drained: no member counts as a survivor that must have everything. */
@@ -49,9 +58,21 @@ final class HistoryCheck {
     checkWithoutTiming(Fault.of(endNanos, Fault.Kind.PAUSE, nodes));
   }
 
-  /** For a run that lost the majority of a view which no history shows. */
-  void checkWithoutMajority() {
+  /** For a run that lost the majority of one of {@code views}, which no history shows. */
+  void checkWithoutMajority(List<View> views) {
+    long lossNanos = views.stream().mapToLong(this::findMajorityLossTime).min().orElseThrow();
+    report(Map.of(Invariant.CRASH_REMOVAL_WITHIN_5_S, checkRemovalsUntil(lossNanos)));
     checkWithoutTiming(Fault.ofPartition(endNanos, nodes.stream().map(List::of).toList(), false));
+  }
+
+  private long findMajorityLossTime(View view) {
+    Timeline timeline = createTimeline(cluster.getFaults().getLog());
+    long[] killTimes =
+        view.members().stream()
+            .mapToLong(member -> timeline.findMember(member.id()).orElseThrow().getKillNanos())
+            .sorted()
+            .toArray();
+    return killTimes[(killTimes.length - 1) / 2];
   }
 
   private void checkWithoutTiming(Fault finalFault) {
@@ -90,36 +111,40 @@ final class HistoryCheck {
   }
 
   /**
-   * No protocol removes a member in 5 s while, say, the network loses most frames or each new
-   * leader is cut off in turn. The 5 s therefore restart after each such fault on any member, as
-   * the checker restarts them after a slow callback. The totals show how often that mattered.
+   * A member with a severe fault is as useless to a majority as a paused one, so it counts as
+   * paused. The 5 s hold while the other members are a majority.
    */
   private InvariantResult excuseSevereFaults(Invariant invariant, InvariantResult strictResult) {
     if (strictResult.passed()) {
       return strictResult;
     }
-    List<Fault> faults = new ArrayList<>(cluster.getFaults().getLog());
-    Timeline timeline = createTimeline(faults);
-    faults.removeIf(
-        it -> it.kind() == Fault.Kind.SLOW_CONSUMER || it.kind() == Fault.Kind.SLOW_CONSUMER_END);
-    for (Incarnation member : timeline.getMembers()) {
-      List<TimeSpan> spans = new ArrayList<>(cluster.getFaults().getSevereSpans());
-      spans.addAll(member.getSlowSpans());
-      for (TimeSpan span : TimeSpan.merge(spans, 0)) {
-        long slowNanos = Math.max(span.startNanos(), member.getHistory().getStartNanos());
-        if (slowNanos <= span.endNanos() && slowNanos < member.getStopNanos()) {
-          faults.add(Fault.of(slowNanos, Fault.Kind.SLOW_CONSUMER, member.getMemberIndex()));
-          if (span.endNanos() < member.getStopNanos()) {
-            faults.add(
-                Fault.of(span.endNanos(), Fault.Kind.SLOW_CONSUMER_END, member.getMemberIndex()));
-          }
-        }
-      }
-    }
-    InvariantResult result = requireNonNull(runChecker(createTimeline(faults)).get(invariant));
+    InvariantResult result = checkRemovalsUntil(TimeSpan.NEVER);
     if (result.passed()) {
       cluster.getTotals().add("runs", "with_removal_delayed_by_severe_faults", 1);
     }
     return result;
+  }
+
+  private InvariantResult checkRemovalsUntil(long majorityLossNanos) {
+    List<Fault> faults = new ArrayList<>(cluster.getFaults().getLog());
+    Timeline timeline = createTimeline(faults);
+    faults.removeIf(it -> it.kind() == Fault.Kind.PAUSE || it.kind() == Fault.Kind.RESUME);
+    for (Incarnation member : timeline.getMembers()) {
+      int index = member.getMemberIndex();
+      List<TimeSpan> spans = new ArrayList<>(cluster.getFaults().listSevereSpans(index));
+      spans.addAll(member.getPauses());
+      spans.add(new TimeSpan(majorityLossNanos, TimeSpan.NEVER));
+      for (TimeSpan span : TimeSpan.merge(spans, 0)) {
+        long pauseNanos = Math.max(span.startNanos(), member.getHistory().getStartNanos());
+        if (pauseNanos <= span.endNanos() && pauseNanos < member.getStopNanos()) {
+          faults.add(Fault.of(pauseNanos, Fault.Kind.PAUSE, index));
+          if (span.endNanos() < member.getStopNanos()) {
+            faults.add(Fault.of(span.endNanos(), Fault.Kind.RESUME, index));
+          }
+        }
+      }
+    }
+    return requireNonNull(
+        runChecker(createTimeline(faults)).get(Invariant.CRASH_REMOVAL_WITHIN_5_S));
   }
 }

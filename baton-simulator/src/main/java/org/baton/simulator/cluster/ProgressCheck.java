@@ -134,20 +134,24 @@ public final class ProgressCheck {
    * eviction or a leave that strands the group is still a liveness violation.
    */
   private boolean isMajorityLost() {
-    long latestViewId =
+    return listLatestViews().stream().anyMatch(this::hasCrashedMajority);
+  }
+
+  /** Returns the survivors' latest view, and the later ones that only crashed members knew. */
+  List<View> listLatestViews() {
+    return listViewsSince(
         cluster.listRunning().stream()
             .mapToLong(member -> member.getStatus().view().id())
             .max()
-            .orElse(0);
-    return hasCrashedMajoritySince(latestViewId);
+            .orElse(0));
   }
 
-  private boolean hasCrashedMajoritySince(long latestViewId) {
+  private List<View> listViewsSince(long firstViewId) {
     return cluster.getIncarnations().stream()
         .map(member -> member.getStatus().view())
-        .filter(view -> view.id() >= latestViewId && !view.members().isEmpty())
+        .filter(view -> view.id() >= firstViewId && !view.members().isEmpty())
         .distinct()
-        .anyMatch(this::hasCrashedMajority);
+        .toList();
   }
 
   /**
@@ -155,7 +159,8 @@ public final class ProgressCheck {
    * crashed.
    */
   boolean isMajorityLost(SimulatedMember survivor) {
-    return hasCrashedMajoritySince(survivor.getStatus().view().id());
+    return listViewsSince(survivor.getStatus().view().id()).stream()
+        .anyMatch(this::hasCrashedMajority);
   }
 
   private boolean hasCrashedMajority(View view) {

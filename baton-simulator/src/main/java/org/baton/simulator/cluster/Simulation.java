@@ -104,7 +104,7 @@ public final class Simulation {
     // The checker cannot foresee an eviction, so it would expect progress.
     historyCheck =
         ending == ProgressCheck.Ending.MAJORITY_CRASHED_AFTER_UNANNOUNCED_EVICTION
-            ? HistoryCheck::checkWithoutMajority
+            ? check -> check.checkWithoutMajority(progress.listLatestViews())
             : HistoryCheck::checkAll;
   }
 

@@ -97,6 +97,8 @@ public final class RandomRun {
     }
     if (settings.profile() == Profile.MILD) {
       cluster.forbidEvictions();
+    } else {
+      cluster.forbidUnexplainedEvictions();
     }
     long endNanos = world.getNanos() + settings.duration().toNanos();
     cluster.getWorkload().start(settings.workload());
