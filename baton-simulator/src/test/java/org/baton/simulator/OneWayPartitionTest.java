@@ -7,13 +7,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Isolated voters, which can send but not receive, must not delay a recovery or an eviction. They
@@ -116,6 +119,35 @@ final class OneWayPartitionTest {
         });
   }
 
+  /** The first ranks each hear a few others, so the later ones have responsive predecessors. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void partialPartitionEvictsNoConnectedMemberAndDelaysNoRemoval(long seed) {
+    Scripts.assertPasses(
+        seed,
+        ClusterSettings.of(24),
+        cluster -> {
+          List<SimulatedMember> ordinary = Scripts.listOrdinaryByRank(cluster);
+          List<SimulatedMember> connected = ordinary.subList(7, 20);
+          Set<Integer> connectedIndexes =
+              connected.stream().map(SimulatedMember::getIndex).collect(Collectors.toSet());
+          SimulatedNetwork.LinkSet links =
+              (source, destination) ->
+                  !connectedIndexes.contains(destination) && (source + destination) % 5 != 0;
+          SimulatedMember crashed = ordinary.getLast();
+          cluster.getFaults().breakLinks(links, FOREVER);
+
+          cluster.getFaults().crash(crashed, true);
+          cluster.runFor(Duration.ofSeconds(5));
+
+          assertThat(connected)
+              .flatExtracting(it -> it.getApplication().getView().members())
+              .doesNotContain(crashed.getSelf());
+          cluster.runFor(Duration.ofSeconds(7));
+          assertThat(connected).allMatch(SimulatedMember::isActive);
+        });
+  }
+
   /** The new standbys hear two members that are silent to the leader, but get no report. */
   @Test
   void leaderDoesNotResignBecauseNewStandbysHearIsolatedMembers() {
@@ -124,10 +156,22 @@ final class OneWayPartitionTest {
         cluster -> {
           List<SimulatedMember> coordinators = cluster.listCoordinators();
           SimulatedMember leader = coordinators.getFirst();
-          // Under load the leader would miss blocks, and be replaced for that.
-          cluster.getWorkload().stop();
-          cluster.runFor(Duration.ofMillis(100));
           List<SimulatedMember> isolated = Scripts.listOrdinaryByRank(cluster).subList(4, 6);
+          // The leader would get the isolated members' blocks late, and be replaced for that.
+          cluster.getWorkload().stop();
+          List<SimulatedMember> senders =
+              cluster.listActive().stream().filter(it -> !isolated.contains(it)).toList();
+          for (int index = 0; index < 140; index++) {
+            SimulatedMember sender = senders.get(index % senders.size());
+            cluster.schedule(
+                Duration.ofMillis(20L * index).toNanos(),
+                () -> {
+                  if (sender.canCall()) {
+                    sender.send(new byte[200]);
+                  }
+                });
+          }
+          cluster.runFor(Duration.ofMillis(100));
           List<Integer> isolatedIndexes = isolated.stream().map(SimulatedMember::getIndex).toList();
           cluster.getFaults().partition(isolated, true, FOREVER);
           SimulatedNetwork.LinkSet linksToLeader =

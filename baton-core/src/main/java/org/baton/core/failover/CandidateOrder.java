@@ -24,9 +24,16 @@ final class CandidateOrder {
    */
   private static final int NEIGHBOR_COUNT = 8;
 
+  /** So many turns start early enough for a removal to meet its deadline. */
+  private static final int EARLY_TURN_COUNT = 6;
+
   private final Roster roster;
   private final List<Peer> nodes;
   private final int ownIndex;
+
+  /** Turns follow the random ids, because a fault often affects successive ranks. */
+  private final long turnIndex;
+
   private final Comparator<Peer> order;
 
   CandidateOrder(Roster roster) {
@@ -34,6 +41,11 @@ final class CandidateOrder {
     this.order = Comparator.comparingInt(node -> computeSortKey(node, roster));
     this.nodes = roster.getMembers().stream().sorted(order).toList();
     this.ownIndex = nodes.indexOf(roster.getSelf());
+    this.turnIndex =
+        nodes.stream()
+            .skip(roster.getCoordinators().size())
+            .filter(node -> node.id() < roster.getSelf().id())
+            .count();
   }
 
   boolean isCoordinator() {
@@ -77,12 +89,21 @@ final class CandidateOrder {
    */
   boolean hasTurn(long stallNanos, TimingConfig timing) {
     long intervalNanos = timing.getGracePeriodNanos();
-    long turnNanos =
-        stallNanos
-            - timing.getMaxHealthySilenceNanos()
-            - getIndexAfterCoordinators() * intervalNanos;
+    long turnNanos = stallNanos - timing.getMaxHealthySilenceNanos() - turnIndex * intervalNanos;
     return turnNanos >= 0
         && turnNanos % (nodes.size() * intervalNanos) < timing.toleratedPauseNanos();
+  }
+
+  /**
+   * The first turns come early if responsive predecessors have not ended the stall in {@code
+   * waitNanos}.
+   */
+  boolean hasEarlyTurn(long waitNanos, TimingConfig timing) {
+    long turnNanos =
+        waitNanos - timing.toleratedPauseNanos() - turnIndex * timing.getHeartbeatIntervalNanos();
+    return turnIndex < EARLY_TURN_COUNT
+        && turnNanos >= 0
+        && turnNanos < timing.toleratedPauseNanos();
   }
 
   private int getIndexAfterCoordinators() {

@@ -53,6 +53,7 @@ final class RecoveryTrigger {
   private Scope scope = Scope.WITNESSED_NODES;
   private long scopeStartNanos;
   private long connectedSinceNanos = NEVER;
+  private long deferringSinceNanos = NEVER;
   private long majoritySinceNanos = NEVER;
   private long sealedSinceNanos = NEVER;
   private long lastProbeNanos;
@@ -115,14 +116,17 @@ final class RecoveryTrigger {
   private Scope selectScope(long stallNanos, TimingConfig timing) {
     if (stallNanos
         < timing.getStallTimeoutNanos() + getCandidateOrder().getTierDelayNanos(timing)) {
+      deferringSinceNanos = NEVER;
       return Scope.WITNESSED_NODES;
     }
     if (getCandidateOrder().hasTurn(stallNanos, timing)
+        || getCandidateOrder().hasEarlyTurn(clock.getNanos() - deferringSinceNanos, timing)
         || (scope == Scope.ALL_NODES && liveness.hasMajority())) {
       return Scope.ALL_NODES;
     }
     List<Peer> responsiveNodes = liveness.listResponsiveNodes();
     if (responsiveNodes.stream().anyMatch(getCandidateOrder()::isPredecessor)) {
+      deferringSinceNanos = Math.min(deferringSinceNanos, clock.getNanos());
       connectedSinceNanos = NEVER;
       scopeStartNanos = clock.getNanos();
       return scope == Scope.WITNESSED_NODES ? scope : Scope.NEIGHBORS;
