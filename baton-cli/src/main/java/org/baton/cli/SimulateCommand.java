@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.baton.simulator.CountRange;
 import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.overload.MarketOpenCase;
 import org.baton.simulator.overload.OverloadRun;
 import org.baton.simulator.overload.OverloadSettings;
 import org.baton.simulator.platform.SeededRandom;
@@ -63,6 +64,13 @@ final class SimulateCommand implements Callable<Integer> {
           "Give work a cost, draw bursts and slow hosts, and check goodput and delivery gaps during them. The defaults become 6..60 members, 1 to 10 per host.")
   private boolean overload;
 
+  @Option(
+      names = "--market-open",
+      paramLabel = "CASE",
+      description =
+          "Run a fixed overload of up to 400 members: ${COMPLETION-CANDIDATES}. One seed takes minutes.")
+  private Optional<MarketOpenCase> marketOpenCase = Optional.empty();
+
   @Override
   public Integer call() {
     Optional<CountRange> memberCounts =
@@ -80,6 +88,14 @@ final class SimulateCommand implements Callable<Integer> {
       seeds.limitThreadsToHeap(
           OverloadSettings.estimateHeapBytes(memberCounts.map(CountRange::max).orElse(0)));
     }
+    if (marketOpenCase.isPresent()) {
+      if (overload || archive || members.isPresent() || membersPerHost.isPresent()) {
+        throw new IllegalArgumentException(
+            "--market-open excludes --overload, --archive, --members and --members-per-host");
+      }
+      seeds.limitThreadsToHeap(
+          OverloadSettings.estimateHeapBytes(marketOpenCase.get().createSettings().memberCount()));
+    }
     TraceLoggerProvider.install();
     PrintWriter output = command.commandLine().getOut();
     boolean passed =
@@ -89,6 +105,7 @@ final class SimulateCommand implements Callable<Integer> {
                 + (archive ? " --archive" : "")
                 + (backlog ? " --backlog" : "")
                 + (overload ? " --overload" : "")
+                + marketOpenCase.map(name -> " --market-open " + name).orElse("")
                 + members.map(text -> " --members " + text).orElse("")
                 + membersPerHost.map(text -> " --members-per-host " + text).orElse(""),
             /* stopsAtFailure= */ false,
@@ -101,6 +118,9 @@ final class SimulateCommand implements Callable<Integer> {
       Optional<CountRange> memberCounts,
       Optional<CountRange> hostSizes,
       @Nullable Consumer<String> traceOutput) {
+    if (marketOpenCase.isPresent()) {
+      return OverloadRun.runSeed(seed, marketOpenCase.get().createSettings(), traceOutput);
+    }
     SeededRandom random = new SeededRandom(Long.reverse(seed));
     int memberCount = memberCounts.map(it -> it.drawCount(random)).orElse(0);
     int hostSize = hostSizes.map(it -> it.drawCount(random)).orElse(0);

@@ -23,6 +23,9 @@ public sealed interface Incident {
 
   record Crash(int startMillis, int nodeIndex, boolean silent) implements Incident {}
 
+  /** The first {@code hostCount} hosts are separated from the others. */
+  record Partition(int startMillis, int durationMillis, int hostCount) implements Incident {}
+
   enum Resource {
     /** Run time in every 20 ms, as under a CPU quota. */
     CPU,

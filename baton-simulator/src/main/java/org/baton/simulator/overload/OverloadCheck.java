@@ -88,7 +88,8 @@ final class OverloadCheck {
         load.findRefusal(member)
             .ifPresent(
                 refusal ->
-                    cluster.reportViolation("goodput", member + " refused a send with " + refusal));
+                    cluster.reportViolation(
+                        "no_false_refusal", member + " refused a send with " + refusal));
       } else {
         cluster.reportViolation(
             "no_false_eviction",

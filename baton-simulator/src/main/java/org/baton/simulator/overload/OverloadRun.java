@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
@@ -96,10 +97,7 @@ public final class OverloadRun {
               .getFaults()
               .throttle(
                   "limited_" + slow.resource(),
-                  cluster.getMembers().stream()
-                      .filter(
-                          member -> member.getIndex() % settings.hosts().size() == slow.hostIndex())
-                      .toList(),
+                  listMembersOfHosts(host -> host == slow.hostIndex()),
                   Duration.ofMillis(slow.durationMillis()),
                   () -> setFraction(slow, slow.fraction()),
                   () -> setFraction(slow, 1));
@@ -109,9 +107,22 @@ public final class OverloadRun {
                 .getLast()
                 .swap(cluster.createSwap(SwapRequest.Mode.SWAP, List.of(swap.module())));
       }
+      case Incident.Partition partition ->
+          cluster
+              .getFaults()
+              .partition(
+                  listMembersOfHosts(host -> host < partition.hostCount()),
+                  false,
+                  Duration.ofMillis(partition.durationMillis()));
       case Incident.Crash crash ->
           cluster.getFaults().crash(cluster.getMembers().get(crash.nodeIndex()), crash.silent());
     }
+  }
+
+  private List<SimulatedMember> listMembersOfHosts(IntPredicate hostFilter) {
+    return cluster.getMembers().stream()
+        .filter(member -> hostFilter.test(member.getIndex() % settings.hosts().size()))
+        .toList();
   }
 
   private void setFraction(Incident.SlowHost slow, double fraction) {

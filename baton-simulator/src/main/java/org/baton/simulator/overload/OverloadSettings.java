@@ -124,13 +124,18 @@ public record OverloadSettings(
     return Duration.ofMillis(endMillis + AFTERMATH_MILLIS);
   }
 
-  /** Returns whether no incident crashes the member at {@code nodeIndex} or slows its host. */
+  /**
+   * Returns whether no incident crashes the member at {@code nodeIndex} or slows or isolates its
+   * host.
+   */
   boolean isHealthy(int nodeIndex) {
     return incidents.stream()
         .noneMatch(
             it ->
                 (it instanceof Incident.SlowHost slow
                         && slow.hostIndex() == nodeIndex % hosts.size())
+                    || (it instanceof Incident.Partition partition
+                        && nodeIndex % hosts.size() < partition.hostCount())
                     || (it instanceof Incident.Crash crash && crash.nodeIndex() == nodeIndex));
   }
 
