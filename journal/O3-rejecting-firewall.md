@@ -12,7 +12,7 @@ A joiner or a removed node ends only after every voter has refused it for 1.5 s.
 | Option | Outcome |
 | --- | --- |
 | Tell a firewall's reset from the kernel's | Impossible: both are a segment with RST from the member's address. No system can remove the one at once and keep the other |
-| Take an orderly close before the refusal as proof | Rejected on paper. A killed process with unread input sends a reset, and a proxy that restarts sends a close |
+| Take an orderly close before the refusal as proof | Rejected on paper. A restarting proxy or port forwarder also closes its connections and then refuses, and a running member closes one after a damaged frame. A killed process with unread input sends a reset instead |
 | Evict at once if another incarnation answers | Sound, but not built. It needs a cause in `Transport.onPeerDown`, and a new JVM takes most of the 1.5 s to listen |
 
 **Cost.** A killed process that is alone on its host stays in the view for 1.5 s, and counts against the majority meanwhile. Kills that follow each other more closely

@@ -43,14 +43,23 @@ final class KnownFailureTest {
           cluster.forbidEvictions();
           List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
           SimulatedMember sender = ordinary.getFirst();
+          cluster.getFaults().crash(ordinary.getLast(), false);
+          cluster.runFor(Duration.ofMillis(700));
           SeededRandom random = cluster.getWorld().splitRandom();
           long lastSequence = 0;
           for (int count = 0; count < 200; count++) {
             lastSequence = sender.send(random.nextBytes(2000));
           }
           cluster.getFaults().pause(sender, Duration.ofSeconds(1));
-          cluster.runFor(Duration.ofMillis(990));
-          cluster.getFaults().crash(ordinary.getLast(), false);
+          long pauseEndNanos = cluster.getWorld().getNanos() + Duration.ofSeconds(1).toNanos();
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          while (leader.listExecutedDepartures().isEmpty()) {
+            cluster.runEvents(1, Duration.ofMillis(1));
+            assertThat(cluster.getWorld().getNanos()).isLessThan(pauseEndNanos);
+          }
+          // The pause ends after the view is committed, and before it is announced.
+          assertThat(leader.getApplication().getView().members()).hasSize(5);
+          cluster.getFaults().liftAll();
           cluster.runFor(Duration.ofSeconds(1));
           assertThat(sender.getApplication().getView().members()).hasSize(4);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(lastSequence);

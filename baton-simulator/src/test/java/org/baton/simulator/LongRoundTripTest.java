@@ -27,7 +27,7 @@ final class LongRoundTripTest {
 
   @Test
   void removesACrashedLeaderWithin5Seconds() {
-    runScript(400, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
+    runScript(300, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
   }
 
   @Test

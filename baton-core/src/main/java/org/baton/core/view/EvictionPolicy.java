@@ -145,7 +145,8 @@ final class EvictionPolicy {
   }
 
   private List<Removal> listRemovals(Peer node, Membership membership, Roster roster) {
-    long silenceMillis = NANOSECONDS.toMillis(liveness.getSilenceNanos(node));
+    long silenceMillis =
+        NANOSECONDS.toMillis(liveness.getSilenceNanos(node) + liveness.getMinRoundTripNanos());
     String reason =
         liveness.isDown(node)
             ? "its address refuses connections"
