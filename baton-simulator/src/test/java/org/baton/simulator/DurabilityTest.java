@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delivery waits for the archives, and the archives keep working through their own faults. */
 final class DurabilityTest {
@@ -274,6 +273,7 @@ final class DurabilityTest {
     "6, true, 1",
     "3, false, 4",
     "3, true, 4",
+    "6, false, 1",
     "6, false, 4",
     "6, true, 4"
   })
@@ -304,14 +304,6 @@ final class DurabilityTest {
           }
           assertRestartKeepsDeliveries(cluster);
         });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "H42: two sets of archive members replace each other without end",
-      withExceptions = AssertionError.class)
-  void groupWithSpareSmallDisksResumesAfterFailedSnapshots() {
-    segmentsLeaveRoomForTheSnapshotThatFreesThem(6, false, 1);
   }
 
   @Test

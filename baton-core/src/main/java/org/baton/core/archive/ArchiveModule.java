@@ -118,7 +118,8 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
         records.isUnwritable(),
         records.getDirectoryId(),
         durability.record().lacksSecondCopy() && !areSendsAccepted.getAsBoolean(),
-        archiver.hasFirstSnapshotFailed());
+        archiver.hasFirstSnapshotFailed(),
+        archiver.getMaxSlotBytes());
   }
 
   @Override

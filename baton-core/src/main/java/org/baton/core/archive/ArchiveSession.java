@@ -196,6 +196,10 @@ final class ArchiveSession {
     return syncedPosition;
   }
 
+  long getUsableBytes() {
+    return files == null ? 0 : files.getUsableBytes();
+  }
+
   long getBacklogBytes() {
     return backlogBytes;
   }

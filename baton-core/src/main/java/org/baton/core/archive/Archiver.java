@@ -52,6 +52,7 @@ final class Archiver {
   private @Nullable ArchiveSession session;
   private boolean isBlocked;
   private long highestReportedSlot;
+  private long maxSlotBytes;
   private long lastOpenNanos;
   private long nextOpenNanos = Long.MIN_VALUE;
   private long failureEndNanos = Long.MIN_VALUE;
@@ -126,6 +127,7 @@ final class Archiver {
     reserve.setRecordedMemberCount(gate.getState().membership().voters().size());
     requireNonNull(jars).addArrivedJars();
     session.setMarksEnd(needsEndMark(durability));
+    maxSlotBytes = SpaceReserve.computeMaxSlotBytes(session.getUsableBytes());
     session.setDurablePosition(gate.getArchivedPosition());
     snapshots.reconcile(session, gate, durability);
     session.startTasks();
@@ -160,6 +162,10 @@ final class Archiver {
     return session == null
         ? clock.getNanos() < snapshotFailureEndNanos
         : session.hasFirstSnapshotFailed();
+  }
+
+  long getMaxSlotBytes() {
+    return maxSlotBytes;
   }
 
   boolean hasFailed() {

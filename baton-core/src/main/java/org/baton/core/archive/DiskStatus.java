@@ -16,6 +16,7 @@ import java.util.List;
  * @param isDrainingSends it refuses new sends for lack of a second copy, and earlier ones are not
  *     durable yet
  * @param firstSnapshotFailed its archive has lately failed to get its first snapshot
+ * @param maxSlotBytes the slot size for which its archive has room, or 0 if it has never archived
  */
 public record DiskStatus(
     long recordedRevision,
@@ -25,8 +26,9 @@ public record DiskStatus(
     boolean unwritable,
     long directoryId,
     boolean isDrainingSends,
-    boolean firstSnapshotFailed) {
+    boolean firstSnapshotFailed,
+    long maxSlotBytes) {
 
   public static final DiskStatus UNUSED =
-      new DiskStatus(0, List.of(), false, 0, false, 0, false, false);
+      new DiskStatus(0, List.of(), false, 0, false, 0, false, false, 0);
 }

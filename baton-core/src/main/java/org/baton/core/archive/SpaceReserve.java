@@ -8,10 +8,20 @@ final class SpaceReserve {
   /** Room for the view record and its replacement, per member that it lists. */
   private static final int RECORD_BYTES_PER_MEMBER = 512;
 
+  private static final long MIN_SLOT_LIMIT_BYTES = 32 << 10;
+
   private long recordBytes;
   private long lastSnapshotBytes;
   private long laterEntryBytes;
   private long coveredEntryBytes;
+
+  /**
+   * Returns an eighth of {@code usableBytes}, rounded down to a power of two so that it rarely
+   * changes.
+   */
+  static long computeMaxSlotBytes(long usableBytes) {
+    return Long.highestOneBit(Math.max(usableBytes / 8, MIN_SLOT_LIMIT_BYTES));
+  }
 
   /** Returns how many bytes of entries may be appended to a disk with {@code usableBytes}. */
   long getAvailableBytes(long usableBytes, long firstEntryBytes) {

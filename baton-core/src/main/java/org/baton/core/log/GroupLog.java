@@ -38,6 +38,9 @@ public interface GroupLog {
    */
   void limitOrdering(long nodeId, long executedSlot, long byteCount);
 
+  /** Adds no further block to a slot of this member that has {@code byteCount} bytes. */
+  void limitSlotSize(long byteCount);
+
   /**
    * Opens a round, in a term above {@code minimumTerm}, whose first slot has {@code command}. No
    * swappable module takes part. The caller repeats the request for as long as the log is stalled.

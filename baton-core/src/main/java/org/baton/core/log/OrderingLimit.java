@@ -24,6 +24,7 @@ final class OrderingLimit {
 
   private long minLimit = Long.MAX_VALUE;
   private boolean isMinLimitStale;
+  private long maxSlotBytes = MAX_SLOT_BYTES;
 
   OrderingLimit(Lanes lanes) {
     this.lanes = lanes;
@@ -38,6 +39,10 @@ final class OrderingLimit {
       limits.put(nodeId, log.getTotalBytes(decidedSlot) + byteCount);
       isMinLimitStale = true;
     }
+  }
+
+  void setMaxSlotBytes(long byteCount) {
+    maxSlotBytes = Math.min(byteCount, MAX_SLOT_BYTES);
   }
 
   long getAvailableBytes(SlotLog log) {
@@ -58,7 +63,7 @@ final class OrderingLimit {
       BlockId id = queue.element().range().block();
       long position = positions.getOrDefault(id.writerId(), getCutPosition(log, id));
       if (id.sequence() > position) {
-        if (allowedBytes >= Math.min(availableBytes, MAX_SLOT_BYTES)) {
+        if (allowedBytes >= Math.min(availableBytes, maxSlotBytes)) {
           break;
         }
         allowedBytes += lanes.countSharedBytes(position, id);

@@ -216,6 +216,11 @@ public final class ReplicatedLog implements ProtocolModule, SlotExchange, GroupL
   }
 
   @Override
+  public void limitSlotSize(long byteCount) {
+    orderingLimit.setMaxSlotBytes(byteCount);
+  }
+
+  @Override
   public void recover(Command.Recover command, long minimumTerm) {
     election.recover(List.of(command), minimumTerm);
   }

@@ -47,6 +47,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.leaderTask = new LeaderTask(context, this::submitCommands);
 
     context.subscribe(Group.SERVICE, this);
+    context.subscribe(Group.SERVICE, new ArchiveSpaceMonitor(context));
     context.subscribe(NodeMembers.SERVICE, (_, request) -> onRequest(request));
   }
 
