@@ -7,9 +7,11 @@ Likewise, an archive member could not leave while its successor's snapshots fail
 
 **Cause.** The choice of nominees is stable, and the leader did not know of the failures.
 
-**Fix.** A member reports that its first snapshot has failed, and the leader prefers any other candidate. The report outlasts the nomination by 3 s, doubling up to
+**Fix.** A member reports that its first snapshot has failed, and the leader prefers any other candidate if the nominees lack their majority of snapshots. The report outlasts the nomination by 3 s, doubling up to
 10 minutes. So the leader reaches the one healthy member among many, and also returns to one that has recovered. Where there is no replacement, such nominees do not
 count for the majority of snapshots, provided that two others have one. The first view of a generation keeps the rule that the model checks.
+
+**Failed attempt.** The first version always replaced such a member. That changed the archive members although nobody waited, which `StorageFaultTest` noticed.
 
 **Rejected on paper.** Reporting the *disk* as failed, as a provisional generation does. That member would then not count as a working disk, although it syncs messages.
 

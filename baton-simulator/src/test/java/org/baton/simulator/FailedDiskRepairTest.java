@@ -94,10 +94,7 @@ final class FailedDiskRepairTest {
     runScript(
         3,
         cluster -> {
-          List<SimulatedMember> members = cluster.listActive();
-          cluster.getFaults().hangDisk(members.getLast(), FOREVER);
-          cluster.getFaults().crash(members.get(1), false);
-          cluster.runFor(Duration.ofSeconds(1));
+          List<SimulatedMember> members = crashSecondMemberBesideHungDisk(cluster);
 
           SimulatedMember moved = cluster.getDirectories().moveMember(members.get(1));
 
@@ -111,10 +108,7 @@ final class FailedDiskRepairTest {
     runScript(
         3,
         cluster -> {
-          List<SimulatedMember> members = cluster.listActive();
-          cluster.getFaults().hangDisk(members.getLast(), FOREVER);
-          cluster.getFaults().crash(members.get(1), false);
-          cluster.runFor(Duration.ofSeconds(1));
+          List<SimulatedMember> members = crashSecondMemberBesideHungDisk(cluster);
           SimulatedDisk backup = cluster.getDirectories().copyDirectory(members.getFirst());
           cluster.getDirectories().joinWithClone(members.get(1));
           cluster.runFor(TIMEOUT);
@@ -164,6 +158,14 @@ final class FailedDiskRepairTest {
 
           awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
         });
+  }
+
+  private static List<SimulatedMember> crashSecondMemberBesideHungDisk(Cluster cluster) {
+    List<SimulatedMember> members = cluster.listActive();
+    cluster.getFaults().hangDisk(members.getLast(), FOREVER);
+    cluster.getFaults().crash(members.get(1), false);
+    cluster.runFor(Duration.ofSeconds(1));
+    return members;
   }
 
   private static List<SimulatedMember> replaceFullDisks(

@@ -51,6 +51,22 @@ final class ArchivePolicy {
    */
   List<Long> selectNominees(
       Command.ChangeView change, Durability durability, Membership membership) {
+    List<Long> nomineeIds = rankMembers(change, durability, membership, _ -> false);
+    // Otherwise, nominees whose snapshots fail would keep leavers and joiners waiting.
+    return canAdopt(nomineeIds)
+        ? nomineeIds
+        : rankMembers(change, durability, membership, it -> hasFirstSnapshotFailed(it.id()));
+  }
+
+  /**
+   * Returns the ids of the best members. Every other candidate precedes one that {@code
+   * isLastResort}.
+   */
+  private List<Long> rankMembers(
+      Command.ChangeView change,
+      Durability durability,
+      Membership membership,
+      Predicate<Peer> isLastResort) {
     List<Peer> members = listCandidates(change, durability, membership);
     Set<Long> archivingIds = durability.collectArchivingIds();
     Set<Long> blockingIds = listBlockingIds(durability, membership);
@@ -78,15 +94,13 @@ final class ArchivePolicy {
           .forEach(candidates::addLast);
     }
 
-    // A member without a snapshot keeps leavers and joiners waiting, so any other one precedes it.
-    List<Peer> snapshotless =
-        candidates.stream().filter(it -> hasFirstSnapshotFailed(it.id())).toList();
-    snapshotless.forEach(candidates::remove);
+    List<Peer> lastResorts = candidates.stream().filter(isLastResort).toList();
+    lastResorts.forEach(candidates::remove);
     Set<String> hosts = new HashSet<>();
     Set<Peer> ranking = new LinkedHashSet<>();
     candidates.stream().filter(candidate -> hosts.add(candidate.host())).forEach(ranking::add);
     ranking.addAll(candidates);
-    ranking.addAll(snapshotless);
+    ranking.addAll(lastResorts);
     members.stream().filter(durability.getArchiveMembers()::contains).forEach(ranking::add);
     ranking.addAll(members);
     members.forEach(member -> hosts.add(member.host()));
