@@ -1,4 +1,4 @@
-# H39: throughput collapses under steal time (open, unconfirmed)
+# H39: throughput collapses under steal time
 
 **Found by** a model-run measurement of what the fixes of 0.3.0 cost:
 `bin/baton benchmark --members 16 --payload fix --rate 300000`, with 395 B payloads compressed 3 times, alternating the commits.
@@ -19,4 +19,22 @@ In the first series, each run of b0d68a1 waited about 30% longer for its host th
 **Wrong guesses.** A storm of resends, repairs or demotions, and heap pressure. The run with 17.5% steal had none of them.
 Busy loops do not stand in for steal time.
 
-**Not examined.** `ModuleFrames`, the size check before each append, and a bisection under real steal time.
+**No regression was found.** On 32 cores that waited 3 to 28 s per run, both ad1cc13 and d65abc1 delivered 300,000 in four runs of four, with a p99
+of 25 to 34 and of 27 to 31 ms. The simulator then paused 15 of 16 members at random, for 10 s, with exponential durations. Each cell is one run,
+with the range of thousand messages in each second.
+
+| Share paused | Mean pause | ad1cc13 | d65abc1 |
+| --- | --- | --- | --- |
+| 30% | 10 ms | 282 to 315 | 281 to 317 |
+| 30% | 40 ms | 202 to 397 | 240 to 327 |
+| 30% | 150 ms | 90 to 379 | 224 to 401 |
+| 50% | 40 ms | 27 to 216 | 32 to 409 |
+
+Both commits collapse in the last row, to the rates that were first seen, and drain their backlog in about 2 s after the last pause. No invariant
+broke. The probable cause is the window, which holds one target delay of traffic, while the pauses add a latency that no smaller window shortens.
+That is a missed speed target, so it is listed under O10, with `FrequentPauseTest` as its expected failure.
+
+Two earlier models were wrong. A CPU fraction that changed every few milliseconds stole almost all the time, and the load generator
+never resumed a sender after a pause.
+
+**Not examined.** A bisection under real steal time.

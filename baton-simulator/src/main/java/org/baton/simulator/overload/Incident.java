@@ -21,6 +21,8 @@ public sealed interface Incident {
   /** A member on a healthy host requests {@code module}. */
   record Swap(int startMillis, ModuleSpec module) implements Incident {}
 
+  record Pause(int startMillis, int durationMillis, int nodeIndex) implements Incident {}
+
   record Crash(int startMillis, int nodeIndex, boolean silent) implements Incident {}
 
   /** The first {@code hostCount} hosts are separated from the others. */

@@ -54,6 +54,9 @@ final class OpenLoopLoad {
           refusals.putIfAbsent(member, Refusal.fromCode(result));
         }
       }
+      if (!unsent.isEmpty() && member.isRunning() && !stopped) {
+        cluster.schedule(RETRY_INTERVAL_NANOS, this::sendBacklog);
+      }
     }
   }
 

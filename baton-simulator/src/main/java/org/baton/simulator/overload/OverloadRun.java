@@ -114,6 +114,12 @@ public final class OverloadRun {
                   listMembersOfHosts(host -> host < partition.hostCount()),
                   false,
                   Duration.ofMillis(partition.durationMillis()));
+      case Incident.Pause pause ->
+          cluster
+              .getFaults()
+              .pause(
+                  cluster.getMembers().get(pause.nodeIndex()),
+                  Duration.ofMillis(pause.durationMillis()));
       case Incident.Crash crash ->
           cluster.getFaults().crash(cluster.getMembers().get(crash.nodeIndex()), crash.silent());
     }
