@@ -24,3 +24,8 @@ is what is unknown.
 A longer status changed the timing of `CongestionTest.overloadRepeatsAlmostNoRuns`, which then counted 59 repeated runs and allows 49. A trace showed two writers that became
 leaves, and sent their own lanes' runs to another writer, over the uplink on which their blocks were still queued. The leader multicasts a leaf's blocks anyway,
 so the outbox now repeats only the runs that it has sent to another leaf.
+
+## Small blocks
+
+The first fix probed only for blocks of 16 KiB or more. `ResendTest.smallBlockIsNotRepairedAgainWhileItsCopyIsQueued` counted up to 25 copies of one block of 10 kB on one link of 200 kB/s.
+A small block is now repeated once without a probe, so that a single loss costs no further attempt, and after that only when a probe has been answered.

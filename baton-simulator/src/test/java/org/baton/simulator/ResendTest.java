@@ -3,7 +3,11 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
@@ -82,6 +86,42 @@ final class ResendTest {
           // Each of the 12 directed links needs at most one copy.
           assertThat(copyCount).hasValueBetween(3, 12);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(sequence);
+        });
+  }
+
+  @Test
+  void smallBlockIsNotRepairedAgainWhileItsCopyIsQueued() {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setConditions(new NetworkConditions(1_000_000, 0, 200_000, 0, 0, 0, false));
+          Map<List<Object>, Integer> copyCounts = new HashMap<>();
+          network.setInterceptor(
+              frame -> {
+                if (frame.body().length > 10_000) {
+                  copyCounts.merge(
+                      List.of(
+                          frame.source(),
+                          frame.destination(),
+                          Arrays.hashCode(frame.header()),
+                          Arrays.hashCode(frame.body())),
+                      1,
+                      Integer::sum);
+                }
+                return frame;
+              });
+
+          SimulatedMember sender = Scripts.getLeader(cluster);
+          var random = cluster.getWorld().splitRandom();
+          for (int index = 0; index < 60; index++) {
+            sender.send(random.nextBytes(10_000));
+            cluster.runFor(Duration.ofMillis(30));
+          }
+          cluster.runFor(Duration.ofSeconds(30));
+
+          assertThat(Collections.max(copyCounts.values())).isEqualTo(1);
         });
   }
 

@@ -14,11 +14,12 @@ public final class SentCopies {
   private static final long TRANSIT_NANOS_PER_BYTE = 1000;
 
   /**
-   * A smaller block is repeated without a probe, which would cost its requester another attempt.
+   * A smaller block is repeated once without a probe's answer, which would cost its requester
+   * another attempt.
    */
   private static final int MIN_PROBED_BYTES = 16 << 10;
 
-  private record Copy(List<Peer> destinations, long sentNanos) {}
+  private record Copy(List<Peer> destinations, long sentNanos, boolean isRepetition) {}
 
   private final int byteCount;
   private final List<Copy> copies = new ArrayList<>(0);
@@ -28,8 +29,11 @@ public final class SentCopies {
   }
 
   public void recordCopy(List<Peer> destinations, long nowNanos) {
+    boolean isRepetition =
+        destinations.size() == 1
+            && copies.stream().anyMatch(copy -> copy.destinations().containsAll(destinations));
     copies.removeIf(copy -> destinations.equals(copy.destinations()));
-    copies.add(new Copy(destinations, nowNanos));
+    copies.add(new Copy(destinations, nowNanos, isRepetition));
   }
 
   /**
@@ -39,7 +43,8 @@ public final class SentCopies {
   public boolean mayBeInTransit(Peer destination, long nowNanos, LongPredicate isQueued) {
     for (Copy copy : copies.reversed()) {
       if (copy.destinations().contains(destination)) {
-        return (byteCount >= MIN_PROBED_BYTES && isQueued.test(copy.sentNanos()))
+        return ((byteCount >= MIN_PROBED_BYTES || copy.isRepetition())
+                && isQueued.test(copy.sentNanos()))
             || nowNanos - copy.sentNanos() < byteCount * TRANSIT_NANOS_PER_BYTE;
       }
     }
