@@ -56,6 +56,7 @@ public final class JoinClient {
   private @Nullable Founder founder;
   private long lastAnswerNanos;
   private long selectionEpoch;
+  private long minCreationNanos = Long.MIN_VALUE;
   private int retryCount;
   private int seedIndex;
   private boolean applying;
@@ -181,7 +182,7 @@ public final class JoinClient {
       case AdmissionMessage.SelectNode(long epoch, long nodeId) -> {
         if (applying && epoch >= selectionEpoch) {
           selectionEpoch = epoch;
-          node.selectNode(nodeId);
+          selectNode(nodeId);
         }
       }
       case AdmissionMessage.Defer _ -> recordAnswer(true);
@@ -209,6 +210,19 @@ public final class JoinClient {
           founder.onReply(source, reply);
         }
       }
+    }
+  }
+
+  /**
+   * {@code nodeId} is 0 while another joiner creates this host's node. A new leader does not know
+   * of that joiner, and any leader forgets it during a pause, so this member remembers it.
+   */
+  private void selectNode(long nodeId) {
+    if (nodeId == 0) {
+      minCreationNanos = clock.getNanos() + TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
+    }
+    if (nodeId != self.id() || clock.getNanos() >= minCreationNanos) {
+      node.selectNode(nodeId);
     }
   }
 
