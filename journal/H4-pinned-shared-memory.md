@@ -40,3 +40,8 @@ the leader. Once the holder is evicted, it divides what is not pinned in the sam
 
 Revoking the pin was rejected on paper. The process may have stopped inside a callback, and would resume with other bytes in its payload.
 So the memory stays finite: further processes that each stop while the log is full, and are never killed, can pin the rest.
+
+## A leaver whose application hangs
+
+It keeps its backlog pinned, because a member that has left is promised those messages. The range is bounded, and no longer counts as capacity. `RetainedMemoryTest.hungLeaversDelayNobody` passed
+without a change. By reading, the delegate also retained all later records until such a process had been silent for 1.5 s or 5 s. It now ignores a former member that has closed its reader.

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.core.memory.InProcessNode;
@@ -83,6 +84,53 @@ class RetainedMemoryTest {
 
           assertThat(listDeparted(cluster)).hasSize(3);
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
+        });
+  }
+
+  /** A leaver keeps its backlog, because it is promised those messages, but nothing after it. */
+  @Test
+  void hungLeaversDelayNobody() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(5).withHostCount(1),
+        cluster -> {
+          getFirstNode(cluster).setLogCapacityBytes(SHARED_MEMORY_BYTES / 4);
+          cluster.getWorkload().start(new Workload.Settings(200, 1, 20, 10_000, 0, 0));
+          for (SimulatedMember hung : cluster.getMembers().subList(2, 5)) {
+            cluster.getFaults().blockConsumer(hung, Duration.ofMinutes(1));
+            cluster.runFor(Duration.ofMillis(100));
+            cluster.getFaults().leave(hung);
+            assertDeliversPromptly(cluster, Duration.ofSeconds(4));
+          }
+
+          assertThat(listDeparted(cluster)).hasSize(3);
+        });
+  }
+
+  @Test
+  void applicationThatConsumesOneLongSlotIsNotEvicted() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(3).withBuffers(2 << 20, 4 << 20).withArchive(ARCHIVE),
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getWorkload().start(LOAD);
+          var application = cluster.getMembers().getLast().getApplication();
+          var remainingCount = new AtomicInteger(120);
+          application.setMessageObserver(
+              message -> {
+                if (message.payload().remaining() == 1 && remainingCount.getAndDecrement() > 0) {
+                  cluster.runFor(Duration.ofMillis(100));
+                }
+              });
+          for (int index = 0; index < remainingCount.get(); index++) {
+            cluster.getMembers().getFirst().send(new byte[1]);
+          }
+          Scripts.awaitCondition(cluster, () -> remainingCount.get() <= 0, Duration.ofSeconds(15));
+          cluster.runFor(Duration.ofSeconds(2));
+
+          assertThat(listDeparted(cluster)).isEmpty();
+          assertThat(cluster.sumCounter("history_messages_fetched")).isGreaterThan(500);
         });
   }
 

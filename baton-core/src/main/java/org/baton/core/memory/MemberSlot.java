@@ -57,6 +57,12 @@ public final class MemberSlot {
     return isAlive() ? position : Pin.UNUSED;
   }
 
+  /** Tells whether the member has closed its reader, and so needs only what it has pinned. */
+  public boolean hasStoppedReading() {
+    return getAcknowledgedPosition() > 0
+        && !new Pin(region, slotIndex, Pin.FIRST_READER_INDEX).isUsed();
+  }
+
   /** Returns a number that changes with each report, and is 0 before the first. */
   public long getReportVersion() {
     return get(Layout.REPORT_VERSION);

@@ -267,7 +267,7 @@ public final class NodeLog implements BlockLog {
     for (MemberSlot member : memory.listMembers()) {
       if (member.getMemberId() == delegateId
           || (isMember.test(member.getMemberId()) && member.isAlive())
-          || member.getSilenceNanos() < maxSilenceNanos) {
+          || (member.getSilenceNanos() < maxSilenceNanos && !member.hasStoppedReading())) {
         position = Math.min(position, member.getAcknowledgedPosition());
       }
     }
