@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
@@ -15,10 +16,9 @@ import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * All three applications of a host consume 30% of the load for a while. The load is 5 MB/s after
+ * All three applications of a host consume 30% of the load for a while. The load is 6 MB/s after
  * compression, so the host's link has no room for three more copies of it.
  */
 class SlowConsumerHostTest {
@@ -27,7 +27,6 @@ class SlowConsumerHostTest {
   private static final Workload.Settings LOAD =
       new Workload.Settings(MESSAGES_PER_SECOND, 1, 1, 50_000, 0, 0);
   private static final Duration MESSAGE_COST = Duration.ofMillis(11);
-  private static final Host.Capacity HOST = new Host.Capacity(8, 1, 13.5e6, 300e6);
   private static final CostModel COSTS = new CostModel(20_000, 15_000, 1, 3_000_000, 200);
 
   @Test
@@ -36,18 +35,47 @@ class SlowConsumerHostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "O10: each member fetches its own copy of the backlog",
-      withExceptions = AssertionError.class)
   void hostCatchesUpFromTheArchives() {
     assertCatchesUp(Duration.ofSeconds(9), Duration.ofSeconds(15));
   }
 
+  /** The load and the links have a fifth of the usual sizes. */
+  @Test
+  void membersAtDifferentPositionsCatchUpWhileTheirProxyPauses() {
+    assertPasses(
+        5,
+        cluster -> {
+          RestartScripts.awaitFullArchive(cluster);
+          cluster.forbidEvictions();
+          cluster.getWorkload().start(new Workload.Settings(100, 1, 1, 30_000, 0, 0));
+          List<SimulatedMember> laggards = RestartScripts.listOnNonArchiveHost(cluster);
+          for (int index = 0; index < laggards.size(); index++) {
+            Duration duration = Duration.ofSeconds(12 - 3 * index);
+            cluster
+                .getFaults()
+                .slowConsumer(laggards.reversed().get(index), Duration.ofMillis(150), duration);
+            cluster.runFor(Duration.ofSeconds(3));
+          }
+          cluster.runFor(Duration.ofSeconds(3));
+          cluster.getFaults().pause(laggards.getFirst(), Duration.ofMillis(800));
+
+          Scripts.awaitCondition(
+              cluster,
+              () -> countMissingMessages(cluster, laggards.subList(1, 3)) < 100,
+              Duration.ofSeconds(30));
+        });
+  }
+
   private static void assertCatchesUp(Duration duration, Duration catchUpTime) {
+    assertPasses(1, cluster -> runSlowPeriod(cluster, duration, catchUpTime));
+  }
+
+  private static void assertPasses(int sizeDivisor, Consumer<Cluster> script) {
+    var host = new Host.Capacity(8, 1, 13.5e6 / sizeDivisor, 300e6);
     ClusterSettings settings =
         ClusterSettings.of(3 * HOST_COUNT)
             .withHostCount(HOST_COUNT)
-            .withBuffers(8 << 20, 48 << 20)
+            .withBuffers(Math.max((8 << 20) / sizeDivisor, 2 << 20), (48 << 20) / sizeDivisor)
             .withArchive(new ClusterSettings.Archive(3, 8 << 20));
     Outcome outcome =
         new Simulation(1, settings, null)
@@ -55,10 +83,10 @@ class SlowConsumerHostTest {
                 cluster -> {
                   var _ =
                       new Hardware(
-                          cluster.getWorld(), COSTS, Collections.nCopies(HOST_COUNT, HOST));
+                          cluster.getWorld(), COSTS, Collections.nCopies(HOST_COUNT, host));
                   cluster.startInitialMembers();
                 },
-                cluster -> runSlowPeriod(cluster, duration, catchUpTime));
+                script);
 
     assertThat(outcome.violations()).isEmpty();
   }

@@ -45,7 +45,7 @@ public final class Block {
   private static final int RUN_BYTE_COUNT_OFFSET = 20;
   private static final int RUN_TIMESTAMP_OFFSET = 24;
   private static final Compression[] COMPRESSIONS = Compression.values();
-  private static final ByteBufAllocator HEAP_ALLOCATOR = new UnpooledByteBufAllocator(false);
+  static final ByteBufAllocator HEAP_ALLOCATOR = new UnpooledByteBufAllocator(false);
 
   /** One entry of the run table. */
   public record RunHeader(

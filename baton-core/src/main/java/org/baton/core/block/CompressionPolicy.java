@@ -1,6 +1,7 @@
 package org.baton.core.block;
 
 import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import org.baton.api.Compression;
 
 /** Compresses blocks while that pays, and otherwise tries only a few of them. */
@@ -19,6 +20,15 @@ public final class CompressionPolicy {
   public CompressionPolicy(Compression compression, ByteBufAllocator allocator) {
     this.allocator = allocator;
     this.compression = compression;
+  }
+
+  /**
+   * Like {@link #compressIfSmaller}, for a result of {@link Block#sliceBytes}. It skips no block.
+   */
+  public static ByteBuffer compressCopy(ByteBuffer bytes, Compression compression) {
+    return new CompressionPolicy(compression, Block.HEAP_ALLOCATOR)
+        .compressIfSmaller(Block.parseCopy(bytes.duplicate()))
+        .sliceBytes();
   }
 
   /** Returns {@code block}, or releases it and returns its compressed form. */

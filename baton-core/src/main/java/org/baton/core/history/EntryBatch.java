@@ -17,26 +17,39 @@ public final class EntryBatch implements Closeable {
   private final int formatVersion;
   private ArchivePosition position;
 
-  /** Reads only the header, which does not block. */
-  EntryBatch(InputStream spooled) throws IOException {
+  private EntryBatch(InputStream spooled) throws IOException {
     input = new DataInputStream(spooled);
     position = ArchivePosition.readFrom(input);
     end = ArchivePosition.readFrom(input);
     formatVersion = input.readInt();
   }
 
-  static void writeEntries(List<Entry> entries, DataOutputStream output) throws IOException {
+  /**
+   * Reads only the header, which does not block. Throws unless the entries follow {@code position}.
+   */
+  static EntryBatch open(InputStream spooled, ArchivePosition position) throws IOException {
+    EntryBatch batch = new EntryBatch(spooled);
+    ArchivePosition start = batch.position;
+    if (start.isAfter(position) || start.lastIndex() != position.lastIndex()) {
+      throw new IOException("the entries follow " + start + ", not " + position);
+    }
+    return batch;
+  }
+
+  static long countBytes(Entry entry) {
+    return entry.payload().remaining()
+        + entry.blocks().stream().mapToLong(it -> it.remaining()).sum();
+  }
+
+  /** Writes the whole reply to a {@link HistoryRequest}. */
+  static void writeReply(List<Entry> entries, DataOutputStream output) throws IOException {
+    output.writeBoolean(true);
     entries.getFirst().previous().writeTo(output);
     entries.getLast().position().writeTo(output);
     output.writeInt(entries.getFirst().formatVersion());
     for (Entry entry : entries) {
       FileCopy.writeEntry(output, entry);
     }
-  }
-
-  /** Returns the position before the next entry. */
-  ArchivePosition getPosition() {
-    return position;
   }
 
   public ArchivePosition getEnd() {

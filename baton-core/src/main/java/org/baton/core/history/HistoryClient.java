@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.FileTransfer;
@@ -51,6 +52,10 @@ final class HistoryClient {
     } else if (current != null) {
       startAttempt(current.call(), 0);
     }
+  }
+
+  void removeSources(Predicate<Peer> filter) {
+    setSources(sources.stream().filter(filter.negate()).toList());
   }
 
   /** {@code onUnavailable} runs once every source has failed, or was busy. */

@@ -3,11 +3,13 @@ package org.baton.core.history;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.LongSupplier;
+import org.baton.api.Compression;
 import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -15,6 +17,7 @@ import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.archive.storage.FileCopy;
 import org.baton.core.archive.storage.HistoryFile;
+import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
 import org.baton.core.transfer.FileTransfer;
 
@@ -23,12 +26,14 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
   private static final int MAX_BOOKMARK_COUNT = 256;
 
   private final ArchiveCatalog catalog;
+  private final Compression compression;
   private final LongSupplier epochSeconds;
 
   /** Where the latest batches ended, which is where their readers continue. */
   private final Deque<ArchiveReader.Bookmark> bookmarks = new ConcurrentLinkedDeque<>();
 
-  HistoryExporter(Disk disk, LongSupplier epochSeconds) {
+  HistoryExporter(Disk disk, Compression compression, LongSupplier epochSeconds) {
+    this.compression = compression;
     this.catalog = new ArchiveCatalog(disk);
     this.epochSeconds = epochSeconds;
   }
@@ -38,6 +43,8 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
     DataOutputStream data = new DataOutputStream(output);
     switch (request) {
       case HistoryRequest.Entries entries -> exportEntries(entries, data);
+      case HistoryRequest.ProxiedEntries _ ->
+          throw new IOException("only a proxy answers " + request);
       case HistoryRequest.Segment segment -> exportSegment(segment, data);
     }
   }
@@ -48,8 +55,7 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
       if (archive.getStart().slotIndex() <= request.afterSlot()) {
         List<ArchiveReader.Entry> entries = readEntries(archive, request);
         if (!entries.isEmpty()) {
-          output.writeBoolean(true);
-          EntryBatch.writeEntries(entries, output);
+          EntryBatch.writeReply(entries, output);
           return;
         }
       }
@@ -71,10 +77,10 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
         if (entry == null || entry.position().slotIndex() > request.lastSlot()) {
           break;
         }
+        entry = compressBlocks(entry);
         entries.add(entry);
         end = reader.getBookmark();
-        remainingBytes -= entry.payload().remaining();
-        remainingBytes -= entry.blocks().stream().mapToLong(it -> it.remaining()).sum();
+        remainingBytes -= EntryBatch.countBytes(entry);
       }
       if (end != null && bookmarks.add(end) && bookmarks.size() > MAX_BOOKMARK_COUNT) {
         bookmarks.poll();
@@ -83,6 +89,17 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
       // The entries so far are intact, and another archive may have the rest.
     }
     return entries;
+  }
+
+  /**
+   * A writer skips blocks after an incompressible one. A reader must outpace the live traffic on
+   * the rest of its link, so every block is tried here.
+   */
+  private ArchiveReader.Entry compressBlocks(ArchiveReader.Entry entry) {
+    List<ByteBuffer> blocks =
+        entry.blocks().stream().map(it -> CompressionPolicy.compressCopy(it, compression)).toList();
+    return new ArchiveReader.Entry(
+        entry.previous(), entry.position(), entry.formatVersion(), blocks, entry.payload());
   }
 
   private void exportSegment(HistoryRequest.Segment request, DataOutputStream output)

@@ -2,6 +2,7 @@ package org.baton.core.history;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -25,6 +26,7 @@ import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -40,7 +42,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   /**
    * A member queues this part of {@code retentionBytes} for its application. A dropped slot crosses
-   * the host's link again for each member, so slots are dropped only shortly before an eviction.
+   * the host's link again, so slots are dropped only shortly before an eviction.
    */
   private static final int RETENTION_DIVISOR = 2;
 
@@ -51,6 +53,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final FileTransfer<HistoryRequest> transfer;
   private final HistoryClient catchUpClient;
   private final HistoryClient backfillClient;
+  private final HistoryClient proxyClient;
+  private final HistoryClient upstreamClient;
   private final HistoryReader reader;
   private final Backfill backfill;
   private final DiskQueue trimQueue;
@@ -58,6 +62,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private final Timer retryTimer;
   private final Counters.Counter fetchedMessages;
   private List<Peer> sources = List.of();
+  private @Nullable Roster roster;
   private Generation generation = new Generation(0, 0);
   private boolean isArchiving = true;
   private boolean isTrimming;
@@ -71,13 +76,26 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     node = context.require(OwnNode.SERVICE);
     retention = new HistoryRetention(local);
     var exporter =
-        new HistoryExporter(local.platform().getDisk().orElseThrow(), retention::getEpochSeconds);
+        new HistoryExporter(
+            local.platform().getDisk().orElseThrow(),
+            local.config().compression(),
+            retention::getEpochSeconds);
     transfer =
         new FileTransfer<>(
             context, local, protocolExecutor, HistoryRequest.class, MAX_UPLOAD_COUNT, exporter);
     catchUpClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
+    proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
+    upstreamClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
     reader = new HistoryReader(catchUpClient);
+    var proxy =
+        new HistoryProxy(
+            context, local.platform(), protocolExecutor, new HistoryReader(upstreamClient));
+    transfer.setProxy(
+        request ->
+            request instanceof HistoryRequest.ProxiedEntries range
+                ? Optional.of(proxy.requestEntries(range))
+                : Optional.empty());
     backfill =
         new Backfill(context, local, protocolExecutor, retention, backfillClient, this::isSynced);
     trimQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
@@ -97,16 +115,19 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   }
 
   @Override
-  public void onState(GroupState state, Roster roster) {
+  public void onState(GroupState state, Roster newRoster) {
+    roster = newRoster;
+    proxyClient.removeSources(it -> newRoster.findMember(it.id()) == null);
     Durability durability = state.durability().orElse(null);
     if (durability == null) {
       return;
     }
     generation = durability.identifyGeneration();
-    List<Peer> latest = listSources(durability, roster);
+    List<Peer> latest = listSources(durability, newRoster);
     if (!latest.equals(sources)) {
       sources = latest;
       catchUpClient.setSources(sources);
+      upstreamClient.setSources(sources);
       backfillClient.setSources(sources.stream().filter(it -> !it.equals(local.self())).toList());
     }
     boolean wasArchiving = isArchiving;
@@ -141,19 +162,49 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
 
   private void fetchDroppedSlots() {
     CatchUpPort.Gap gap = isFetching ? null : backlog.findGap().orElse(null);
-    if (gap != null) {
-      isFetching = true;
-      reader.fetchEntries(
-          generation,
-          gap.position(),
-          gap.lastSlot(),
-          batch -> {
-            fetchedMessages.add(batch.getEnd().lastIndex() - gap.position().lastIndex());
-            backlog.addBatch(batch);
-            continueFetching();
-          },
-          () -> retryTimer.schedule(TIMING.getResponseTimeoutNanos()));
+    if (gap == null) {
+      return;
     }
+    isFetching = true;
+    Optional<Peer> proxy = findProxy();
+    if (proxy.isEmpty()) {
+      fetchFromArchives(gap);
+      return;
+    }
+    proxyClient.setSources(List.of(proxy.get()));
+    proxyClient.sendRequest(
+        new HistoryRequest.ProxiedEntries(generation, gap.position(), gap.lastSlot()),
+        (reply, _) -> addBatch(gap, EntryBatch.open(reply, gap.position())),
+        () -> {
+          reader.resetBatchSize();
+          fetchFromArchives(gap);
+        });
+  }
+
+  /** The first of a node's laggards fetches for all, unless their host has an archive. */
+  private Optional<Peer> findProxy() {
+    List<Long> laggardIds = node.getStatus().laggardIds();
+    return roster == null
+            || laggardIds.size() < 2
+            || sources.stream().limit(1).anyMatch(it -> it.host().equals(local.self().host()))
+        ? Optional.empty()
+        : Optional.ofNullable(roster.findMember(laggardIds.getFirst()));
+  }
+
+  private void fetchFromArchives(CatchUpPort.Gap gap) {
+    reader.fetchEntries(
+        generation,
+        gap.position(),
+        gap.lastSlot(),
+        batch -> addBatch(gap, batch),
+        () -> retryTimer.schedule(TIMING.getResponseTimeoutNanos()));
+  }
+
+  private void addBatch(CatchUpPort.Gap gap, EntryBatch batch) {
+    fetchedMessages.add(batch.getEnd().lastIndex() - gap.position().lastIndex());
+    backlog.addBatch(batch);
+    // The client has yet to end this request, and new sources would make it start again.
+    retryTimer.schedule(0);
   }
 
   private void continueFetching() {

@@ -1,6 +1,5 @@
 package org.baton.core.history;
 
-import java.io.IOException;
 import java.util.function.Consumer;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.state.Generation;
@@ -17,9 +16,14 @@ final class HistoryReader {
 
   private final HistoryClient client;
   private int batchBytes = MIN_BATCH_BYTES;
+  private boolean wasEnlarged;
 
   HistoryReader(HistoryClient client) {
     this.client = client;
+  }
+
+  void resetBatchSize() {
+    batchBytes = MIN_BATCH_BYTES;
   }
 
   /**
@@ -35,23 +39,28 @@ final class HistoryReader {
     client.sendRequest(
         new HistoryRequest.Entries(generation, position.slotIndex(), lastSlot, batchBytes),
         (reply, durationNanos) -> {
-          EntryBatch batch = new EntryBatch(reply);
-          ArchivePosition start = batch.getPosition();
-          if (start.isAfter(position) || start.lastIndex() != position.lastIndex()) {
-            throw new IOException("the entries follow " + start + ", not " + position);
-          }
-          if (durationNanos > TARGET_BATCH_NANOS) {
-            batchBytes = Math.max(batchBytes / 2, MIN_BATCH_BYTES);
-            client.selectNextSource();
-          } else if (batch.getEnd().slotIndex() < lastSlot) {
-            batchBytes = Math.min(2 * batchBytes, MAX_BATCH_BYTES);
-          }
+          EntryBatch batch = EntryBatch.open(reply, position);
+          adaptBatchSize(durationNanos, batch.getEnd().slotIndex() < lastSlot);
           onFetched.accept(batch);
         },
         () -> {
           // A small batch needs no temporary file, on either side.
-          batchBytes = MIN_BATCH_BYTES;
+          resetBatchSize();
           onUnavailable.run();
         });
+  }
+
+  /** A doubled batch may take twice the target without showing that its source is slow. */
+  private void adaptBatchSize(long durationNanos, boolean isFull) {
+    int previousBytes = batchBytes;
+    if (durationNanos > TARGET_BATCH_NANOS) {
+      batchBytes = Math.max(batchBytes / 2, MIN_BATCH_BYTES);
+    } else if (isFull) {
+      batchBytes = Math.min(2 * batchBytes, MAX_BATCH_BYTES);
+    }
+    if (durationNanos > (wasEnlarged ? 2 : 1) * TARGET_BATCH_NANOS) {
+      client.selectNextSource();
+    }
+    wasEnlarged = batchBytes > previousBytes;
   }
 }

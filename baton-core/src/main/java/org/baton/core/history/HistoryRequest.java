@@ -11,4 +11,8 @@ sealed interface HistoryRequest {
 
   /** The segment that has the entry at {@code end}, up to that entry. */
   record Segment(Generation generation, ArchivePosition end) implements HistoryRequest {}
+
+  /** Asks a {@link HistoryProxy}, which chooses the size of the {@link EntryBatch}. */
+  record ProxiedEntries(Generation generation, ArchivePosition position, long lastSlot)
+      implements HistoryRequest {}
 }

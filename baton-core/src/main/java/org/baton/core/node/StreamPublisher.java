@@ -5,6 +5,7 @@ import java.util.List;
 import org.baton.core.archive.Archives;
 import org.baton.core.delivery.Group;
 import org.baton.core.flow.Flow;
+import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.system.Counters;
@@ -18,6 +19,8 @@ import org.baton.spi.service.Timer;
 /** Collects the records for the node's members, and adds the node's status. */
 final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events {
   private final Archives archives;
+  private final NodeMembers members;
+  private final PeerLiveness liveness;
   private final NodeLog log;
   private final StreamEncoder encoder;
   private final WakeUpCoalescer wakeUps;
@@ -42,6 +45,8 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
     this.wakeUps = new WakeUpCoalescer(context, log, local.platform().getCrowding());
     this.statusTimer = new Timer(context, () -> isStatusDue = true);
     this.truncationTimer = new Timer(context, () -> isTruncationDue = true);
+    this.members = context.require(NodeMembers.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.checkpointCount = local.counters().register("checkpoints");
@@ -90,7 +95,8 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
       // A node without a majority cannot evict that member. It appends no other records, so its
       // reserve lasts.
       if (!log.isBlockedBySilentMember()) {
-        records.add(new StreamRecord.Status(throttled, archives.describeMembers()));
+        records.add(
+            new StreamRecord.Status(throttled, archives.describeMembers(), listLaggardIds()));
       }
     }
     records.addAll(closingRecords);
@@ -104,5 +110,13 @@ final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events 
     List<StreamRecord> taken = List.copyOf(records);
     records.clear();
     return taken;
+  }
+
+  private List<Long> listLaggardIds() {
+    return members.listReports().stream()
+        .filter(report -> report.restored() && report.hasDroppedSlots())
+        .map(MemberReport::memberId)
+        .filter(liveness::isMemberRunning)
+        .toList();
   }
 }

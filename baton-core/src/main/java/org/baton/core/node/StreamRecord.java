@@ -43,9 +43,10 @@ public sealed interface StreamRecord {
   /** The delegate keeps links to these members of other nodes open. */
   record Linked(List<Peer> members) implements Notice {}
 
-  /** For operators. */
-  record Status(boolean throttled, List<ArchiveMember> archiveMembers) implements Notice {
-    public static final Status INITIAL = new Status(false, List.of());
+  /** {@code laggardIds} are the node's running members that have dropped slots. */
+  record Status(boolean throttled, List<ArchiveMember> archiveMembers, List<Long> laggardIds)
+      implements Notice {
+    public static final Status INITIAL = new Status(false, List.of(), List.of());
   }
 
   /**

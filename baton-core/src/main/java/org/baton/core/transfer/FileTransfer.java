@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +52,7 @@ public final class FileTransfer<F> {
     final ContentKey fileKey;
     final Content content;
     long requestedNanos;
+    boolean isProxied;
 
     Export(Peer receiver, ContentKey fileKey, Content content) {
       this.receiver = receiver;
@@ -67,6 +70,7 @@ public final class FileTransfer<F> {
   private final Timer expiryTimer;
   private final List<Export> exports = new ArrayList<>();
   private final Map<Content, Runnable> completions = new HashMap<>();
+  private Function<F, Optional<CompletionStage<Snapshot>>> proxy = _ -> Optional.empty();
   private long lastExportId;
   private boolean closed;
 
@@ -102,6 +106,14 @@ public final class FileTransfer<F> {
     this.transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
     this.clock = context.require(Clock.SERVICE);
     this.expiryTimer = new Timer(context, this::expireIdleExports);
+  }
+
+  /**
+   * Lets {@code newProxy} supply the files for which it returns a result, later and on the protocol
+   * thread. Those do not count as uploads.
+   */
+  public void setProxy(Function<F, Optional<CompletionStage<Snapshot>>> newProxy) {
+    proxy = newProxy;
   }
 
   /** Calls one of the callbacks, unless this object is closed. The caller closes the stream. */
@@ -152,18 +164,26 @@ public final class FileTransfer<F> {
   /** A receiver that has crashed, or whose release was lost, soon stops counting. */
   private boolean canStartExport() {
     long minNanos = clock.getNanos() - TimingConfig.DEFAULT.getStallTimeoutNanos();
-    return !closed
-        && exports.stream().filter(it -> it.requestedNanos > minNanos).count() < maxUploadCount;
+    return exports.stream().filter(it -> !it.isProxied && it.requestedNanos > minNanos).count()
+        < maxUploadCount;
   }
 
-  private Export startExport(Peer receiver, ContentKey.File key) {
+  private @Nullable Export tryStartExport(Peer receiver, ContentKey.File key) {
     F file = decodeFile(key.encodedId());
+    Optional<CompletionStage<Snapshot>> proxied = proxy.apply(file);
+    if (proxied.isEmpty() && !canStartExport()) {
+      return null;
+    }
     Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
     content.enableMemoryFallback();
-    content.produce(capturer.apply(file)::writeTo);
+    Consumer<Snapshot> producer = snapshot -> content.produce(snapshot::writeTo);
+    proxied.ifPresentOrElse(
+        result -> result.thenAccept(producer), () -> producer.accept(capturer.apply(file)));
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
-    exports.add(new Export(receiver, key, content));
-    return exports.getLast();
+    Export export = new Export(receiver, key, content);
+    export.isProxied = proxied.isPresent();
+    exports.add(export);
+    return export;
   }
 
   private F decodeFile(String encodedId) {
@@ -189,8 +209,8 @@ public final class FileTransfer<F> {
     @Override
     public @Nullable Content findContent(Peer receiver, ContentKey key) {
       Export export = closed ? null : findExport(receiver, key);
-      if (export == null && key instanceof ContentKey.File file && canStartExport()) {
-        export = startExport(receiver, file);
+      if (export == null && key instanceof ContentKey.File file && !closed) {
+        export = tryStartExport(receiver, file);
       }
       if (export == null) {
         return null;
