@@ -43,11 +43,16 @@ public final class SentCopies {
   public boolean mayBeInTransit(Peer destination, long nowNanos, LongPredicate isQueued) {
     for (Copy copy : copies.reversed()) {
       if (copy.destinations().contains(destination)) {
-        return ((byteCount >= MIN_PROBED_BYTES || copy.isRepetition())
+        return ((byteCount >= MIN_PROBED_BYTES || wasRepeatedTo(destination))
                 && isQueued.test(copy.sentNanos()))
             || nowNanos - copy.sentNanos() < byteCount * TRANSIT_NANOS_PER_BYTE;
       }
     }
     return false;
+  }
+
+  private boolean wasRepeatedTo(Peer destination) {
+    return copies.stream()
+        .anyMatch(it -> it.isRepetition() && it.destinations().contains(destination));
   }
 }
