@@ -28,4 +28,4 @@ so the outbox now repeats only the runs that it has sent to another leaf.
 ## Small blocks
 
 The first fix probed only for blocks of 16 KiB or more. `ResendTest.smallBlockIsNotRepairedAgainWhileItsCopyIsQueued` counted up to 25 copies of one block of 10 kB on one link of 200 kB/s.
-A small block is now repeated once without a probe, so that a single loss costs no further attempt, and after that only when a probe has been answered.
+A small block is now repeated once without a probe, so that a single loss costs no further attempt, and after that only when a probe has been answered. The test allows two copies.

@@ -2,6 +2,7 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -100,7 +101,8 @@ final class ResendTest {
           Map<List<Object>, Integer> copyCounts = new HashMap<>();
           network.setInterceptor(
               frame -> {
-                if (frame.body().length > 10_000) {
+                // Runs on the way to their writer have the lane sequence 0.
+                if (frame.body().length > 10_000 && ByteBuffer.wrap(frame.body()).getLong(16) > 0) {
                   copyCounts.merge(
                       List.of(
                           frame.source(),
