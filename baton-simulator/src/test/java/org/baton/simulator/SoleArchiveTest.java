@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import org.baton.api.ArchiveMember;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRecord;
@@ -28,6 +29,17 @@ final class SoleArchiveTest {
   private static final ModuleSpec MODULE = ModuleSpec.of(ModuleKind.TOTAL_ORDER, "multi-paxos");
   private static final ClusterSettings TWO_ARCHIVES =
       ClusterSettings.of(2).withArchive(new ClusterSettings.Archive(2, 1 << 20));
+
+  @Test
+  void neitherMemberOfAGroupOfTwoIsSafeToStop() {
+    RestartScripts.runScript(
+        ClusterSettings.of(2).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster ->
+            assertThat(Scripts.getLeader(cluster).getStatus().archive().memberStates())
+                .hasSize(2)
+                .allMatch(it -> it.state() == ArchiveMember.State.SYNCED)
+                .noneMatch(ArchiveMember::safeToStop));
+  }
 
   @Test
   void shrunkGroupRejectsSwapsUntilASecondMemberJoins() {

@@ -174,7 +174,10 @@ final class SyncReports {
   List<ArchiveMember> describe(List<Peer> members, int voterCount) {
     long syncedCount = members.stream().filter(it -> getState(it.id()) == State.SYNCED).count();
     // Either of two archives has every durable slot, and another voter replaces the stopped one.
-    int requiredCount = members.size() == 2 ? 1 : Math.min(members.size(), voterCount - 1) / 2 + 1;
+    // In a group of two, the remaining member would refuse sends.
+    int requiredOfTwo = voterCount > 2 ? 1 : 2;
+    int requiredCount =
+        members.size() == 2 ? requiredOfTwo : Math.min(members.size(), voterCount - 1) / 2 + 1;
     return members.stream()
         .map(
             member -> {
