@@ -111,6 +111,16 @@ final class RestartScripts {
     restartAll(cluster);
   }
 
+  /** Forces a restart on the member of {@code waiting} with the longest archive, and returns it. */
+  static SimulatedMember forceRestart(Cluster cluster, List<SimulatedMember> waiting) {
+    cluster.runFor(Duration.ofSeconds(3));
+    Peer longest = getPendingRestart(waiting.getFirst()).longestArchive().orElseThrow();
+    SimulatedMember forced =
+        waiting.stream().filter(it -> it.getSelf().equals(longest)).findAny().orElseThrow();
+    cluster.getFaults().forceRestart(forced);
+    return forced;
+  }
+
   static PendingRestart getPendingRestart(SimulatedMember member) {
     return member.getStatus().archive().pendingRestart().orElseThrow();
   }

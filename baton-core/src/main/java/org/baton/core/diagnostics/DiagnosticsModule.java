@@ -104,7 +104,7 @@ public final class DiagnosticsModule implements ProtocolModule, OwnNode.Events {
     }
     refusalCause = state.isProvisional() ? Stall.Cause.FIRST_VIEW : Stall.Cause.SECOND_COPY;
     refusingSinceNanos =
-        state.isProvisional() || state.lacksSecondCopy()
+        state.awaitsVoters()
             ? OptionalLong.of(refusingSinceNanos.orElse(clock.getNanos()))
             : OptionalLong.empty();
     roster = newRoster;

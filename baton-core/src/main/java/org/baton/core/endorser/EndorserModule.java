@@ -254,7 +254,14 @@ public final class EndorserModule
     return rosterChangeNanos <= waitStartNanos
         && blocks.findAwaitedPredecessor().filter(probe::mayExist).isEmpty()
         && replacement.isRunningCurrentModules()
+        && !isOrderModuleStopped()
         && !replacement.isDelayedByAnotherModule(ModuleKind.TOTAL_ORDER);
+  }
+
+  /** That fault is already reported, and may be local to this member. */
+  private boolean isOrderModuleStopped() {
+    return replacement.listFaults().stream()
+        .anyMatch(it -> it.hasStopped(requireNonNull(installation)));
   }
 
   private void submitPendingRestart() {

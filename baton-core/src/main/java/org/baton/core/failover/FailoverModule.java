@@ -48,7 +48,11 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
   @Override
   public void onCheckpoint(Command.Checkpoint checkpoint) {
     leaderTask.runIfLeader(
-        (state, current) -> audit.run(state.deployment(), current, clock.getNanos()));
+        (state, current) -> {
+          if (!state.awaitsVoters()) {
+            audit.run(state.deployment(), current, clock.getNanos());
+          }
+        });
   }
 
   @Override
@@ -58,7 +62,7 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
   }
 
   private void replaceFailures(GroupState state, Roster current) {
-    moduleFaultPolicy.reportFaultyInstallations(state.deployment(), current);
+    moduleFaultPolicy.reportFaultyInstallations(state, current);
     rolePolicy.changeRoles(
         state.getEpoch(),
         current,

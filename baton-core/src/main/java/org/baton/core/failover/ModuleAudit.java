@@ -64,9 +64,16 @@ final class ModuleAudit {
         accusesMostMembers(statuses, voterCount),
         "it suspects most members, although they respond",
         liveNanos);
-    boolean dependsOnRepair =
-        2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount;
     Installation multicast = deployment.getInstallation(ModuleKind.RELIABLE_MULTICAST);
+    // If one of two nodes has stopped the module, both depend on repair for a local cause.
+    long stoppedCount =
+        statuses.stream()
+            .flatMap(it -> it.moduleFaults().stream())
+            .filter(it -> it.hasStopped(multicast))
+            .count();
+    boolean dependsOnRepair =
+        2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount
+            && 2 * stoppedCount < voterCount;
     if (dependsOnRepair && multicast.hasFallback()) {
       linkChecks.startCheck();
     }

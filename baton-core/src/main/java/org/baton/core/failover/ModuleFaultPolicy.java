@@ -2,6 +2,7 @@ package org.baton.core.failover;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,22 +11,27 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.api.Restart;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.replacement.ModuleFault;
 import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
+import org.baton.core.state.Durability;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Installation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.WallClock;
 
 /**
  * The leader's response to the module faults that members report. Faults on one host cost its
  * members their roles. Faults on two hosts, or on a majority, are the module's, and the group rolls
- * it back.
+ * it back. A sole voter that waits for others, such as a restart's candidate, is not a majority.
  */
 final class ModuleFaultPolicy {
   private static final long FAILURE_EXPIRY_MICROS = HOURS.toMicros(1);
@@ -33,28 +39,35 @@ final class ModuleFaultPolicy {
   /** While a module is stopped, its record is renewed this often. */
   private static final long RENEWAL_INTERVAL_MICROS = MINUTES.toMicros(1);
 
+  /** A forced restart starts with a view of one. The other survivors apply within this time. */
+  private static final long SURVIVOR_JOIN_NANOS = SECONDS.toNanos(5);
+
+  private final Clock clock;
   private final WallClock wallClock;
   private final RepeatedCommand failureRecord;
   private final Statuses statuses;
   private final RepeatedCommand report;
 
   ModuleFaultPolicy(ModuleContext context) {
+    this.clock = context.require(Clock.SERVICE);
     this.wallClock = context.require(WallClock.SERVICE);
     this.failureRecord = new RepeatedCommand(context);
     this.statuses = context.require(Statuses.SERVICE);
     this.report = new RepeatedCommand(context);
   }
 
-  void reportFaultyInstallations(Deployment deployment, Roster roster) {
-    for (Installation installation : deployment.installations()) {
+  void reportFaultyInstallations(GroupState state, Roster roster) {
+    for (Installation installation : state.deployment().installations()) {
       SequencedMap<Peer, ModuleFault> faults = collectFaults(installation, roster);
       if (faults.isEmpty() || !installation.hasFallback()) {
         continue;
       }
       Set<Peer> failedNodes = new LinkedHashSet<>(faults.keySet());
       findRecentFailure(installation, FAILURE_EXPIRY_MICROS)
-          .ifPresent(failure -> failedNodes.add(failure.node()));
-      if (isLocal(failedNodes, roster)) {
+          .map(Installation.LocalFailure::node)
+          .filter(recorded -> failedNodes.stream().noneMatch(it -> isSameMember(it, recorded)))
+          .ifPresent(failedNodes::add);
+      if (isInOneDomain(failedNodes, state, roster) && !isMajority(failedNodes, state, roster)) {
         recordFailure(installation, faults);
       } else {
         report.submit(
@@ -111,12 +124,38 @@ final class ModuleFaultPolicy {
     return faults;
   }
 
-  /** If all voters share one host, each member is a failure domain of its own. */
-  private static boolean isLocal(Set<Peer> failedMembers, Roster roster) {
-    boolean hasOneHost = roster.getVoters().stream().map(Peer::host).distinct().count() == 1;
+  /** Also matches two incarnations of one member. */
+  private static boolean isSameMember(Peer first, Peer second) {
+    return first.name().equals(second.name()) && first.host().equals(second.host());
+  }
+
+  /**
+   * If all voters share one host, each member is a failure domain of its own. That includes the
+   * voters of the views that a restart has inherited.
+   */
+  private static boolean isInOneDomain(Set<Peer> failedNodes, GroupState state, Roster roster) {
+    Stream<Peer> recordedVoters =
+        state.durability().stream().flatMap(it -> it.record().listVoters().stream());
+    boolean hasOneHost =
+        Stream.concat(roster.getVoters().stream(), recordedVoters)
+                .map(Peer::host)
+                .distinct()
+                .count()
+            == 1;
     Function<Peer, Object> getDomain = hasOneHost ? Peer::id : Peer::host;
-    return failedMembers.stream().map(getDomain).distinct().count() == 1
-        && failedMembers.stream().filter(it -> roster.isVoter(it.id())).count()
-            < roster.getMajority();
+    return failedNodes.stream().map(getDomain).distinct().count() == 1;
+  }
+
+  /** A learner may yet run the module, so the voters decide only while there is none. */
+  private boolean isMajority(Set<Peer> failedNodes, GroupState state, Roster roster) {
+    // The clock starts with the term of this node side.
+    boolean awaitsSurvivors =
+        state.durability().flatMap(Durability::restart).filter(Restart::forced).isPresent()
+            && clock.getNanos() < SURVIVOR_JOIN_NANOS;
+    return !state.awaitsVoters()
+        && !awaitsSurvivors
+        && roster.getMembers().size() == roster.getVoters().size()
+        && failedNodes.stream().filter(it -> roster.isVoter(it.id())).count()
+            >= roster.getMajority();
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Departure;
@@ -96,9 +97,22 @@ final class ArchiveReplay implements RecoveryPort.Replay {
         history.getGeneration(), history.getEnd().lastIndex(), history.getEnd().slotIndex());
   }
 
-  /** The library reads the jars again, because the heap may not hold all of them. */
-  void addJarsTo(JarLibrary library) {
-    verifiedJarHashes.forEach(hash -> library.addJar(hash, directory::readVerifiedJar));
+  /**
+   * The library reads the jars again, because the heap may not hold all of them. One of the
+   * callbacks runs once it no longer needs the files.
+   */
+  void addJarsTo(JarLibrary library, Runnable onStored, Consumer<String> onFailure) {
+    if (verifiedJarHashes.isEmpty()) {
+      onStored.run();
+      return;
+    }
+    String hash = verifiedJarHashes.removeFirst();
+    library.addJar(
+        hash,
+        directory::readVerifiedJar,
+        () -> addJarsTo(library, onStored, onFailure),
+        reason ->
+            onFailure.accept("it cannot spool the jar " + hash + " for the restart: " + reason));
   }
 
   /** {@code fenced} is the highest record among the members that promised the generation. */

@@ -1,5 +1,7 @@
 package org.baton.core.restart;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -125,7 +127,21 @@ public final class Startup {
           }
           return 0;
         },
-        () -> protocolExecutor.execute(() -> enterGeneration(replay, restart, fenced)));
+        () ->
+            protocolExecutor.execute(
+                () -> storeJars(replay, () -> enterGeneration(replay, restart, fenced))));
+  }
+
+  /**
+   * Entering the generation deletes the downloaded files, and makes this member the only source of
+   * the jars. If it cannot store one, another member must become the candidate.
+   */
+  private void storeJars(ArchiveReplay replay, Runnable onStored) {
+    if (isReplayAbandoned()) {
+      terminateToRejoin(requireNonNull(abandonmentReason));
+    } else {
+      replay.addJarsTo(library, onStored, this::terminateToRejoin);
+    }
   }
 
   /**
@@ -145,7 +161,6 @@ public final class Startup {
       terminateToRejoin(reason);
       return;
     }
-    replay.addJarsTo(library);
     node.enter(replay.createEpochStart(local.self(), restart, fenced));
   }
 

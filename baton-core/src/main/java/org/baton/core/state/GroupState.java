@@ -72,6 +72,13 @@ public record GroupState(
     return durability.isPresent() && durability.get().record().lacksSecondCopy();
   }
 
+  /**
+   * Tells whether the group takes no sends until its first view, or until a second member joins.
+   */
+  public boolean awaitsVoters() {
+    return isProvisional() || lacksSecondCopy();
+  }
+
   /** See {@link Durability}. */
   public boolean isProvisional() {
     return durability.isPresent() && !durability.get().established();

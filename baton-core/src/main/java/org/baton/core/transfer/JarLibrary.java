@@ -62,6 +62,8 @@ public final class JarLibrary implements ProtocolModule {
 
   private record Waiter(ModuleSpec spec, Results results) {}
 
+  private record PendingImport(Runnable onStored, Consumer<String> onFailure) {}
+
   private static final class Code {
     final ModuleSpec spec;
     final List<Waiter> waiters = new ArrayList<>();
@@ -83,6 +85,7 @@ public final class JarLibrary implements ProtocolModule {
   private final Map<CodeKey, Code> codes = new LinkedHashMap<>();
   private final Map<String, List<ModuleSpec>> pinnedModules = new TreeMap<>();
 
+  private final Map<String, PendingImport> importsByHash = new TreeMap<>();
   private Set<ModuleSpec> retainedModules = new LinkedHashSet<>();
   private @Nullable Deployment deployment;
 
@@ -147,8 +150,13 @@ public final class JarLibrary implements ProtocolModule {
         .map(jar -> () -> readJar(hash, jar));
   }
 
-  /** Adds a jar from the archive, before the group's first state, which must retain it. */
-  public void addJar(String hash, ArchiveReader archive) {
+  /**
+   * Adds a jar from the archive, before the group's first state, which must retain it. {@code
+   * archive} must stay readable until one of the callbacks has run.
+   */
+  public void addJar(
+      String hash, ArchiveReader archive, Runnable onStored, Consumer<String> onFailure) {
+    importsByHash.put(hash, new PendingImport(onStored, onFailure));
     jars.addJar(
         hash,
         output -> {
@@ -178,6 +186,7 @@ public final class JarLibrary implements ProtocolModule {
 
   /** Drops all jars and factories. Called when the member terminates. */
   public void close() {
+    importsByHash.clear();
     jars.close();
     codes.clear();
   }
@@ -199,6 +208,11 @@ public final class JarLibrary implements ProtocolModule {
           failLoading(code, failure);
         }
       }
+    }
+    PendingImport pending = importsByHash.remove(hash);
+    if (pending != null) {
+      Optional.ofNullable(jar.getFailure())
+          .ifPresentOrElse(pending.onFailure(), pending.onStored());
     }
   }
 

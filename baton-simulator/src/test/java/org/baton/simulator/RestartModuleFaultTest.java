@@ -1,0 +1,193 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.createSettings;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.runScript;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleDescription;
+import org.baton.api.ModuleSpec;
+import org.baton.api.Peer;
+import org.baton.api.SwapRecord;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.Parameters;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A member that is briefly the only voter does not roll a module back for its own failure. */
+final class RestartModuleFaultTest {
+  private Predicate<Peer> isFaulty = _ -> false;
+
+  @ParameterizedTest
+  @CsvSource({
+    "sequencer, 3",
+    "heartbeat, 3",
+    "direct, 3",
+    "sequencer, 2",
+    "heartbeat, 2",
+    "direct, 2"
+  })
+  void failureOfTheCandidateRollsNothingBack(String name, int memberCount) {
+    Scripts.assertPasses(
+        1,
+        createSettings(memberCount).withHostCount(memberCount),
+        cluster -> {
+          ModuleSpec module = installModule(cluster, name);
+          List<SimulatedMember> members = cluster.listActive();
+          shutDownInOrder(cluster, members);
+          failOn(members.getLast());
+
+          restart(cluster, members);
+
+          assertModuleSurvivesFault(cluster, module, memberCount);
+        });
+  }
+
+  @Test
+  void failureOfTheLastLeaverRollsNothingBack() {
+    runScript(
+        3,
+        cluster -> {
+          ModuleSpec module = installModule(cluster, "sequencer");
+          List<SimulatedMember> members = cluster.listActive();
+          failOn(members.getLast());
+          shutDownInOrder(cluster, members);
+
+          restart(cluster, members);
+
+          assertModuleSurvivesFault(cluster, module, 3);
+        });
+  }
+
+  @Test
+  void failureOfTheForcedMemberRollsNothingBack() {
+    runScript(
+        3,
+        cluster -> {
+          ModuleSpec module = installModule(cluster, "sequencer");
+          List<SimulatedMember> members = cluster.listActive();
+          losePower(cluster, members);
+
+          failOn(RestartScripts.forceRestart(cluster, restart(cluster, members.subList(0, 2))));
+
+          assertModuleSurvivesFault(cluster, module, 2);
+        });
+  }
+
+  @Test
+  void twoIncarnationsOfOneMemberCountOnceOnASingleHost() {
+    runScript(
+        createSettings(7).withHostCount(1),
+        cluster -> {
+          ModuleSpec module = installModule(cluster, "sequencer");
+          // The seventh member shares no memory, so it runs its own instance.
+          failOn(cluster.getMembers().get(6));
+          restartAll(cluster);
+          assertModuleSurvivesFault(cluster, module, 7);
+
+          restartAll(cluster);
+
+          assertModuleSurvivesFault(cluster, module, 7);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sequencer", "heartbeat", "direct"})
+  void moduleThatFailsEverywhereIsRolledBack(String name) {
+    runScript(
+        3,
+        cluster -> {
+          ModuleSpec module = installModule(cluster, name);
+          isFaulty = _ -> true;
+
+          restartAll(cluster);
+
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).doesNotContain(module);
+        });
+  }
+
+  @Test
+  void forcedMemberThatStaysAloneRollsItsFailedModuleBack() {
+    runScript(
+        3,
+        cluster -> {
+          ModuleSpec module = installModule(cluster, "sequencer");
+          List<SimulatedMember> members = cluster.listActive();
+          cluster.runFor(Duration.ofSeconds(1));
+          losePower(cluster, members);
+          isFaulty = _ -> true;
+
+          SimulatedMember forced =
+              RestartScripts.forceRestart(cluster, restart(cluster, members.subList(0, 1)));
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(forced.getStatus().counters().get("module_faults")).isPositive();
+          assertThat(forced.getStatus().modules()).isNotEmpty().doesNotContain(module);
+        });
+  }
+
+  private void failOn(SimulatedMember member) {
+    isFaulty = node -> node.name().equals(member.getSelf().name());
+  }
+
+  private static void shutDownInOrder(Cluster cluster, List<SimulatedMember> members) {
+    for (SimulatedMember member : members) {
+      cluster.getFaults().leave(member);
+      Scripts.awaitCondition(cluster, () -> !member.isRunning(), TIMEOUT);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private static void assertModuleSurvivesFault(
+      Cluster cluster, ModuleSpec module, int memberCount) {
+    Scripts.awaitCondition(cluster, () -> cluster.listActive().size() == memberCount, TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.sumCounter("module_faults")).isPositive();
+    assertThat(Scripts.getLeader(cluster).getStatus().modules())
+        .as("modules after %s", cluster.listSwapOutcomes().getLast().reason())
+        .contains(module);
+  }
+
+  private ModuleSpec installModule(Cluster cluster, String name) {
+    ModuleFactory builtIn =
+        ModuleCatalog.getBuiltInFactories().stream()
+            .filter(it -> it.describe().name().equals(name))
+            .findAny()
+            .orElseThrow();
+    ModuleFactory factory =
+        new ModuleFactory() {
+          @Override
+          public ModuleDescription describe() {
+            return builtIn.describe();
+          }
+
+          @Override
+          public ProtocolModule create(
+              ModuleContext context, Roster roster, Parameters parameters) {
+            if (isFaulty.test(roster.getSelf())) {
+              throw new IllegalStateException("No space left on device");
+            }
+            return builtIn.create(context, roster, parameters);
+          }
+        };
+    Artifact jar = cluster.getCatalog().createJar(List.of(factory));
+    ModuleSpec module = jar.selectModule(builtIn.describe().kind(), name);
+    assertThat(Scripts.swap(cluster, module, jar).state()).isEqualTo(SwapRecord.State.COMPLETED);
+    return module;
+  }
+}
