@@ -29,6 +29,7 @@ import org.baton.core.text.PlainText;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.Crowding;
 import org.baton.runtime.disk.FileDisk;
+import org.baton.runtime.disk.SpoolFiles;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.transport.TcpNetwork;
 import org.jspecify.annotations.Nullable;
@@ -204,10 +205,7 @@ final class RuntimePlatform implements Platform {
 
   @Override
   public SeekableByteChannel createSpoolFile() throws IOException {
-    return new SpoolFiles(
-            Path.of(System.getProperty("java.io.tmpdir")),
-            Optional.ofNullable(disk).map(FileDisk::getDirectory))
-        .createFile();
+    return new SpoolFiles(Optional.ofNullable(disk).map(FileDisk::getDirectory)).createFile();
   }
 
   @Override

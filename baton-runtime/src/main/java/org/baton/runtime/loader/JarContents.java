@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.jar.JarFile;
@@ -24,6 +25,7 @@ import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import org.baton.api.Artifact;
 import org.baton.core.platform.ModuleLoader.Refused;
+import org.baton.runtime.disk.SpoolFiles;
 import org.baton.spi.ModuleFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -49,20 +51,27 @@ final class JarContents {
   private final @Nullable ZipFile temporaryCopy;
   private final Manifest manifest;
 
-  private JarContents(Artifact jar) throws IOException, Refused {
+  private JarContents(Artifact jar, SpoolFiles spoolFiles) throws IOException, Refused {
     try {
       requireEndRecord(jar);
       scanFiles(jar);
     } catch (IOException | IllegalArgumentException e) {
       throw new Refused("the jar is corrupt: " + e.getMessage(), e);
     }
-    temporaryCopy = cachedFiles.size() < fileNames.size() ? createTemporaryCopy(jar) : null;
+    temporaryCopy =
+        cachedFiles.size() < fileNames.size()
+            ? spoolFiles.createFile(path -> copyJar(jar, path))
+            : null;
     manifest = new Manifest(new ByteArrayInputStream(readFile(JarFile.MANIFEST_NAME)));
   }
 
   static JarContents read(Artifact jar) throws Refused {
+    return read(jar, new SpoolFiles(Optional.empty()));
+  }
+
+  static JarContents read(Artifact jar, SpoolFiles spoolFiles) throws Refused {
     try {
-      return new JarContents(jar);
+      return new JarContents(jar, spoolFiles);
     } catch (IOException e) {
       throw new Refused("cannot open the jar: " + e, e);
     }
@@ -147,14 +156,11 @@ final class JarContents {
     }
   }
 
-  private static ZipFile createTemporaryCopy(Artifact jar) throws IOException {
-    Path path = Files.createTempFile("baton-", ".jar");
+  private static ZipFile copyJar(Artifact jar, Path path) throws IOException {
     try (InputStream input = jar.openStream();
         OutputStream output = Files.newOutputStream(path)) {
       input.transferTo(output);
       return new ZipFile(path.toFile(), ZipFile.OPEN_READ | ZipFile.OPEN_DELETE);
-    } finally {
-      Files.deleteIfExists(path);
     }
   }
 }

@@ -12,6 +12,7 @@ import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.platform.ModuleLoader;
+import org.baton.runtime.disk.SpoolFiles;
 import org.baton.spi.ModuleFactory;
 import org.baton.transport.security.ReloadingCredentials;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ public final class JarModuleLoader implements ModuleLoader {
     WeakReference<JarContents> known = contentsByHash.get(jar.getHash());
     JarContents contents = known == null ? null : known.get();
     if (contents == null) {
-      contents = JarContents.read(jar);
+      contents = JarContents.read(jar, new SpoolFiles(config.dataDirectory()));
       contentsByHash.put(jar.getHash(), new WeakReference<>(contents));
     }
     return contents;
