@@ -78,6 +78,11 @@ final class AuditedDisk implements Disk {
   }
 
   @Override
+  public boolean hasOtherLinks(String name) throws IOException {
+    return disk.hasOtherLinks(name);
+  }
+
+  @Override
   public File createFile(String name) throws IOException {
     CountingFile file = new CountingFile(disk.createFile(name));
     temporaryFiles.put(name, file);

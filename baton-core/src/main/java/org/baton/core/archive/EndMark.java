@@ -77,18 +77,19 @@ public record EndMark(Generation generation, long lastIndex, long slotIndex) {
   /**
    * Appends marks, and replaces the file when it is full. Blocks, and is unusable after a failure.
    */
-  static final class Writer implements Closeable {
+  public static final class Writer implements Closeable {
     private final Disk disk;
     private Disk.@Nullable File file;
     private long markCount;
 
-    Writer(Disk disk) {
+    public Writer(Disk disk) {
       this.disk = disk;
     }
 
     /** Returns once {@code mark} is durable. */
-    void writeMark(EndMark mark) throws IOException {
-      boolean startsFile = markCount++ % MARKS_PER_FILE == 0;
+    public void writeMark(EndMark mark) throws IOException {
+      // A backup by hard links lacks the later segments, so it must not get their marks.
+      boolean startsFile = markCount++ % MARKS_PER_FILE == 0 || disk.hasOtherLinks(FILE_NAME);
       if (file == null || startsFile) {
         close();
         disk.deleteFile(TEMPORARY_NAME);

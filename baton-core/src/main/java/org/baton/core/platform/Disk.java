@@ -23,6 +23,11 @@ public interface Disk {
     return Long.MAX_VALUE;
   }
 
+  /** Tells whether the file exists, and has another hard link, as in a backup. */
+  default boolean hasOtherLinks(String name) throws IOException {
+    return false;
+  }
+
   /**
    * Creates an empty file for appending, or throws {@link
    * java.nio.file.FileAlreadyExistsException}.

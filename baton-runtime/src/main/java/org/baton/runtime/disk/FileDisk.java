@@ -13,6 +13,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -115,6 +116,19 @@ public final class FileDisk implements Disk, Closeable {
     try (Call _ = beginDirectoryCall()) {
       return Linux.countFreeInodes(directory);
     }
+  }
+
+  @Override
+  public boolean hasOtherLinks(String name) throws IOException {
+    try (Call _ = beginDirectoryCall()) {
+      return countLinks(resolveName(name)) > 1;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  static int countLinks(Path path) throws IOException {
+    return (int) Files.getAttribute(path, "unix:nlink");
   }
 
   @Override

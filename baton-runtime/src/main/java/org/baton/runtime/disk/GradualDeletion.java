@@ -94,8 +94,7 @@ final class GradualDeletion {
 
   /** Truncation would also destroy the target of a symbolic link, or a backup by hard link. */
   private static boolean isOnlyName(Path path) throws IOException {
-    return Files.isRegularFile(path, NOFOLLOW_LINKS)
-        && Files.getAttribute(path, "unix:nlink").equals(1);
+    return Files.isRegularFile(path, NOFOLLOW_LINKS) && FileDisk.countLinks(path) == 1;
   }
 
   private static void truncateInSteps(FileChannel file, long stepBytes) {

@@ -77,7 +77,7 @@ public final class ArchiveWriter implements Closeable {
       segment = next;
       segmentBlocks = new SegmentBlocks();
       segmentStart = end;
-      previous.appendRecord(RecordKind.END, end);
+      previous.endSegment(end);
     }
   }
 

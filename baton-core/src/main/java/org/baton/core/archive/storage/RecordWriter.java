@@ -15,6 +15,8 @@ final class RecordWriter implements Closeable {
   /** Bounds the unsynced bytes, behind which the file system could delay a segment's sync. */
   private static final int SYNC_INTERVAL_BYTES = 8 << 20;
 
+  private static final int COPY_BUFFER_BYTES = 256 << 10;
+
   private final Disk disk;
   private final String name;
   private final Disk.File file;
@@ -25,10 +27,11 @@ final class RecordWriter implements Closeable {
   private long syncedSize;
   private boolean published;
 
-  private RecordWriter(Disk disk, String name, Disk.File file, int formatVersion) {
+  private RecordWriter(Disk disk, String name, int formatVersion) throws IOException {
+    disk.deleteFile(name + TEMPORARY_SUFFIX);
     this.disk = disk;
     this.name = name;
-    this.file = file;
+    this.file = disk.createFile(name + TEMPORARY_SUFFIX);
     this.formatVersion = formatVersion;
   }
 
@@ -39,14 +42,10 @@ final class RecordWriter implements Closeable {
   /** Only the copy of an older file has another {@code formatVersion} than the current one. */
   static RecordWriter create(Disk disk, String name, ArchivePosition start, int formatVersion)
       throws IOException {
-    disk.deleteFile(name + TEMPORARY_SUFFIX);
-    var writer =
-        new RecordWriter(disk, name, disk.createFile(name + TEMPORARY_SUFFIX), formatVersion);
+    var writer = new RecordWriter(disk, name, formatVersion);
     try {
       ByteBuffer preamble = ByteBuffer.allocate(RecordHeader.PREAMBLE_BYTES);
-      writer.file.append(preamble.putInt(RecordHeader.MAGIC).putInt(formatVersion).flip());
-      writer.size = RecordHeader.PREAMBLE_BYTES;
-      writer.appendedSize = writer.size;
+      writer.appendBytes(preamble.putInt(RecordHeader.MAGIC).putInt(formatVersion).flip());
       writer.appendRecord(RecordKind.START, start);
       return writer;
     } catch (IOException e) {
@@ -90,6 +89,37 @@ final class RecordWriter implements Closeable {
       queuedBuffers.add(part.duplicate());
     }
     size += RecordHeader.BYTES + length;
+  }
+
+  /**
+   * Appends {@code END} to a published segment, which declares that its directory has a successor.
+   * That is false for a backup by hard links, so a linked file is replaced with a copy, unless the
+   * copy would take more than half of the free space.
+   */
+  void endSegment(ArchivePosition end) throws IOException {
+    if (!disk.hasOtherLinks(name) || disk.getUsableBytes() < 2 * size) {
+      appendRecord(RecordKind.END, end);
+      return;
+    }
+    verifySize();
+    try (Disk.File source = disk.openFile(name);
+        var copy = new RecordWriter(disk, name, formatVersion)) {
+      ByteBuffer buffer = ByteBuffer.allocate(COPY_BUFFER_BYTES);
+      while (copy.size < size) {
+        source.read(
+            copy.size, buffer.clear().limit((int) Math.min(size - copy.size, COPY_BUFFER_BYTES)));
+        copy.appendBytes(buffer.flip());
+        copy.syncIfDue();
+      }
+      copy.appendRecord(RecordKind.END, end);
+      copy.publish();
+    }
+  }
+
+  private void appendBytes(ByteBuffer bytes) throws IOException {
+    size += bytes.remaining();
+    file.append(bytes);
+    appendedSize = size;
   }
 
   void sync() throws IOException {

@@ -1,0 +1,83 @@
+package org.baton.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.baton.core.archive.EndMark;
+import org.baton.core.archive.storage.Archive;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.ArchiveState;
+import org.baton.core.archive.storage.ArchiveWriter;
+import org.baton.core.state.Generation;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The files are linked after slot 1. Slot 2 fills the segment, and slot 3 is in the next. */
+class LinkedBackupTest {
+  private static final int ENTRY_BYTES = 1_500_000;
+
+  @TempDir private Path dataDirectory;
+  @TempDir private Path backupDirectory;
+
+  @BeforeEach
+  void linkFilesDuringWrites() throws IOException {
+    try (FileDisk disk = FileDisk.open(dataDirectory);
+        var marks = new EndMark.Writer(disk);
+        ArchiveWriter writer =
+            new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN, 2 * ENTRY_BYTES)) {
+      for (int slot = 1; slot <= 3; slot++) {
+        writer.append(new ArchivePosition(slot, slot), List.of(), ByteBuffer.allocate(ENTRY_BYTES));
+        writer.sync();
+        marks.writeMark(new EndMark(new Generation(1, 1), slot, slot));
+        if (slot == 1) {
+          for (String name : disk.listFiles()) {
+            Files.createLink(backupDirectory.resolve(name), dataDirectory.resolve(name));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void backupEndsIntactWithItsLastSegment() throws IOException {
+    ArchiveState backup = inspectArchive(backupDirectory);
+
+    assertThat(backup.damage()).isEmpty();
+    assertThat(backup.end().slotIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void backupGetsNoLaterEndMark() throws IOException {
+    assertThat(EndMark.read(FileDisk.openReadOnly(backupDirectory)))
+        .map(EndMark::slotIndex)
+        .contains(1L);
+    assertThat(EndMark.read(FileDisk.openReadOnly(dataDirectory)))
+        .map(EndMark::slotIndex)
+        .contains(3L);
+  }
+
+  @Test
+  void originalStillReportsADeletedLastSegment() throws IOException {
+    ArchiveState intact = inspectArchive(dataDirectory);
+    assertThat(intact.damage()).isEmpty();
+    assertThat(intact.end().slotIndex()).isEqualTo(3);
+
+    Files.delete(
+        dataDirectory.resolve(Collections.max(FileDisk.openReadOnly(dataDirectory).listFiles())));
+
+    assertThat(inspectArchive(dataDirectory).damage().orElseThrow())
+        .contains("the segment is missing");
+  }
+
+  private static ArchiveState inspectArchive(Path directory) throws IOException {
+    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+      return new Archive(disk, "g1").inspect();
+    }
+  }
+}
