@@ -3,6 +3,7 @@ package org.baton.core.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,6 +36,9 @@ public final class JoinClient {
   private static final long TIMEOUT_SECONDS = 30;
   private static final int RETRIES_PER_WARNING = 50;
 
+  /** Covers a handshake and the transport's backoff, after which a seed repeats its refusal. */
+  private static final long REFUSAL_DELAY_NANOS = SECONDS.toNanos(2);
+
   private final LocalMember local;
   private final Peer self;
   private final Clock clock;
@@ -51,6 +55,7 @@ public final class JoinClient {
   private final Set<String> founderAddresses = new HashSet<>();
 
   private final Map<String, String> refusalsByAddress = new LinkedHashMap<>();
+  private final Map<String, Long> refusalNanosByAddress = new HashMap<>();
   private Optional<Long> groupId = Optional.empty();
   private AdmissionMessage.@Nullable Redirect redirect;
   private @Nullable Founder founder;
@@ -311,9 +316,14 @@ public final class JoinClient {
     if (refusalsByAddress.put(address, refusal) == null) {
       LOG.warn("{}: {}", self, refusal);
     }
+    refusalNanosByAddress.put(address, clock.getNanos());
+    // A seed that has not repeated its refusal in two cycles through the seeds may have been
+    // repaired.
+    long expiryNanos = REFUSAL_DELAY_NANOS + 2 * RETRY_NANOS * seeds.listAddresses().size();
+    refusalNanosByAddress.values().removeIf(nanos -> clock.getNanos() - nanos > expiryNanos);
     boolean haveAllRefused =
         seeds.listUnresolved().isEmpty()
-            && refusalsByAddress.keySet().containsAll(seeds.listAddresses());
+            && refusalNanosByAddress.keySet().containsAll(seeds.listAddresses());
     if (founder != null || haveAllRefused) {
       failJoin(refusal);
     } else {

@@ -265,6 +265,10 @@ public final class SimulatedProcess implements Platform, Network {
     handleNetworkEvent(() -> requireNonNull(member).getReceiver().onBulkFramesLost(peer));
   }
 
+  public void reportHandshakeRefused(Peer peer, String reason) {
+    handleNetworkEvent(() -> requireNonNull(member).getReceiver().onHandshakeRefused(peer, reason));
+  }
+
   public void reportPeerDown(Peer peer) {
     if (isListening()) {
       handleNetworkEvent(() -> requireNonNull(member).getReceiver().onPeerDown(peer));
