@@ -22,6 +22,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.checker.Invariant;
+import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.EventQueue;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.NodeDisk;
@@ -254,6 +255,25 @@ public final class Cluster {
 
   void reportMilestone(Milestone milestone, SimulatedMember member) {
     observer.accept(milestone, member);
+  }
+
+  /**
+   * Runs {@code script}, and then restores every data directory. No check sees the members that it
+   * started. All members must have crashed before and after it.
+   */
+  public void runAndReturnToBackup(Runnable script) {
+    List<SimulatedMember> stopped = List.copyOf(members);
+    List<SimulatedDisk> backups = stopped.stream().map(getDirectories()::copyDirectory).toList();
+    int incarnationCount = incarnations.size();
+    int faultCount = faults.getLog().size();
+    script.run();
+    incarnations.subList(incarnationCount, incarnations.size()).clear();
+    faults.truncateLog(faultCount);
+    faults.count("abandoned_history", members);
+    for (SimulatedMember member : stopped) {
+      members.set(member.getIndex(), member);
+      getDirectories().getFiles(member).restore(backups.get(member.getIndex()));
+    }
   }
 
   /** Founds the group, and starts the other members within 100 ms. */

@@ -48,6 +48,15 @@ public final class DirectoryFaults {
     getFiles(second).restore(firstFiles);
   }
 
+  /** Copies the files of {@code source} whose names the member's directory does not have. */
+  public void addMissingFiles(SimulatedMember member, SimulatedDisk source) {
+    cluster.getFaults().count("foreign_files", member + " from " + source.listFiles());
+    SimulatedDisk files = getFiles(member);
+    source.listFiles().stream()
+        .filter(name -> !files.listFiles().contains(name))
+        .forEach(name -> files.setContent(name, source.getContent(name)));
+  }
+
   public void emptyDirectory(SimulatedMember member) {
     cluster.getFaults().count("empty_directory", member);
     getFiles(member).restore(new SimulatedDisk());

@@ -415,6 +415,10 @@ public final class FaultInjector {
         .toList();
   }
 
+  void truncateLog(int faultCount) {
+    log.subList(faultCount, log.size()).clear();
+  }
+
   List<Fault> getLog() {
     return List.copyOf(log);
   }

@@ -5,20 +5,24 @@ import java.util.List;
 import java.util.Optional;
 import org.baton.api.Member;
 import org.baton.api.PendingRestart;
+import org.baton.checker.Invariant;
 import org.baton.simulator.cluster.AnswerPoller;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
+import org.baton.simulator.cluster.DirectoryFaults;
 import org.baton.simulator.cluster.FaultInjector;
 import org.baton.simulator.cluster.PersistentFaultCheck;
 import org.baton.simulator.cluster.ProgressCheck;
 import org.baton.simulator.cluster.SimulatedApplication;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.Trace;
 
 /**
  * The steps of a run with disks. After each period of faults, the group must recover without an
- * operator. A period damages one directory at most, so nothing may be lost.
+ * operator, unless a view has lost its only directory. A period damages one directory at most, so
+ * nothing may be lost.
  */
 final class ArchiveRun {
   private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(40);
@@ -31,6 +35,7 @@ final class ArchiveRun {
   private final RunSettings settings;
   private final ClusterSettings.Archive archive;
   private final SeededRandom random;
+  private Optional<FaultyDirectory> faultyDirectory = Optional.empty();
   private boolean hasSmallDisks;
 
   ArchiveRun(Cluster cluster, RunSettings settings) {
@@ -63,6 +68,43 @@ final class ArchiveRun {
     if (random.nextBoolean(0.25)) {
       runFailedSyncs();
     }
+    if (isRedundant() && !hasSmallDisks && random.nextBoolean(0.2)) {
+      // The poller would ask for the sends of the abandoned history.
+      poller.stop();
+      runAbandonedHistory();
+    }
+  }
+
+  /** Returns to a backup, and later gives one directory the files of the abandoned history. */
+  private void runAbandonedHistory() {
+    DirectoryFaults directories = cluster.getDirectories();
+    SimulatedMember victim =
+        random.choose(
+            cluster.listRunning().stream().filter(SimulatedMember::isArchiveMember).toList());
+    SimulatedDisk abandoned = new SimulatedDisk();
+    losePowerUnderLoad();
+    cluster.runAndReturnToBackup(
+        () -> {
+          demandRecovery();
+          losePowerUnderLoad();
+          abandoned.restore(directories.getFiles(victim));
+        });
+    demandRecovery();
+    cluster.runFor(REPAIR_TIME);
+    losePowerUnderLoad();
+    if (random.nextBoolean(0.5)) {
+      directories.addMissingFiles(victim, abandoned);
+    } else {
+      directories.restoreDirectory(victim, abandoned);
+      List.copyOf(cluster.getMembers()).forEach(faults::restart);
+      if (cluster.runUntil(() -> !cluster.listActive().isEmpty(), REPAIR_TIME)) {
+        throw cluster.abort(
+            Invariant.TOTAL_ORDER.getKey(), "the group restarted although two histories answered");
+      }
+      losePowerUnderLoad();
+      directories.emptyDirectory(victim);
+    }
+    demandRecovery();
   }
 
   /** Restarts the processes after failed syncs, and then cuts the power during their restart. */
@@ -157,9 +199,12 @@ final class ArchiveRun {
   }
 
   private DiskSchedule createSchedule(Duration duration) {
-    return new DiskSchedule(
-        new FaultPeriod(cluster, cluster.getWorld().getNanos() + duration.toNanos()),
-        isRedundant() && random.nextBoolean(0.8));
+    DiskSchedule schedule =
+        new DiskSchedule(
+            new FaultPeriod(cluster, cluster.getWorld().getNanos() + duration.toNanos()),
+            isRedundant() && random.nextBoolean(0.8));
+    faultyDirectory = schedule.getFaultyDirectory();
+    return schedule;
   }
 
   private void finishPeriod(Duration remainingTime) {
@@ -175,7 +220,23 @@ final class ArchiveRun {
     // The fault log could not tell whom a crash hit if its successor started at the same time.
     cluster.runFor(Duration.ofMillis(1));
     cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT);
+    faultyDirectory.ifPresent(this::repairSoleVoter);
     new ProgressCheck(cluster).awaitConvergence();
+  }
+
+  /**
+   * A restart may wait for the only directory of a view, and must lose nothing once that is back.
+   */
+  private void repairSoleVoter(FaultyDirectory directory) {
+    for (SimulatedDisk backup : directory.takeSoleVoterBackups()) {
+      if (cluster.listActive().stream().noneMatch(it -> it.getStatus().hasMajority())) {
+        cluster.getTotals().add("checks", "restart_waits_for_sole_voter", 1);
+        faults.crash(directory.getOwner(), false);
+        cluster.runFor(Duration.ofMillis(10));
+        cluster.getDirectories().restoreDirectory(directory.getOwner(), backup);
+        cluster.runUntil(this::startAllNodes, RESTART_TIMEOUT);
+      }
+    }
   }
 
   /** A member that has left, or is about to, may have a directory that the restart needs. */

@@ -50,6 +50,10 @@ final class DiskSchedule {
     powerLosses = new PowerLosses(period, faultyDirectory);
   }
 
+  Optional<FaultyDirectory> getFaultyDirectory() {
+    return faultyDirectory;
+  }
+
   void start() {
     cluster.addObserver(this::onMilestone);
     scheduleNext();

@@ -29,6 +29,7 @@ final class FaultyDirectory {
   private final SeededRandom random;
   private final int nodeIndex;
   private final List<SimulatedDisk> backups = new ArrayList<>();
+  private final List<SimulatedDisk> soleVoterBackups = new ArrayList<>();
 
   FaultyDirectory(Cluster cluster, int nodeIndex) {
     this.cluster = cluster;
@@ -49,9 +50,7 @@ final class FaultyDirectory {
 
   /** The owner must not be running. */
   void injectDamage() {
-    if (isSoleVoter()) {
-      return;
-    }
+    backUpIfSoleVoter();
     SimulatedMember owner = getOwner();
     switch (random.choose(List.of(Damage.values()))) {
       case EMPTY -> directories.emptyDirectory(owner);
@@ -61,12 +60,13 @@ final class FaultyDirectory {
       case TRUNCATE -> truncateFiles();
       case FLIP_BIT ->
           chooseFiles().forEach(name -> directories.flipBit(owner, name, drawOffset(name)));
-      case DELETE -> deleteFiles();
+      case DELETE -> chooseFiles().forEach(name -> directories.deleteFile(owner, name));
     }
   }
 
   /** The owner may be running. */
   void deleteFiles() {
+    backUpIfSoleVoter();
     chooseFiles().forEach(name -> directories.deleteFile(getOwner(), name));
   }
 
@@ -84,7 +84,20 @@ final class FaultyDirectory {
         .ifPresent(name -> directories.truncateFile(getOwner(), name, drawOffset(name)));
   }
 
-  /** Without the only directory of a view, a restart must wait for an operator. */
+  /** Returns the directory's states before each damage to a view's only directory, newest first. */
+  List<SimulatedDisk> takeSoleVoterBackups() {
+    List<SimulatedDisk> taken = List.copyOf(soleVoterBackups.reversed());
+    soleVoterBackups.clear();
+    return taken;
+  }
+
+  private void backUpIfSoleVoter() {
+    if (isSoleVoter()) {
+      cluster.getTotals().add("faults", "damaged_sole_voter", 1);
+      soleVoterBackups.add(directories.copyDirectory(getOwner()));
+    }
+  }
+
   private boolean isSoleVoter() {
     return cluster.getMembers().stream()
         .flatMap(member -> readRecord(member).stream())
@@ -109,9 +122,7 @@ final class FaultyDirectory {
 
   /** Chooses one file that is not empty, all that have its extension, or all. */
   private List<String> chooseFiles() {
-    if (isSoleVoter()) {
-      return List.of();
-    }
+
     SimulatedDisk files = directories.getFiles(getOwner());
     List<String> names =
         files.listFiles().stream().filter(name -> files.getSize(name) > 0).toList();

@@ -78,6 +78,14 @@ enum PlantedBug {
       "view : durability.getPreparedView().map(List::of).orElse(durability.getBaseViews())"),
   RESTART_MARGIN_WITHOUT_STALE_DIRECTORY(
       "restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
+  DIRECTORY_ANSWERS_FOR_TWO_MEMBERS(
+      "restart/DirectoryMatching",
+      "Set<Peer> matchedProcesses = new HashSet<>();",
+      "Set<Peer> matchedProcesses = new HashSet<>(); entries.forEach(entry -> members.stream()"
+          + ".filter(it -> entry.status().getMemberIds().contains(it.id()) || isSuccessor(entry.member(), it))"
+          + ".forEach(it -> matches.putIfAbsent(it, entry)));"),
+  TRUNCATED_FILE_COUNTS_AS_SYNCED(
+      "archive/storage/RecordWriter", "actualSize != appendedSize", "false"),
   PROVISIONAL_STATE_IS_FINAL("archive/DurabilityGate", "!state.isProvisional()", "true"),
   REPLAY_BEFORE_COPY("restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
 
@@ -93,7 +101,11 @@ enum PlantedBug {
 
   Search getSearch() {
     return switch (this) {
-      case DELIVERY_BEFORE_DURABILITY, MINORITY_OF_ARCHIVES_SUFFICES -> Search.ARCHIVE_SEEDS;
+      case DIRECTORY_ANSWERS_FOR_TWO_MEMBERS,
+          TRUNCATED_FILE_COUNTS_AS_SYNCED,
+          DELIVERY_BEFORE_DURABILITY,
+          MINORITY_OF_ARCHIVES_SUFFICES ->
+          Search.ARCHIVE_SEEDS;
       case PROVISIONAL_STATE_IS_FINAL -> Search.FOUR_ARCHIVE_SEEDS;
       case SUCCESSOR_FORGETS_PROMISE -> Search.TAKEOVER_AFTER_PROMISE;
       case COMMIT_IGNORES_TERM -> Search.TAKEOVER_AT_EACH_STEP;
