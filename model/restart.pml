@@ -30,6 +30,12 @@
  * With SUBSTITUTES, a disk without an archive accepts a proposal at once, and may copy its history
  * later. A majority of the voters with that history replaces the majority of the archives.
  *
+ * With LAST_LEAVER, the first view has only the faulty disk and orders nothing, and that disk answers
+ * with a backup from then. Its restart needs the disk LAST_LEAVER, which then exposes the backup.
+ *
+ * With FOREIGN_FILES, the faulty disk may also have entries of another history with the same
+ * generation number, which their founder's id tells apart.
+ *
  * With FORCED, the last disk alone forces that generation, and crashes after any of its writes before
  * its first view is delivered. Other restarts have lower and higher generations.
  *
@@ -55,6 +61,9 @@
 #endif
 #ifndef SUBSTITUTES
 #define SUBSTITUTES 0
+#endif
+#ifndef LAST_LEAVER
+#define LAST_LEAVER 0 /* One disk, or the empty set. */
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1
@@ -147,11 +156,11 @@ byte viewChangeCount, messageCount;
 byte replacedRecord; /* What the forcing disk keeps along with the forced record. */
 
 /* The parameters of one step. They are 0 between steps, so that they add no states. */
-byte selectedDisks, faultyRecord, faultyLength;
+byte selectedDisks, faultyRecord, faultyLength, foreignEntries;
 
 /* Scratch variables, which are valid within one d_step. */
 hidden byte i, j, members, holders, isEnabled, highestRecord, viewSet, source, history, newView;
-hidden byte deliveredSurvives, singleGroup, restartCompletes;
+hidden byte deliveredSurvives, singleGroup, restartCompletes, ownHistory;
 
 #define check(property, condition) property = (condition); assert(property)
 #define getStored(disk) (disks[disk].archives[source] | disks[disk].copies[source])
@@ -169,7 +178,7 @@ inline checkSafety() {
       :: i != FORCED && j != FORCED && generations[i].delivered != 0 ->
         holders = (disks[0].fence <= j) | (disks[1].fence <= j) << 1 | (disks[2].fence <= j) << 2 |
           (disks[3].fence <= j) << 3;
-        check(singleGroup, !isEstablished(i) || !isEstablished(j) ||
+        check(singleGroup, !isEstablished(i) || !isEstablished(j) || (LAST_LEAVER && j == 0) ||
           !isMajority(holders, views[generations[j].currentView].voters));
         check(deliveredSurvives, (generations[j].delivered & ~generations[i].delivered) == 0)
       :: else
@@ -221,6 +230,17 @@ inline issueRecord(view, stage) {
 #define hasAnswered(set) \
   (getSilent(set) == 0 || countElements(getSilent(set)) + MARGIN < getMajority(set))
 
+#ifdef BUG_ANY_SECOND_MEMBER
+#define hasLastLeaver(set) true
+#else
+#define hasLastLeaver(set) (!contains(viewSet, 0) || (LAST_LEAVER & ~(set)) == 0)
+#endif
+#ifdef BUG_IGNORE_MISSING_PROMISE
+#define isOutdated false
+#else
+#define isOutdated (getGeneration(faultyRecord) < getGeneration(highestRecord))
+#endif
+
 /* Sets highestRecord, viewSet and source, and isEnabled if selectedDisks are a quorum. */
 inline readRecords() {
   isEnabled = contains(issuedRecords, faultyRecord) && getGeneration(faultyRecord) < _pid;
@@ -259,6 +279,8 @@ inline readRecords() {
     isEnabled = isEnabled &&
       (_pid == FORCED || !contains(viewSet, i) || (j && hasAnswered(views[i].voters)))
   }
+  isEnabled = isEnabled && hasLastLeaver(selectedDisks) &&
+    (!LAST_LEAVER || !contains(viewSet, 0) || !isOutdated)
 }
 
 /* Sets history to the gapless prefix that selectedDisks hold between them. */
@@ -270,6 +292,9 @@ inline poolArchives() {
   }
 #endif
   history = generations[source].log & ((1 << faultyLength) - 1);
+#ifdef BUG_POOL_BY_NUMBER
+  history = history | foreignEntries;
+#endif
   for (i : 0 .. DISK_COUNT - 1) {
     history = history | (contains(selectedDisks, i) -> getStored(i) : 0)
   }
@@ -281,6 +306,7 @@ inline poolArchives() {
 inline proposeRestart() {
   readRecords();
   poolArchives();
+  check(ownHistory, !isEnabled || (history & ~generations[source].log) == 0);
   j = SNAPSHOT;
 #ifndef BUG_IGNORE_MIN_INDEX
   for (i : 0 .. VIEW_COUNT - 1) {
@@ -367,6 +393,7 @@ inline replayHistory() {
   viewSet = listViews(self.record);
   requireRecord();
   findSource();
+  isEnabled = isEnabled && hasLastLeaver(holders);
   j = SUBSTITUTES && isEnabled;
   requireArchives();
 #ifndef BUG_COUNT_VOTER_WITHOUT_COPY
@@ -480,7 +507,7 @@ active [GENERATION_COUNT] proctype runGeneration() {
       }
       prepareView();
       for (i : 0 .. DISK_COUNT - 1) {
-        disks[i].archives[0] = contains(views[0].archivers & ~FAULTY, i)
+        disks[i].archives[0] = contains(views[0].archivers & ~FAULTY | LAST_LEAVER, i)
       }
       self.currentView = 0;
       issueRecord(0, COMMITTED);
@@ -513,14 +540,17 @@ active [GENERATION_COUNT] proctype runGeneration() {
     fi;
     if
     :: selectedDisks & FAULTY ->
-      selectUpTo(faultyRecord, 3 * VIEW_COUNT - 1);
+      selectUpTo(faultyRecord, (LAST_LEAVER -> COMMITTED : 3 * VIEW_COUNT - 1));
+#ifdef FOREIGN_FILES
+      selectUpTo(foreignEntries, (2 << MESSAGES) - 1);
+#endif
       selectUpTo(faultyLength, (contains(issuedRecords, faultyRecord) -> MESSAGES + 1 : 0))
 #ifdef UNSYNCED_TAILS
     :: selectUpTo(faultyLength, MESSAGES + 1)
 #endif
     :: else
     fi;
-    d_step { proposeRestart(); selectedDisks = 0; faultyRecord = 0; faultyLength = 0 }
+    d_step { proposeRestart(); selectedDisks = 0; faultyRecord = 0; faultyLength = 0; foreignEntries = 0 }
   }
 
   :: atomic {
@@ -537,7 +567,7 @@ active [GENERATION_COUNT] proctype runGeneration() {
 
   /* A message is ordered. This needs no quorum, because votes may precede the fences. */
   :: d_step {
-    isEstablished(_pid) && _pid != FORCED && messageCount < MESSAGES ->
+    isEstablished(_pid) && _pid != FORCED && messageCount < MESSAGES && (!LAST_LEAVER || _pid > 0) ->
     messageCount++;
     self.log = self.log | 1 << messageCount
   }

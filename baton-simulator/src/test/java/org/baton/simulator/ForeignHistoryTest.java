@@ -14,6 +14,7 @@ import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -143,6 +144,37 @@ final class ForeignHistoryTest {
           assertThat(members.getFirst().getApplication().getTermination()).isNull();
           losePower(cluster, List.of(joiner));
         });
+  }
+
+  @Test
+  void directoryWithTheAbandonedEndOfTheRestoredGenerationDoesNotJoin() {
+    List<String> details = new ArrayList<>();
+    // The return to the backup loses accepted messages, so the checks of the history do not apply.
+    new Simulation(1, THREE_MEMBERS, null)
+        .run(
+            Scripts.addLoad(
+                cluster -> {
+                  awaitFullArchive(cluster);
+                  List<SimulatedMember> members = cluster.listRunning();
+                  List<SimulatedDisk> backups =
+                      members.stream().map(cluster.getDirectories()::copyDirectory).toList();
+                  cluster.runFor(Duration.ofSeconds(1));
+                  SimulatedMember unrestored = cluster.getFaults().join();
+                  cluster.runFor(Duration.ofSeconds(2));
+                  losePower(cluster, cluster.listRunning());
+                  members.forEach(
+                      it ->
+                          cluster
+                              .getDirectories()
+                              .restoreDirectory(it, backups.get(it.getIndex())));
+                  awaitCondition(cluster, restart(cluster, members).getFirst()::isActive, TIMEOUT);
+
+                  SimulatedMember joiner = cluster.getFaults().restart(unrestored);
+                  awaitCondition(cluster, () -> !joiner.isRunning(), TIMEOUT);
+                  details.add(String.valueOf(joiner.getApplication().getTermination()));
+                }));
+
+    assertThat(details).singleElement().asString().contains("diverges");
   }
 
   private static SimulatedDisk createFilesOfOtherGroup(ClusterSettings settings, String suffix) {

@@ -275,7 +275,7 @@ final class SoleVoterTest {
     return cluster.listRunning().getFirst();
   }
 
-  private static void leave(Cluster cluster, SimulatedMember member) {
+  static void leave(Cluster cluster, SimulatedMember member) {
     cluster.getFaults().leave(member);
     awaitCondition(cluster, () -> !member.isRunning(), TIMEOUT);
     cluster.runFor(Duration.ofMillis(200));

@@ -260,7 +260,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     if (own == null || groupDurability.isEmpty()) {
       return Optional.empty();
     }
-    if (own.divergesFrom(groupDurability.get().record())) {
+    if (groupDurability.get().divergesFrom(own)) {
       return createFailure(
           "the history in its data directory diverges from the group's, as after an incomplete return to a backup; to abandon that history and join, empty the directory");
     }

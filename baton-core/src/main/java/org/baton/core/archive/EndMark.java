@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,13 @@ public record EndMark(Generation generation, long lastIndex, long slotIndex) {
       return mark.isPresent() ? mark : readLastMark(file, FIELD_BYTES - Long.BYTES);
     } catch (NoSuchFileException _) {
       return Optional.empty();
+    }
+  }
+
+  /** Deletes the marks if the last one is of the generation with {@code number}. Blocks. */
+  public static void deleteMarks(Disk disk, long number) throws IOException {
+    if (read(disk).filter(it -> it.generation().number() == number).isPresent()) {
+      RecordFiles.delete(disk, FILE_NAME);
     }
   }
 

@@ -115,10 +115,8 @@ public record MemberRecord(
    */
   public MemberRecord inferSecondCopy(int archiveSize) {
     boolean hadSecondMember =
-        view.listVoters().size() > 1
-            || view.departed().reversed().stream()
-                .limit(1)
-                .anyMatch(it -> !memberIds.contains(it.id()));
+        Stream.concat(view.listVoters().stream(), view.departed().reversed().stream().limit(1))
+            .anyMatch(it -> !memberIds.contains(it.id()));
     return view.lineage().equals(Lineage.UNRECORDED)
             && archiveSize != 1
             && forcedRestart.isEmpty()

@@ -181,7 +181,9 @@ final class Candidacy {
             : Optional.empty();
     List<List<Long>> holders =
         table.listDirectories(it -> it.hasRecorded(record) && history.isHeldBy(it.inventory()));
+    Optional<Peer> missingWitness = findMissingWitness(record, table);
     if (replay.isPresent()
+        && missingWitness.isEmpty()
         && (current.isCommittedBy(accepting) || current.isCommittedByHolders(holders))) {
       Restart restart = new Restart(generation, end.lastIndex(), false, List.of());
       return Optional.of(new Decision(restart, replay.get(), record));
@@ -194,8 +196,24 @@ final class Candidacy {
     unmetRequirement =
         Optional.of(
             "the restart is not yet stored by "
-                + RestartQuorum.formatNames(missing.isEmpty() ? List.of(self) : missing));
+                + RestartQuorum.formatNames(
+                    missing.isEmpty() ? List.of(missingWitness.orElse(self)) : missing));
     return Optional.empty();
+  }
+
+  /**
+   * Returns the {@link StatusTable#findWitness} unless it has {@code record}, or cannot write it.
+   */
+  private static Optional<Peer> findMissingWitness(ViewRecord record, StatusTable table) {
+    return table
+        .findWitness()
+        .filter(
+            _ ->
+                table
+                    .findWitnessEntry()
+                    .map(StatusTable.Entry::status)
+                    .filter(it -> it.hasRecorded(record) || it.isUnwritable())
+                    .isEmpty());
   }
 
   /** Returns the next voters to copy {@code history}, if too few archive members can store it. */
@@ -226,8 +244,9 @@ final class Candidacy {
                 && (!current.hasArchiveMember(it.getMemberIds())
                     || current.history().isHeldBy(it.inventory()));
     boolean needsCopies = !current.isCommittedBy(table.listDirectories(isReady));
-    return table
-        .selectEntries(it -> needsCopies || isReady.test(it))
+    return Stream.concat(
+            table.selectEntries(it -> needsCopies || isReady.test(it)),
+            table.findWitnessEntry().stream())
         .filter(
             it ->
                 !it.status().hasRecorded(current.record())
@@ -235,6 +254,7 @@ final class Candidacy {
                     || current.assignedIds().containsKey(it.member().id()))
         .map(StatusTable.Entry::member)
         .filter(it -> !it.equals(self))
+        .distinct()
         .toList();
   }
 

@@ -120,6 +120,13 @@ final class DataDirectory {
     }
   }
 
+  /** Returns the state at the end of {@code extent}, which must have a snapshot. */
+  GroupState readLastState(Extent extent) throws IOException {
+    AtomicReference<GroupState> state = new AtomicReference<>(readState(extent));
+    readEntries(extent, extent.start(), (slot, _) -> slot.state().ifPresent(state::set));
+    return requireNonNull(state.get());
+  }
+
   /** A group without state writes nothing after the header. */
   boolean hasApplicationBytes(Extent extent) throws IOException {
     try (InputStream input = openSnapshot(extent)) {
@@ -227,6 +234,12 @@ final class DataDirectory {
     for (Extent extent : extents) {
       getArchive(extent).delete();
     }
+  }
+
+  /** Deletes the end mark first, because without its archive it would show a loss. */
+  void deleteGeneration(long number, Inventory inventory) throws IOException {
+    EndMark.deleteMarks(disk, number);
+    deleteArchives(inventory.listExtents(number));
   }
 
   void retireArchives(List<Extent> extents, long epochSeconds) throws IOException {

@@ -118,7 +118,7 @@ record DirectoryContents(
     }
   }
 
-  /** The last snapshot names the group and its members, but not this directory's identities. */
+  /** The last archive names the group and its members, but not this directory's identities. */
   private static DirectoryContents recoverRecord(
       DataDirectory directory, Inventory inventory, LocalMember local) throws IOException {
     Optional<Extent> snapshot = inventory.findLastSnapshot();
@@ -128,7 +128,7 @@ record DirectoryContents(
     if (!local.hasState() && directory.hasApplicationBytes(snapshot.get())) {
       throw new IOException(LocalMember.describeStateMismatch(true));
     }
-    ViewRecord view = directory.readState(snapshot.get()).durability().orElseThrow().record();
+    ViewRecord view = directory.readLastState(snapshot.get()).durability().orElseThrow().record();
     return new DirectoryContents(
         directory, Optional.of(MemberRecord.create(local, view)), inventory);
   }
@@ -158,7 +158,7 @@ record DirectoryContents(
     LOG.warn(
         "the forced restart as generation {} was interrupted, and is reverted",
         forced.generation());
-    directory.deleteArchives(inventory.listExtents(forced.generation()));
+    directory.deleteGeneration(forced.generation(), inventory);
     List<Extent> remaining =
         inventory.extents().stream()
             .filter(it -> it.generation().number() != forced.generation())
@@ -166,6 +166,11 @@ record DirectoryContents(
     return new DirectoryContents(
         directory,
         Optional.of(record.revertForcedRestart()),
-        new Inventory(remaining, inventory.jarHashes()));
+        new Inventory(
+            remaining,
+            inventory.jarHashes(),
+            inventory.endMarks().stream()
+                .filter(it -> it.generation().number() != forced.generation())
+                .toList()));
   }
 }

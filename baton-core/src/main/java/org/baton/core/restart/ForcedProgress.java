@@ -21,9 +21,18 @@ enum ForcedProgress {
   static ForcedProgress read(
       MemberRecord.ForcedRestart forced, DataDirectory directory, Inventory inventory)
       throws IOException {
+    List<Extent> extents = inventory.listExtents(forced.generation());
+    if (inventory.endMarks().stream()
+        .anyMatch(
+            mark ->
+                mark.generation().number() == forced.generation()
+                    && extents.stream().allMatch(it -> mark.isAfter(it.end())))) {
+      // The archive has lost synced entries, which may have been messages or swaps.
+      return USED;
+    }
     List<ArchivedSlot> slots = new ArrayList<>();
     boolean established = false;
-    for (Extent extent : inventory.listExtents(forced.generation())) {
+    for (Extent extent : extents) {
       if (extent.damaged() || extent.end().lastIndex() > forced.recoveredIndex()) {
         return USED;
       }

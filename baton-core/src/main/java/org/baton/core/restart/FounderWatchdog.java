@@ -77,6 +77,8 @@ final class FounderWatchdog {
         Optional.empty(),
         Optional.empty(),
         true,
-        resignationCount);
+        resignationCount,
+        false,
+        List.of());
   }
 }

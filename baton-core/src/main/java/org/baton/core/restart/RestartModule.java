@@ -3,6 +3,7 @@ package org.baton.core.restart;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -209,6 +210,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   private RestartStatus describeDirectory() {
+    Optional<StatusTable> soleVoterTable = Optional.ofNullable(statuses).filter(this::isSoleVoter);
     return new RestartStatus(
         getPhase(),
         records
@@ -232,11 +234,19 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         entered ? Optional.empty() : candidate,
         candidacy.getUnmetRequirement(),
         readFailed,
-        resignationCount);
+        resignationCount,
+        soleVoterTable.isPresent(),
+        soleVoterTable.map(contacts::listSilentSeeds).orElse(List.of()));
   }
 
   private RestartQuorum createQuorum(StatusTable table) {
-    return new RestartQuorum(table, _ -> true, contacts.listSilentSeeds(table));
+    Set<String> silentSeeds = new LinkedHashSet<>(contacts.listSilentSeeds(table));
+    table.selectEntries(_ -> true).forEach(it -> silentSeeds.addAll(it.status().silentSeeds()));
+    return new RestartQuorum(table, _ -> true, List.copyOf(silentSeeds));
+  }
+
+  private boolean isSoleVoter(StatusTable table) {
+    return records.getSynced().filter(it -> table.isSoleVoter(it.memberIds())).isPresent();
   }
 
   private void runRound() {
@@ -426,7 +436,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
 
   private void inquire(StatusTable table, boolean everyone) {
     RestartStatus status = createStatus();
-    Set<String> addresses = contacts.selectNext(table, everyone);
+    Set<String> addresses = contacts.selectNext(table, everyone || isSoleVoter(table));
     List<String> silentSeeds = contacts.listSilentAddresses(table);
     for (String address : addresses) {
       // A member that was heard is addressed by its id, which reuses its connection.
@@ -549,7 +559,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     }
     participating = false;
     startup.abandonForcedRestart(
-        copier.getInventory().listExtents(forced.generation()),
+        forced.generation(),
+        copier.getInventory(),
         "%s has restarted without the unused forced generation %d"
             .formatted(source, forced.generation()));
     return true;

@@ -35,6 +35,7 @@ record RestartQuorum(
         .or(this::findMissingVoters)
         .or(this::findMissingArchives)
         .or(this::findMissingHistory)
+        .or(this::findMissingWitness)
         .or(this::findMissingSecondMember);
   }
 
@@ -102,7 +103,12 @@ record RestartQuorum(
         : Optional.of(
             "the history of "
                 + formatNames(diverged)
-                + " diverges from that of the other members, as after an incomplete return to a backup; empty the data directories of the abandoned history");
+                + " diverges from that of "
+                + formatNames(
+                    table.listMembers(it -> it.known().isPresent()).stream()
+                        .filter(it -> !diverged.contains(it))
+                        .toList())
+                + ", as after an incomplete return to a backup; decide which of the two is abandoned, and empty its data directories");
   }
 
   private Optional<String> findMissingVoters() {
@@ -122,6 +128,17 @@ record RestartQuorum(
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<String> findMissingWitness() {
+    return table
+        .findWitness()
+        .filter(_ -> table.findWitnessEntry().filter(it -> hasAnswered.test(it.status())).isEmpty())
+        .map(
+            it ->
+                "no answer from "
+                    + it
+                    + ", which had the second copy and may know of a later restart; start it, with an empty directory if that is lost, or force the restart");
   }
 
   private Optional<String> findMissingSecondMember() {
@@ -208,6 +225,12 @@ record RestartQuorum(
   /** Exposes an old copy of a sole voter's directory, for which no margin exists. */
   private boolean isOutdated(RestartStatus status) {
     ViewRecord.Version synced = status.recorded().map(RestartStatus.Recorded::version).orElse(null);
+    if (synced != null
+        && table.isSoleVoter(status.getMemberIds())
+        && status.getFencedGeneration() < table.getRecord().version().generation()) {
+      // No restart is recorded without the sole voter's promise.
+      return true;
+    }
     return synced != null
         && table.getRecord().views().stream()
             .filter(view -> view.minRevision() > 0)

@@ -18,6 +18,8 @@ import org.baton.core.state.ViewRecord;
  * @param candidate the member that it expects to restart the group
  * @param unmetRequirement why it does not restart the group, if it is the candidate
  * @param resignationCount how many founders it knows to have timed out since the last view
+ * @param isSoleVoter see {@link ViewRecord#findSoleVoter}
+ * @param silentSeeds its seeds that have not answered, if {@code isSoleVoter}
  */
 record RestartStatus(
     Phase phase,
@@ -28,7 +30,9 @@ record RestartStatus(
     Optional<Peer> candidate,
     Optional<String> unmetRequirement,
     boolean readFailed,
-    int resignationCount) {
+    int resignationCount,
+    boolean isSoleVoter,
+    List<String> silentSeeds) {
   enum Phase {
     /** Not admitted. Every identity that has used its directory has stopped for good. */
     WAITING,
@@ -60,6 +64,10 @@ record RestartStatus(
 
   boolean isStalled() {
     return phase == Phase.STALLED;
+  }
+
+  boolean isUnwritable() {
+    return recorded.isEmpty() && (known.isPresent() || readFailed);
   }
 
   List<Long> getMemberIds() {

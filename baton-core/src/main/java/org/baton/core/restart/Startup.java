@@ -175,12 +175,12 @@ public final class Startup {
   }
 
   /** Deletes the archives of an unused forced restart, so that the next start reverts it. */
-  void abandonForcedRestart(List<Inventory.Extent> extents, String reason) {
+  void abandonForcedRestart(long generation, Inventory inventory, String reason) {
     DataDirectory directory = new DataDirectory(local.platform().getDisk().orElseThrow());
     joinClient.stopApplying();
     diskQueue.run(
         () -> {
-          directory.deleteArchives(extents);
+          directory.deleteGeneration(generation, inventory);
           return reason;
         },
         this::terminateToRejoin,

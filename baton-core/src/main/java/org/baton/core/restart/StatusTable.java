@@ -117,7 +117,8 @@ final class StatusTable {
 
   /**
    * Returns the member that should restart the group: the one with the least to copy. It stays the
-   * candidate once it has a ballot, although the others catch up with it.
+   * candidate once it has a ballot, although the others catch up with it. A sole voter comes last,
+   * because a founder that resigns can no longer answer for its view.
    */
   Optional<Entry> findCandidate() {
     long generation = findHistory().map(it -> it.generation().number()).orElse(0L);
@@ -127,8 +128,45 @@ final class StatusTable {
                 .thenComparing(it -> !it.status().copyFailed())
                 .thenComparing(StatusTable::hasOwnBallot)
                 .thenComparing(it -> !hasFailedAsFounder(it.status(), generation))
+                .thenComparing(it -> !it.status().isSoleVoter())
                 .thenComparingLong(it -> getEndSlot(it.status().inventory(), generation))
                 .thenComparingLong(it -> it.member().id()));
+  }
+
+  /** See {@link ViewRecord#findSoleVoter}. */
+  boolean isSoleVoter(List<Long> directoryIds) {
+    return record.findSoleVoter().filter(it -> directoryIds.contains(it.id())).isPresent();
+  }
+
+  /**
+   * Returns the last member that archived beside a sole voter. Every restart of that view includes
+   * its directory, which therefore exposes an older copy of the sole voter's.
+   */
+  Optional<Peer> findWitness() {
+    return record
+        .findSoleVoter()
+        .flatMap(
+            voter -> {
+              List<Long> voterIds =
+                  listDirectories(it -> isSoleVoter(it.getMemberIds())).stream()
+                      .flatMap(List::stream)
+                      .toList();
+              // A member record of format 3 has no former archive members.
+              return Stream.of(record.formerArchiveMembers(), record.departed())
+                  .flatMap(it -> it.reversed().stream())
+                  .filter(
+                      it -> !it.address().equals(voter.address()) && !voterIds.contains(it.id()))
+                  .findFirst();
+            });
+  }
+
+  Optional<Entry> findWitnessEntry() {
+    return findWitness()
+        .map(
+            witness ->
+                new DirectoryMatching(this)
+                    .matchMembers(List.of(record.findSoleVoter().orElseThrow(), witness))
+                    .get(witness));
   }
 
   Stream<Entry> selectCandidates() {

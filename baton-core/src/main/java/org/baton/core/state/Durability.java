@@ -64,6 +64,24 @@ public record Durability(
         && generation < getGeneration();
   }
 
+  /**
+   * Tells whether {@code other} is of another history. That includes the previous generation if it
+   * made a message durable that the unforced restart did not recover.
+   */
+  public boolean divergesFrom(ViewRecord other) {
+    Optional<Generation> parent =
+        record.lineage().generations().reversed().stream().skip(1).findFirst();
+    long recoveredIndex =
+        restart.filter(it -> !it.forced()).map(Restart::recoveredIndex).orElse(Long.MAX_VALUE);
+    return other.divergesFrom(record)
+        || other.views().stream()
+            .anyMatch(
+                view ->
+                    view.minIndex() > recoveredIndex
+                        && parent.equals(
+                            Optional.of(other.lineage().getGeneration(view.generation()))));
+  }
+
   public Optional<DurableView> getPreparedView() {
     return prepared ? Optional.of(record.views().getLast()) : Optional.empty();
   }

@@ -60,6 +60,18 @@ public record ViewRecord(
         && views.stream().anyMatch(view -> isOwnView(view) && view.voters().size() == 1);
   }
 
+  /**
+   * Returns the voter of the committed view, if the group has shrunk to one that needs a second
+   * copy.
+   */
+  public Optional<Peer> findSoleVoter() {
+    return views.stream()
+        .findFirst()
+        .map(DurableView::voters)
+        .filter(it -> it.size() == 1 && soleVoters.needsSecondCopy())
+        .map(List::getFirst);
+  }
+
   /** A record of release 0.2.0 knows only the founder, and only among its departures. */
   public Set<String> listAbsentSoleVoterAddresses() {
     Set<String> addresses = new LinkedHashSet<>(soleVoters.addresses());

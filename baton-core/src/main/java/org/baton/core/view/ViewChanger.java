@@ -255,7 +255,13 @@ final class ViewChanger {
     if (durability.prepared() ? !change.removals().isEmpty() : !change.isEmpty()) {
       return Optional.of(change);
     }
-    List<List<Long>> formerIds = policy.listFormerIdentities(membership.voters());
+    // A sole voter's directory is indispensable, so it counts even if its application never
+    // restores.
+    List<List<Long>> formerIds =
+        policy.listFormerIdentities(
+            durability.record().findSoleVoter().isPresent()
+                ? membership.listMembers()
+                : membership.voters());
     if (policy.hasSnapshotMajority(nomineeIds)
         && (membership.voters().size() > 1 || !durability.record().soleVoters().needsSecondCopy())
         && durability.getBaseViews().stream()

@@ -73,7 +73,9 @@ class StatusTableTest {
             Optional.empty(),
             Optional.empty(),
             false,
-            0),
+            0,
+            false,
+            List.of()),
         0);
   }
 

@@ -1,0 +1,113 @@
+package org.baton.simulator;
+
+import static org.baton.simulator.RestartScripts.FOREVER;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.assertNoGroupForms;
+import static org.baton.simulator.RestartScripts.losePower;
+import static org.baton.simulator.RestartScripts.restart;
+import static org.baton.simulator.RestartScripts.restartAll;
+import static org.baton.simulator.RestartScripts.runScript;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts after an orderly shutdown, whose last view has one member. */
+final class LastLeaverTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOfTheLastLeaverDoesNotRestartWithAStaleMember(boolean isWitnessInFirstView) {
+    runScript(
+        4,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          SimulatedMember last = shutDownGroup(cluster);
+          SimulatedDisk backup = cluster.getDirectories().copyDirectory(last);
+          SimulatedMember witness =
+              cluster.getFaults().restartAsFounder(members.get(3), List.of(last));
+          if (!isWitnessInFirstView) {
+            cluster.getFaults().blockConsumer(witness, FOREVER);
+          }
+          cluster.getFaults().restartAsFounder(members.get(2), List.of(last));
+          SimulatedMember sender = cluster.getFaults().restartAsFounder(last, List.of(witness));
+          awaitCondition(cluster, () -> sender.getAcceptedSequence() > 0, Duration.ofSeconds(60));
+          losePower(cluster, cluster.listRunning());
+          cluster.getFaults().liftAll();
+          cluster.getDirectories().restoreDirectory(last, backup);
+
+          SimulatedMember stale = members.get(1);
+          cluster.getFaults().restartAsFounder(last, List.of(stale));
+          cluster.getFaults().restartAsFounder(stale, List.of(last));
+          assertNoGroupForms(cluster, cluster.listRunning());
+          cluster.getFaults().restartAsFounder(witness, List.of(last));
+          assertNoGroupForms(cluster, cluster.listRunning());
+          restartAll(cluster);
+        });
+  }
+
+  @Test
+  void emptyDirectoryAnswersForTheSecondLastLeaver() {
+    runScript(
+        3,
+        cluster -> {
+          shutDownGroup(cluster);
+          cluster.getDirectories().emptyDirectory(cluster.getMembers().getLast());
+          restartAll(cluster);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneHungApplicationDoesNotBlockTheRestart(int hungIndex) {
+    runScript(
+        3,
+        cluster -> {
+          shutDownGroup(cluster);
+          cluster
+              .getFaults()
+              .blockConsumer(
+                  restart(cluster, List.copyOf(cluster.getMembers())).get(hungIndex), FOREVER);
+          awaitCondition(cluster, () -> cluster.listActive().size() == 2, Duration.ofSeconds(60));
+        });
+  }
+
+  @Test
+  void truncationDoesNotRevertAForcedRestartWithMessages() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember founder = cluster.getFaults().restart(shutDownGroup(cluster));
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.await(founder.forceRestart());
+          awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
+          losePower(cluster, List.of(founder));
+          SimulatedDisk intact = cluster.getDirectories().copyDirectory(founder);
+          String segment =
+              intact.listFiles().stream()
+                  .filter(it -> it.endsWith(".segment"))
+                  .max(Comparator.naturalOrder())
+                  .orElseThrow();
+          cluster.getDirectories().truncateFile(founder, segment, 100);
+
+          assertNoGroupForms(cluster, restart(cluster, List.copyOf(cluster.getMembers())));
+
+          losePower(cluster, cluster.listRunning());
+          cluster.getDirectories().restoreDirectory(founder, intact);
+          restartAll(cluster);
+        });
+  }
+
+  /** The members leave in the order of their indexes, and the first one last. Returns that one. */
+  private static SimulatedMember shutDownGroup(Cluster cluster) {
+    SimulatedMember last = SoleVoterTest.shrinkToOneMember(cluster);
+    SoleVoterTest.leave(cluster, last);
+    return last;
+  }
+}
