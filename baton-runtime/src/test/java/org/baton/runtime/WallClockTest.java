@@ -35,6 +35,8 @@ final class WallClockTest {
             "LoadedCredentials.java",
             "RequestSignature.java",
             "RuntimePlatform.java",
-            "SwapSigner.java");
+            "SessionCertificates.java",
+            "SwapSigner.java",
+            "TlsContexts.java");
   }
 }
