@@ -10,11 +10,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.core.archive.Archives;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
-import org.baton.core.node.MemberReport;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
@@ -27,18 +27,16 @@ import org.baton.spi.service.Clock;
 final class LearnerPolicy {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
 
-  private record Progress(long consumedIndex, long sinceNanos) {}
-
   private final Clock clock;
-
+  private final Archives archives;
   private final Flow flow;
   private final Statuses statuses;
   private final Map<Long, Long> readySinceNanos = new HashMap<>();
-  private final Map<Long, Progress> progressById = new HashMap<>();
+  private final Map<Long, LearnerProgress> progressById = new HashMap<>();
 
   LearnerPolicy(ModuleContext context) {
     this.clock = context.require(Clock.SERVICE);
-
+    this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
   }
@@ -144,17 +142,29 @@ final class LearnerPolicy {
       statuses
           .findFreshReport(learner.id())
           .filter(it -> it.isReady() && !removedIds.contains(learner.id()))
-          .filter(this::hasCaughtUp)
+          .filter(this::isPromotable)
           .ifPresent(learners::add);
     }
     return learners;
   }
 
-  /** A learner cannot catch up with a group that runs at its capacity, so it waits only briefly. */
-  private boolean hasCaughtUp(ObservedMember member) {
-    long lagNanos = flow.getLag(member.getConsumedSlot(), member.receivedNanos()).nanos();
-    long readyNanos = getReadyNanos(member);
-    return lagNanos < TIMING.getGracePeriodNanos() || readyNanos > TIMING.getProbationNanos();
+  /**
+   * A learner cannot catch up with a group that runs at its capacity, so it waits only briefly. One
+   * with a backlog must be consuming it, because a majority of hung voters stops all senders.
+   */
+  private boolean isPromotable(ObservedMember learner) {
+    long readyNanos = getReadyNanos(learner);
+    long idleNanos = updateProgress(learner).getIdleNanos();
+    boolean isConsuming = idleNanos < TIMING.getProbationNanos();
+    boolean hasConsumedAllSlots = learner.getConsumedSlot() >= learner.nodeStatus().executedSlot();
+    if (getLagNanos(learner) < TIMING.getGracePeriodNanos()) {
+      return hasConsumedAllSlots
+          || isConsuming
+          || learner.report().consumedIndex() >= archives.getDurablePoint().position().lastIndex();
+    }
+    return hasConsumedAllSlots
+        ? readyNanos > TIMING.getProbationNanos()
+        : isConsuming && readyNanos - idleNanos > TIMING.getProbationNanos();
   }
 
   /** A learner consumes nothing until its snapshot arrives, so that wait is limited by size. */
@@ -170,8 +180,13 @@ final class LearnerPolicy {
     if (excess.isPresent()) {
       return Optional.of(new Removal(memberId, false, excess.get()));
     }
-    if (isCatchUpStalled(learner)) {
-      return Optional.of(new Removal(memberId, false, "it receives nothing from the archives"));
+    if (Math.min(updateProgress(learner).getStallNanos(), getLagNanos(learner))
+        > TIMING.getProgressTimeoutNanos()) {
+      String reason =
+          learner.report().hasDroppedSlots()
+              ? "its application hangs, or it receives nothing from the archives"
+              : "its application consumes nothing";
+      return Optional.of(new Removal(memberId, false, reason));
     }
     long lagNanos = getNodeLagNanos(learner);
     return lagNanos > TIMING.getProgressTimeoutNanos()
@@ -184,14 +199,15 @@ final class LearnerPolicy {
     return flow.getLag(member.nodeStatus().executedSlot(), member.receivedNanos()).nanos();
   }
 
-  private boolean isCatchUpStalled(ObservedMember learner) {
-    MemberReport report = learner.report();
-    Progress last = progressById.get(report.memberId());
-    boolean readsArchives = report.restored() && report.hasDroppedSlots();
-    if (last == null || !readsArchives || report.consumedIndex() > last.consumedIndex()) {
-      last = new Progress(report.consumedIndex(), learner.receivedNanos());
-      progressById.put(report.memberId(), last);
-    }
-    return learner.receivedNanos() - last.sinceNanos() > TIMING.getProgressTimeoutNanos();
+  private long getLagNanos(ObservedMember member) {
+    return flow.getLag(member.getConsumedSlot(), member.receivedNanos()).nanos();
+  }
+
+  private LearnerProgress updateProgress(ObservedMember learner) {
+    LearnerProgress progress =
+        progressById.computeIfAbsent(
+            learner.report().memberId(), _ -> new LearnerProgress(learner));
+    progress.recordReport(learner);
+    return progress;
   }
 }
