@@ -10,4 +10,5 @@ Unlike the rule for voters, that one ignored the snapshot delay.
 
 **Fix.** A growing snapshot delay is progress for a learner too. It stops growing after 60 s, so a hung callback still evicts.
 
-**Test.** `StalledJoinerTest.secondMemberThatDropsSlotsDuringItsSlowSnapshotJoins`.
+**Test.** `StalledJoinerTest.secondMemberThatDropsSlotsDuringItsSlowSnapshotJoins`. Its first version passed without the fix, because a simulated snapshot is
+available before its time has passed. The slow call now throws, and the next one succeeds.

@@ -19,6 +19,7 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -171,6 +172,36 @@ final class DepartureTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evictedMemberIsToldByMembersAtNewAddresses(boolean hasArchive) {
+    assertNoViolations(
+        1,
+        createSettings(3, hasArchive).withHostCount(5),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember evicted = members.getLast();
+          SimulatedNetwork.LinkSet links =
+              (source, destination) ->
+                  source == evicted.getIndex() || destination == evicted.getIndex();
+          Scripts.disableRetransmission(cluster);
+          cluster.getWorld().getNetwork().block(links);
+          cluster.getFaults().partition(List.of(evicted), false, FOREVER);
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, evicted), TIMEOUT);
+          for (SimulatedMember member : members.subList(0, 2)) {
+            awaitCondition(
+                cluster, cluster.getFaults().joinThrough(List.of(member))::isActive, TIMEOUT);
+            cluster.getFaults().leave(member);
+            awaitTermination(cluster, member);
+          }
+          cluster.getFaults().liftAll();
+          cluster.getWorld().getNetwork().unblock(links);
+
+          assertThat(awaitTermination(cluster, evicted).cause())
+              .isEqualTo(Termination.Cause.EVICTED);
+        });
+  }
+
   @Test
   void leaveOfACoordinatingLearnerIsReportedAsARoleChange() {
     assertNoViolations(
@@ -270,8 +301,7 @@ final class DepartureTest {
         : ClusterSettings.of(memberCount);
   }
 
-  private static void assertNoViolations(
-      long seed, ClusterSettings settings, Consumer<Cluster> script) {
+  static void assertNoViolations(long seed, ClusterSettings settings, Consumer<Cluster> script) {
     Outcome outcome =
         new Simulation(
                 seed, settings, Boolean.getBoolean("baton.trace") ? System.out::println : null)

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.baton.api.Termination;
+import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 
 /** One of three nodes gets its blocks 16 s late, and its control frames on time. */
@@ -89,6 +93,128 @@ class LaggingNodeTest {
           assertLagEviction(cluster, laggard);
           endDelay(cluster, laggard);
         });
+  }
+
+  @Test
+  void laggingNodeWaitsForARepairBehindItsBacklog() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedMember laggard = cluster.listCoordinators().getLast();
+          useSingleSender(cluster);
+          delayBlocks(cluster, laggard);
+
+          dropBlocks(cluster, laggard);
+
+          cluster.runFor(Duration.ofSeconds(29));
+          endDelay(cluster, laggard);
+          cluster.runFor(Duration.ofSeconds(16));
+        });
+  }
+
+  @Test
+  void laggingLeaverWaitsForARepairBehindItsBacklog() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          SimulatedMember leaver = cluster.listCoordinators().getLast();
+          useSingleSender(cluster);
+          delayBlocks(cluster, leaver);
+          dropBlocks(cluster, leaver);
+          cluster.runFor(Duration.ofSeconds(14));
+
+          cluster.getFaults().leave(leaver);
+
+          assertLeaves(cluster, leaver);
+          endDelay(cluster, leaver);
+        });
+  }
+
+  @Test
+  void newLeaderKeepsTheBacklogOfALaggingLeaver() {
+    DepartureTest.assertNoViolations(
+        1,
+        ClusterSettings.of(3),
+        cluster -> {
+          SimulatedMember last = cluster.listCoordinators().get(1);
+          SimulatedMember leaver = cluster.listCoordinators().getLast();
+          useSingleSender(cluster);
+          delayBlocks(cluster, leaver);
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          cluster.getFaults().leave(leaver);
+          endDelay(cluster, leaver);
+          cluster.runFor(Duration.ofSeconds(4));
+
+          cluster.getFaults().leave(leader);
+          assertLeaves(cluster, leader);
+          cluster.getFaults().leave(last);
+          cluster.runFor(Duration.ofSeconds(4));
+
+          assertThat(last.isRunning()).as("the last voter waits for the leaver").isTrue();
+          assertLeaves(cluster, last);
+          assertLeaves(cluster, leaver);
+        });
+  }
+
+  @Test
+  void takeoverOnTheLeadingHostRestoresNoLaggingNode() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(4).withHostCount(3),
+        cluster -> {
+          SimulatedMember observer = cluster.listCoordinators().get(1);
+          SimulatedMember laggard = cluster.listCoordinators().getLast();
+          useSingleSender(cluster);
+          delayBlocks(cluster, laggard);
+
+          cluster.getFaults().pause(Scripts.getLeader(cluster), Duration.ofMillis(300));
+
+          assertThat(
+                  cluster.runUntil(
+                      () -> observer.getApplication().getCoordinators().contains(laggard.getSelf()),
+                      Duration.ofSeconds(3)))
+              .as("the lagging node becomes a coordinator")
+              .isFalse();
+          assertThat(cluster.sumCounter("takeovers")).isPositive();
+          endDelay(cluster, laggard);
+          cluster.runFor(Duration.ofSeconds(16));
+        });
+  }
+
+  private static void assertLeaves(Cluster cluster, SimulatedMember member) {
+    Scripts.awaitCondition(cluster, () -> !member.isRunning(), Duration.ofSeconds(30));
+    assertThat(member.getApplication().getTermination())
+        .extracting(Termination::cause)
+        .isEqualTo(Termination.Cause.LEFT);
+  }
+
+  /** Only the first standby sends, because a leave waits for the leaver's own messages. */
+  private static void useSingleSender(Cluster cluster) {
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofMillis(200));
+    sendPeriodically(cluster, cluster.listCoordinators().get(1), 2000);
+  }
+
+  private static void sendPeriodically(Cluster cluster, SimulatedMember sender, int messageCount) {
+    if (messageCount > 0 && sender.canCall()) {
+      sender.send(new byte[100]);
+      cluster.schedule(
+          Duration.ofMillis(20).toNanos(),
+          () -> sendPeriodically(cluster, sender, messageCount - 1));
+    }
+  }
+
+  /** Loses the blocks of 50 ms, as the termination of a relay does. */
+  private static void dropBlocks(Cluster cluster, SimulatedMember laggard) {
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    network.setInterceptor(
+        it ->
+            it.priority() == Network.Priority.BULK && it.destination().equals(laggard.getSelf())
+                ? Scripts.dropFrame(it)
+                : it);
+    cluster.runFor(Duration.ofMillis(50));
+    network.setInterceptor(it -> it);
   }
 
   private static void assertLagEviction(Cluster cluster, SimulatedMember laggard) {

@@ -53,6 +53,34 @@ class SlowDonorTest {
   }
 
   @Test
+  void twoDonorsOfThreeMembersDoNotDelayTheThird() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(3).withHostCount(3),
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.getWorkload().start(new Workload.Settings(200, 1, 1, 10_000, 0, 0));
+          List<SimulatedMember> members = cluster.listActive();
+          List<SimulatedMember> donors = delaySnapshots(cluster, Duration.ofSeconds(12));
+          List<SimulatedMember> joiners =
+              List.of(cluster.getFaults().join(), cluster.getFaults().join());
+          // A simulated snapshot is available before its callback's time has passed.
+          joiners.forEach(it -> cluster.getFaults().blockConsumer(it, Duration.ofSeconds(12)));
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(donors).hasSize(2).doesNotHaveDuplicates();
+          SimulatedMember third = RestartScripts.listOthers(cluster, donors).getFirst();
+          assertThat(members).contains(third);
+
+          for (int second = 5; second < 16; second++) {
+            long sequence = third.send(new byte[100]);
+            cluster.runFor(Duration.ofSeconds(1));
+            assertThat(sequence).isPositive().isLessThanOrEqualTo(third.getAcceptedSequence());
+          }
+          assertThat(joiners).allMatch(SimulatedMember::isActive);
+        });
+  }
+
+  @Test
   void donorWhoseSnapshotHangsIsReplacedAndEvicted() {
     Scripts.assertPasses(
         3,

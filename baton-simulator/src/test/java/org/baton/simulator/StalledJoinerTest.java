@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.baton.api.Departure;
 import org.baton.simulator.cluster.ClusterSettings;
@@ -57,15 +58,23 @@ class StalledJoinerTest {
         cluster -> {
           cluster.forbidEvictions();
           cluster.getWorkload().start(new Workload.Settings(200, 1, 1, 10_000, 0, 0));
+          cluster.runFor(Duration.ofSeconds(2));
           SimulatedMember joiner = cluster.getFaults().join();
+          AtomicBoolean isFirstCall = new AtomicBoolean(true);
           cluster.addObserver(
               (milestone, member) -> {
-                if (milestone == Milestone.SNAPSHOT_TAKEN && member == joiner) {
+                if (milestone == Milestone.SNAPSHOT_TAKEN
+                    && member == joiner
+                    && isFirstCall.getAndSet(false)) {
                   cluster.getFaults().blockConsumer(joiner, Duration.ofSeconds(16));
+                  // A returned snapshot would be archived before those 16 s have passed.
+                  throw new IllegalStateException("the first snapshot fails");
                 }
               });
 
-          Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(25));
+          cluster.runFor(Duration.ofSeconds(15));
+          assertThat(Scripts.getLeader(cluster).getStatus().view().members()).hasSize(1);
+          Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(10));
 
           assertThat(joiner.getStatus().counters().get("history_messages_fetched")).isPositive();
         });

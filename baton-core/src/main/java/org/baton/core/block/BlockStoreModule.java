@@ -365,6 +365,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
+  public long getStoredBytes() {
+    return storedBytes;
+  }
+
+  @Override
   public boolean pollRunsInTransit(Peer writerPeer, long sentNanos) {
     Lane lane = lanes.get(writerPeer.id());
     return lane != null

@@ -70,6 +70,9 @@ public interface Lanes {
 
   Statistics getStatistics();
 
+  /** Returns {@link Statistics#storedBytes} in constant time. */
+  long getStoredBytes();
+
   /**
    * Tells whether runs that were sent to {@code writer} at {@code sentNanos} may still be queued on
    * the way to it, or in its unordered blocks. Each call may send a probe, whose answer a later

@@ -86,22 +86,23 @@ final class RolePolicy {
   }
 
   private boolean hasCaughtUp(Peer node) {
-    return findLagNanos(node)
-        .filter(it -> it < liveness.getTiming().getRecoveryTimeoutNanos())
+    return findLag(node)
+        .filter(
+            it -> !it.isLowerBound() && it.nanos() < liveness.getTiming().getRecoveryTimeoutNanos())
         .isPresent();
   }
 
   /** Such a standby could not take the lead, so it is demoted even if no node can succeed it. */
   private boolean isFarBehind(Peer node) {
     return !hasCaughtUp(node)
-        && findLagNanos(node)
-            .filter(it -> it > liveness.getTiming().getMaxHealthySilenceNanos())
+        && findLag(node)
+            .filter(it -> it.nanos() > liveness.getTiming().getMaxHealthySilenceNanos())
             .isPresent();
   }
 
-  private Optional<Long> findLagNanos(Peer node) {
+  private Optional<Flow.Lag> findLag(Peer node) {
     return statuses
         .findLastStatus(node)
-        .map(status -> flow.getLag(status.executedSlot(), clock.getNanos()).nanos());
+        .map(status -> flow.getLag(status.executedSlot(), clock.getNanos()));
   }
 }

@@ -54,6 +54,10 @@ final class CreditController {
     pace.setAwaitedVoters(memberIds);
   }
 
+  void setSnapshotTakers(Set<Long> memberIds) {
+    pace.setSnapshotTakers(memberIds);
+  }
+
   void setRetentionBytes(long retentionBytes) {
     window.setRetentionBytes(retentionBytes);
   }

@@ -11,8 +11,12 @@ public interface Flow {
   Service<Flow, Service.None, Service.None> SERVICE =
       Service.of(Flow.class, Service.None.class, Service.None.class);
 
-  /** How far a slot is behind this node's log, in time and in bytes of blocks. */
-  record Lag(long nanos, long byteCount) {}
+  /**
+   * How far a slot is behind this node's log, in time and in bytes of blocks.
+   *
+   * @param isLowerBound the slot precedes all checkpoints that this delegate has sampled
+   */
+  record Lag(long nanos, long byteCount, boolean isLowerBound) {}
 
   /** The order module needs this long on top of the network's delays. */
   void setDeclaredLatency(long latencyNanos);

@@ -105,7 +105,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
 
   @Override
   public void recordProgress(long memberId, VoterProgress progress) {
-    lagPolicy.recordProgress(memberId, progress, clock.getNanos());
+    lagPolicy.recordProgress(memberId, progress, lanes.getStoredBytes(), clock.getNanos());
   }
 
   @Override
@@ -206,6 +206,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
     lagRemovals = assessment.removals();
     if (isLeader()) {
       controller.setAwaitedVoters(assessment.awaitedIds());
+      controller.setSnapshotTakers(lagPolicy.collectSnapshotTakerIds(nowNanos));
       controller.setRetentionBytes(lagPolicy.getRetentionBytes());
       scheduleRun(false);
       if (credit.isOverloaded() && ++overloadedCheckpointCount % CHECKPOINTS_PER_LOG_LINE == 0) {

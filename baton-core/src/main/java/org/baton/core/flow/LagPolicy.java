@@ -53,8 +53,17 @@ final class LagPolicy {
     /** When the voter started to fall behind. */
     long caughtUpNanos;
 
-    Progress(VoterProgress report, long nowNanos) {
+    /**
+     * The rest of the blocks that were ordered when its node last executed a slot. The repair of
+     * the next block may be queued behind all of them, so their arrival is progress.
+     */
+    long queuedBytes;
+
+    long snapshotNanos = Long.MIN_VALUE / 2;
+
+    Progress(VoterProgress report, long nodeLagBytes, long nowNanos) {
       this.report = report;
+      queuedBytes = nodeLagBytes;
       advanceNanos = nowNanos;
     }
   }
@@ -89,11 +98,27 @@ final class LagPolicy {
     }
   }
 
-  void recordProgress(long memberId, VoterProgress report, long nowNanos) {
-    Progress voter = voters.computeIfAbsent(memberId, _ -> new Progress(report, nowNanos));
+  void recordProgress(long memberId, VoterProgress report, long storedBytes, long nowNanos) {
+    Flow.Lag nodeLag = getLag(report.executedSlot(), nowNanos);
+    // A new delegate has stored the blocks of its predecessor before its first sample.
+    long nodeLagBytes = nodeLag.isLowerBound() ? storedBytes : nodeLag.byteCount();
+    Progress voter =
+        voters.computeIfAbsent(memberId, _ -> new Progress(report, nodeLagBytes, nowNanos));
+    boolean isReceivingBacklog = false;
+    if (report.executedSlot() > voter.report.executedSlot()) {
+      voter.queuedBytes = nodeLagBytes;
+    } else if (voter.queuedBytes > 0 && report.retainedBytes() > voter.report.retainedBytes()) {
+      voter.queuedBytes -= report.retainedBytes() - voter.report.retainedBytes();
+      isReceivingBacklog = true;
+    }
+    boolean isTakingSnapshot = report.snapshotDelayNanos() > voter.report.snapshotDelayNanos();
+    if (isTakingSnapshot) {
+      voter.snapshotNanos = nowNanos;
+    }
     if (report.consumedSlot() > voter.report.consumedSlot()
         || report.consumedIndex() > voter.report.consumedIndex()
-        || report.snapshotDelayNanos() > voter.report.snapshotDelayNanos()) {
+        || isTakingSnapshot
+        || (isReceivingBacklog && report.consumedSlot() >= report.executedSlot())) {
       voter.advanceNanos = nowNanos;
     }
     voter.report = report;
@@ -105,13 +130,25 @@ final class LagPolicy {
     return retentionBytes;
   }
 
+  /** Returns the voters whose recent reports show a running snapshot that is not overdue. */
+  Set<Long> collectSnapshotTakerIds(long nowNanos) {
+    return voters.entrySet().stream()
+        .filter(
+            it ->
+                nowNanos - it.getValue().snapshotNanos < TimingConfig.DEFAULT.getGracePeriodNanos())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
   Flow.Lag getLag(long slotIndex, long asOfNanos) {
     Map.Entry<Long, Sample> next = samples.higherEntry(slotIndex);
+    boolean isLowerBound = samples.floorKey(slotIndex) == null;
     return next == null
-        ? new Flow.Lag(0, 0)
+        ? new Flow.Lag(0, 0, isLowerBound)
         : new Flow.Lag(
             Math.max(asOfNanos - next.getValue().nanos(), 0),
-            samples.lastEntry().getValue().storedBytes() - next.getValue().storedBytes());
+            samples.lastEntry().getValue().storedBytes() - next.getValue().storedBytes(),
+            isLowerBound);
   }
 
   /**

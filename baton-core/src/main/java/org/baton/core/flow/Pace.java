@@ -12,7 +12,8 @@ import org.baton.core.timing.TimingConfig;
 
 /**
  * The index that the group has consumed: the lowest among the voters, without those that consume
- * nothing and without the slowest tenth. At least half of the voters have reached it.
+ * nothing and without the slowest tenth. At least half of the voters have reached it, or are taking
+ * a snapshot.
  */
 final class Pace {
   /** A voter is skipped when it has reported no progress for this long. */
@@ -28,6 +29,7 @@ final class Pace {
     long consumedIndex;
     long progressNanos = Long.MIN_VALUE / 2;
     boolean isAwaited;
+    boolean isTakingSnapshot;
 
     /**
      * How far the voter fell behind while it was skipped. If it counts again, the pace follows its
@@ -66,6 +68,11 @@ final class Pace {
     voters.forEach((id, voter) -> voter.isAwaited = memberIds.contains(id));
   }
 
+  /** These voters do not count as stopped applications. */
+  void setSnapshotTakers(Set<Long> memberIds) {
+    voters.forEach((id, voter) -> voter.isTakingSnapshot = memberIds.contains(id));
+  }
+
   void recordConsumed(long memberId, long consumedIndex, long orderedIndex, long nowNanos) {
     Voter voter = voters.get(memberId);
     if (voter != null && consumedIndex > voter.consumedIndex) {
@@ -93,11 +100,13 @@ final class Pace {
     long[] activePositions = new long[voters.size()];
     long limit = Long.MAX_VALUE;
     long slowestPosition = Long.MAX_VALUE;
+    long highestPosition = 0;
     int slowestHostCount = 0;
     int count = 0;
     for (Voter voter : voters.values()) {
       boolean isActive = nowNanos - voter.progressNanos < inactivityNanos;
-      positions[count] = voter.getPosition();
+      positions[count] = voter.isTakingSnapshot && !isActive ? Long.MAX_VALUE : voter.getPosition();
+      highestPosition = Math.max(highestPosition, voter.getPosition());
       activePositions[count] = isActive ? voter.getPosition() : Long.MAX_VALUE;
       if (activePositions[count++] < slowestPosition) {
         slowestPosition = voter.getPosition();
@@ -105,6 +114,7 @@ final class Pace {
       }
       limit = voter.isAwaited ? Math.min(limit, voter.getPosition()) : limit;
     }
+    limit = Math.min(limit, highestPosition);
     Arrays.sort(positions);
     Arrays.sort(activePositions);
     int minorityCount = (count - 1) / 2;

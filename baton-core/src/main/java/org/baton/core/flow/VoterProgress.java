@@ -7,6 +7,7 @@ import org.baton.core.node.BacklogUsage;
  *
  * @param consumedSlot {@code executedSlot}, if its application has consumed all durable slots
  * @param executedSlot the last slot that its node has executed
+ * @param retainedBytes the size of the blocks that its node holds
  * @param retention that of its node
  */
 public record VoterProgress(
@@ -15,4 +16,5 @@ public record VoterProgress(
     long snapshotDelayNanos,
     BacklogUsage backlog,
     long executedSlot,
+    long retainedBytes,
     Retention retention) {}

@@ -111,6 +111,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 report.snapshotDelayNanos(),
                 report.backlog(),
                 status.executedSlot(),
+                status.retainedBytes(),
                 status.retention()));
       }
     }

@@ -89,6 +89,11 @@ final class Delegation {
     return Optional.ofNullable(term).map(Term::node);
   }
 
+  /** Returns 0 unless this member is the delegate. */
+  long getStableSlot() {
+    return findNode().map(NodeStack::getStableSlot).orElse(0L);
+  }
+
   /** Runs one turn of the node side. Its frames and records leave only after its commit. */
   void runOnce() {
     endTermIfDeposed();

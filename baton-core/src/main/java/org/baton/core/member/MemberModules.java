@@ -122,7 +122,9 @@ record MemberModules(
     RemovalModule removal =
         stack.install(
             FixedModule.REMOVAL,
-            context -> new RemovalModule(context, local, delegation::isDelegate));
+            context ->
+                new RemovalModule(
+                    context, local, delegation::isDelegate, delegation::getStableSlot));
     DiagnosticsModule diagnostics =
         stack.install(
             FixedModule.DIAGNOSTICS,

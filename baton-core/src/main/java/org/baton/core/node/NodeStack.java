@@ -204,6 +204,10 @@ public final class NodeStack {
     return stack.getServices().describeModules();
   }
 
+  public long getStableSlot() {
+    return delivery.getStableSlot();
+  }
+
   public Lanes.Statistics getBlockStatistics() {
     return store.getStatistics();
   }

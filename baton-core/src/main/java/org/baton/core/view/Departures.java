@@ -7,6 +7,7 @@ import java.util.Set;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
 import org.baton.core.archive.DiskStatus;
+import org.baton.core.block.Lanes;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.delivery.Group;
 import org.baton.core.liveness.PeerLiveness;
@@ -48,8 +49,10 @@ final class Departures implements Group.Events {
   private final Timer closeTimer;
   private final Timer orphanTimer;
   private final GroupLog log;
+  private final Lanes lanes;
 
   private @Nullable RemovalNotice pendingNotice;
+  private long storedBytesAtNotice;
 
   /** The revision of the view record, or 0 without an established archive. */
   private long recordRevision;
@@ -68,6 +71,7 @@ final class Departures implements Group.Events {
     this.channel =
         new Channel<>(context, ChannelIds.REMOVAL_NOTICES, RemovalNotice.class, this::onNotice);
     this.log = context.require(GroupLog.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
     this.closeTimer = new Timer(context, () -> applyNotice(requireNonNull(pendingNotice)));
     this.orphanTimer = new Timer(context, this::closeIfOrphaned);
     this.searchTimer = new Timer(context, this::probeRandomNode);
@@ -157,6 +161,7 @@ final class Departures implements Group.Events {
 
   /**
    * A leaver pulls its missing slots from {@code sourceNode}, for as long as that makes progress.
+   * Any new block is progress, because the next one to execute may be queued behind the others.
    */
   void onNotice(Peer sourceNode, RemovalNotice notice) {
     if (membership == null) {
@@ -172,7 +177,10 @@ final class Departures implements Group.Events {
     pendingNotice = notice;
     archives.learnDurablePoint(notice.durablePoint());
     log.catchUpFrom(sourceNode);
-    closeTimer.scheduleIfIdle(TIMING.removalDeadlineNanos());
+    if (!closeTimer.isScheduled() || lanes.getStoredBytes() > storedBytesAtNotice) {
+      closeTimer.schedule(TIMING.removalDeadlineNanos());
+    }
+    storedBytesAtNotice = lanes.getStoredBytes();
   }
 
   private void applyNotice(RemovalNotice notice) {

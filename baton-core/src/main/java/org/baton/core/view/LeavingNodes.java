@@ -3,7 +3,7 @@ package org.baton.core.view;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
@@ -18,24 +18,39 @@ final class LeavingNodes {
       TimingConfig.DEFAULT.getMaxEvictionSilenceNanos();
 
   /** {@code members} are those of the node that have refused no connection. */
-  private record Entry(List<Peer> members, long heardNanos) {}
+  private record Entry(List<Peer> members, long removalSlot, long heardNanos) {}
 
-  private final Map<Long, Entry> entriesByNodeId = new LinkedHashMap<>();
+  private final SequencedMap<Long, Entry> entriesByNodeId = new LinkedHashMap<>();
 
-  void addRemovedNodes(Membership before, Membership after, long nowNanos) {
+  void addRemovedNodes(Membership before, Membership after, long removalSlot, long nowNanos) {
     Set<Long> remainingIds = after.nodes().stream().map(Node::id).collect(Collectors.toSet());
     for (Node node : before.nodes()) {
       if (!remainingIds.contains(node.id())
           && after.listRemovals(node.listMemberIds()).stream().anyMatch(Removal::voluntary)) {
         List<Peer> members = new ArrayList<>(before.listMembers());
         members.removeIf(member -> !node.contains(member.id()));
-        entriesByNodeId.put(node.id(), new Entry(members, nowNanos));
+        entriesByNodeId.put(node.id(), new Entry(members, removalSlot, nowNanos));
       }
+    }
+    // A follower learns of no stable slot, so the retained departures are its only bound.
+    while (entriesByNodeId.size() > after.departures().size()) {
+      entriesByNodeId.pollFirstEntry();
     }
   }
 
   void recordAnswer(long nodeId, long nowNanos) {
-    entriesByNodeId.computeIfPresent(nodeId, (_, entry) -> new Entry(entry.members(), nowNanos));
+    entriesByNodeId.computeIfPresent(
+        nodeId, (_, entry) -> new Entry(entry.members(), entry.removalSlot(), nowNanos));
+  }
+
+  /** A node is silent only from the first poll on. */
+  void restartTimeouts(long nowNanos) {
+    List.copyOf(entriesByNodeId.keySet()).forEach(nodeId -> recordAnswer(nodeId, nowNanos));
+  }
+
+  /** Removes the nodes whose slots a leader has released. */
+  void removeSettledNodes(long stableSlot) {
+    entriesByNodeId.values().removeIf(it -> it.removalSlot() < stableSlot);
   }
 
   void recordTermination(Peer member) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.admission.SeedAddresses;
@@ -42,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  * reaches whichever member listens at an address.
  *
  * <p>The leader's delegate polls each node that has left until it has terminated, because the group
- * retains its last slots for that long. A delegate without a majority asks the addresses that it
- * knows whether its node was removed.
+ * retains its last slots for that long. It also polls evicted members, which may know no current
+ * one. A delegate without a majority asks the addresses that it knows whether its node was removed.
  */
 public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
@@ -66,23 +67,33 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private final Peer self;
   private final OwnNode node;
   private final BooleanSupplier isDelegate;
+  private final LongSupplier stableSlot;
   private final Clock clock;
   private final SeedAddresses seeds;
   private final Channel<RemovalMessage> channel;
   private final Timer pollTimer;
   private final Timer searchTimer;
   private final LeavingNodes leavingNodes = new LeavingNodes();
+  private final EvictedMembers evictedMembers = new EvictedMembers();
   private final Deque<String> unaskedAddresses = new ArrayDeque<>();
   private @Nullable GroupState state;
   private long epochBoundarySlot;
+  private long epochStartNanos;
   private boolean isInLeadingNode;
+  private boolean isPolling;
   private boolean isRemoved;
   private boolean hasLeft;
 
-  public RemovalModule(ModuleContext context, LocalMember local, BooleanSupplier isDelegate) {
+  /** {@code stableSlot} supplies 0 on a follower. */
+  public RemovalModule(
+      ModuleContext context,
+      LocalMember local,
+      BooleanSupplier isDelegate,
+      LongSupplier stableSlot) {
     this.self = local.self();
     this.node = context.require(OwnNode.SERVICE);
     this.isDelegate = isDelegate;
+    this.stableSlot = stableSlot;
     this.clock = context.require(Clock.SERVICE);
     this.seeds = new SeedAddresses(local, local.config().seeds());
     this.channel =
@@ -90,7 +101,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     this.pollTimer = new Timer(context, this::pollLeavingNodes);
     this.searchTimer = new Timer(context, this::searchGroup);
     context.subscribe(OwnNode.SERVICE, this);
-    context.subscribe(Transport.SERVICE, leavingNodes::recordTermination);
+    context.subscribe(Transport.SERVICE, this::onPeerDown);
   }
 
   /** See {@link MemberReport.Details#settledEpoch}. */
@@ -101,9 +112,10 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   @Override
   public void onEpoch(EpochStart start) {
     epochBoundarySlot = start.slotIndex();
+    epochStartNanos = clock.getNanos();
     if (state != null) {
       leavingNodes.addRemovedNodes(
-          state.membership(), start.state().membership(), clock.getNanos());
+          state.membership(), start.state().membership(), epochBoundarySlot, epochStartNanos);
       schedulePoll(TIMING.getTickIntervalNanos());
     }
     searchTimer.scheduleIfIdle(TIMING.toleratedPauseNanos());
@@ -113,6 +125,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   public void onState(GroupState newState, Roster roster) {
     state = newState;
     isInLeadingNode = getOwnNode(newState).contains(newState.membership().roles().leader().id());
+    schedulePoll(TIMING.getTickIntervalNanos());
   }
 
   @Override
@@ -125,19 +138,35 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     hasLeft = true;
   }
 
+  private void onPeerDown(Peer member) {
+    leavingNodes.recordTermination(member);
+    evictedMembers.recordTermination(member);
+  }
+
   private boolean isLeadingDelegate() {
     return isInLeadingNode && isDelegate.getAsBoolean();
   }
 
+  /**
+   * A follower checks for a takeover this often only after a view change, and later with each
+   * search.
+   */
   private void schedulePoll(long delayNanos) {
-    if (!leavingNodes.isEmpty()) {
+    if (!leavingNodes.isEmpty()
+        && (isDelegate.getAsBoolean()
+            || clock.getNanos() - epochStartNanos < TIMING.removalDeadlineNanos())) {
       pollTimer.scheduleIfIdle(delayNanos);
     }
   }
 
   private void pollLeavingNodes() {
-    leavingNodes.removeSilentNodes(clock.getNanos());
-    if (isLeadingDelegate()) {
+    leavingNodes.removeSettledNodes(stableSlot.getAsLong());
+    if (!isPolling && isLeadingDelegate()) {
+      leavingNodes.restartTimeouts(clock.getNanos());
+    }
+    isPolling = isLeadingDelegate();
+    if (isPolling) {
+      leavingNodes.removeSilentNodes(clock.getNanos());
       channel.send(leavingNodes.listContacts(), new RemovalMessage.Poll());
     }
     schedulePoll(TIMING.getHeartbeatIntervalNanos());
@@ -145,10 +174,17 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
 
   private void searchGroup() {
     searchTimer.schedule(TIMING.toleratedPauseNanos());
+    schedulePoll(0);
+    GroupState current = requireNonNull(state);
+    if (isLeadingDelegate() && !isRemoved) {
+      channel.send(
+          evictedMembers.takeDueMembers(
+              current.membership(), ADDRESSES_PER_SEARCH, clock.getNanos()),
+          new RemovalMessage.Poll());
+    }
     if (node.hasMajority() || !isDelegate.getAsBoolean()) {
       return;
     }
-    GroupState current = requireNonNull(state);
     if (unaskedAddresses.isEmpty()) {
       unaskedAddresses.addAll(listKnownAddresses(current));
     }

@@ -69,7 +69,15 @@ class LagPolicyTest {
                 stableSlot, 1000.0 * (slot - stableSlot) / retentionBytes, retentionBytes);
         policy.recordProgress(
             id,
-            new VoterProgress(index / 100, index, 0, BacklogUsage.NONE, index / 100, retention),
+            new VoterProgress(
+                index / 100,
+                index,
+                0,
+                BacklogUsage.NONE,
+                index / 100,
+                1000 * (slot - stableSlot),
+                retention),
+            1000 * slot,
             nowNanos);
       }
       assessment = policy.assessVoters(isOverloaded, nowNanos);

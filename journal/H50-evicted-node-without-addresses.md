@@ -1,0 +1,15 @@
+# An evicted node that knew no current address was never told
+
+**Found by** a model-run test of the nodes.
+
+**How it showed.** A node lagged, a joiner entered, and both older members left. The node was evicted, but counted itself as joined 25 s later, with 125 sends pending.
+
+**Cause.** A notice only answers a question, and the node asked only its last view and its seeds. It had not executed the joiner's admission.
+
+**Fix.** The leader's delegate polls the evicted members among the retained departures, which every member has, whenever it joined (`EvictedMembers`). A poll
+triggers the usual question, so the conditions for a notice are unchanged. Polls end with a refused connection, or when a member uses the address.
+
+**Cost.** A host that is gone never refuses, so the interval grows: a quarter of the time since the first poll, and at most four polls each second. A member
+that knows no current address therefore learns of its eviction up to a quarter of its isolation late. A rejecting firewall ends the polls until the leader changes.
+
+**Test.** `DepartureTest.evictedMemberIsToldByMembersAtNewAddresses`.
