@@ -3,6 +3,7 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.RestartScripts.listArchiving;
 import static org.baton.simulator.RestartScripts.losePower;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.runScript;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** A restart keeps the jars that the group retains, and needs no others. */
 final class RestartJarTest {
   private static final int JAR_BYTES = 8 << 20;
+  private static final int FREE_BYTES = 7 << 20;
 
   @Test
   void candidateThatCannotSpoolAJarYieldsToAnotherMember() {
@@ -60,7 +62,78 @@ final class RestartJarTest {
         });
   }
 
-  // H44
+  @Test
+  void restartDoesNotCopyADroppedJar() {
+    runScript(
+        4,
+        cluster -> {
+          ModuleSpec module = replaceJarWithout(cluster, listArchiving(cluster).getLast());
+
+          RestartScripts.restartAll(cluster);
+
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+        });
+  }
+
+  @Test
+  void returningArchiveMemberReplacesADroppedJar() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember absent = listArchiving(cluster).getLast();
+          ModuleSpec module = replaceJarWithout(cluster, absent);
+          var files = cluster.getDirectories().getFiles(absent);
+          files.setCapacityBytes(files.getUsedBytes() + FREE_BYTES);
+
+          // The jar arrives before the first snapshot is written.
+          cluster
+              .getFaults()
+              .failSnapshots(cluster.getFaults().restart(absent), Duration.ofSeconds(2));
+          cluster.runFor(Duration.ofSeconds(15));
+
+          assertThat(listJarFiles(cluster, absent)).containsExactly(getFileName(module));
+        });
+  }
+
+  @Test
+  void formerArchiveMemberDeletesItsJars() {
+    runScript(
+        4,
+        cluster -> {
+          SimulatedMember former = listArchiving(cluster).getLast();
+          replaceJarWithout(cluster, former);
+          assertThat(listJarFiles(cluster, former)).hasSize(1);
+
+          SimulatedMember returned = cluster.getFaults().restart(former);
+          cluster.runFor(Duration.ofSeconds(8));
+
+          assertThat(returned.isArchiveMember()).isFalse();
+          assertThat(listJarFiles(cluster, former)).isEmpty();
+        });
+  }
+
+  /**
+   * Leaves a dropped jar in the directory of {@code absent}, and no space for a jar on the other
+   * disks.
+   */
+  private static ModuleSpec replaceJarWithout(Cluster cluster, SimulatedMember absent) {
+    installJar(cluster);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getFaults().crash(absent, false);
+    cluster.runFor(Duration.ofSeconds(5));
+    rollBack(cluster);
+    ModuleSpec module = installJar(cluster);
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getMembers().forEach(it -> cluster.getFaults().fillDisk(it, FREE_BYTES, FOREVER));
+    return module;
+  }
+
+  private static List<String> listJarFiles(Cluster cluster, SimulatedMember member) {
+    return cluster.getDirectories().getFiles(member).listFiles().stream()
+        .filter(it -> it.startsWith("jar_"))
+        .toList();
+  }
+
   private static List<SimulatedMember> losePowerWithLongestArchiveFirst(Cluster cluster) {
     List<SimulatedMember> members = cluster.listActive();
     cluster.runFor(Duration.ofSeconds(1));

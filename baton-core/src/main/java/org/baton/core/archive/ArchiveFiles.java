@@ -203,11 +203,16 @@ final class ArchiveFiles {
     return this;
   }
 
-  private boolean writeJar(Artifact jar, boolean isAccepted, long spareBytes) throws IOException {
+  private boolean writeJar(
+      Artifact jar, boolean isAccepted, long spareBytes, Set<String> usedHashes)
+      throws IOException {
     if (reuseJar(jar.getHash())) {
       return true;
     }
     long requiredBytes = jar.getByteCount() + spareBytes;
+    if (disk.getUsableBytes() < requiredBytes) {
+      catalog.deleteJarsExcept(usedHashes);
+    }
     if (isAccepted) {
       freeSpace(requiredBytes);
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -25,6 +26,13 @@ final class ArchivedJars {
   private final JarLibrary library;
   private final ArchiveSession session;
   private final Map<String, JarWrite> writes = new HashMap<>();
+
+  /**
+   * Retained by any state since the archive's start. That is durable, so no restart needs others.
+   * The disk thread reads it.
+   */
+  private final Set<String> usedHashes = ConcurrentHashMap.newKeySet();
+
   private Set<String> retainedHashes = Set.of();
   private Deployment deployment;
   private ArchivePosition lastPosition;
@@ -110,7 +118,10 @@ final class ArchivedJars {
   private void startWrite(String hash, Callable<Artifact> source) {
     var write =
         new JarWrite(
-            source, deployment.getAcceptedJarHashes().contains(hash), session.getSpareBytes());
+            source,
+            deployment.getAcceptedJarHashes().contains(hash),
+            session.getSpareBytes(),
+            usedHashes);
     writes.put(hash, write);
     session.addJar(write);
   }
@@ -131,6 +142,7 @@ final class ArchivedJars {
             .filter(swap -> swap.proposal().mode() == SwapRequest.Mode.DRY_RUN)
             .isPresent();
     retainedHashes = isDryRun ? latest.getAcceptedJarHashes() : latest.getRetainedJarHashes();
+    usedHashes.addAll(retainedHashes);
     writes.keySet().retainAll(retainedHashes);
     session.retainJars(retainedHashes);
     addArrivedJars();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.baton.api.Application;
 import org.baton.api.Peer;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -54,7 +55,8 @@ public record ArchivedSlot(
 
   /** Throws unless {@code entry} has exactly the messages since the preceding one. */
   public static ArchivedSlot decode(ArchiveReader.Entry entry) throws IOException {
-    ArchivedSlot slot = decodePayload(entry);
+    ArchivedSlot slot =
+        decodePayload(entry, Function.identity(), bytes -> decode(bytes, entry.blocks()));
     if (entry.previous().lastIndex() + slot.countMessages() != entry.position().lastIndex()) {
       throw new IOException(
           "the entry of %s has %d messages, so it does not follow %s"
@@ -63,11 +65,20 @@ public record ArchivedSlot(
     return slot;
   }
 
-  private static ArchivedSlot decodePayload(ArchiveReader.Entry entry) throws IOException {
+  /** Returns the {@link #state} of {@code entry}, without the cost of parsing its blocks. */
+  public static Optional<GroupState> decodeState(ArchiveReader.Entry entry) throws IOException {
+    return decodePayload(entry, ArchivedSlot::state, bytes -> CODEC.decode(bytes).state());
+  }
+
+  private static <T> T decodePayload(
+      ArchiveReader.Entry entry,
+      Function<ArchivedSlot, T> mapMigrated,
+      Function<byte[], T> decodeBytes)
+      throws IOException {
     try {
       return entry.formatVersion() == 2
-          ? V2Migration.decodeSlot(entry.payload())
-          : decode(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry.payload())), entry.blocks());
+          ? mapMigrated.apply(V2Migration.decodeSlot(entry.payload()))
+          : decodeBytes.apply(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry.payload())));
     } catch (MalformedMessageException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new IOException("the entry of " + entry.position() + " has an unknown format", e);
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.baton.api.ArchiveMember.State;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -189,8 +190,8 @@ final class Archiver {
   }
 
   /**
-   * Turns all archives into history, on a member that no longer archives. Returns false if the disk
-   * is busy.
+   * Turns all archives into history and deletes the jars, on a member that no longer archives.
+   * Returns false if the disk is busy.
    */
   boolean retireArchives(Runnable onFailure) {
     if (!queues.isIdle()) {
@@ -202,6 +203,7 @@ final class Archiver {
         .run(
             () -> {
               catalog.retireGenerations(_ -> true, new HistoryRetention(local).getEpochSeconds());
+              catalog.deleteJarsExcept(Set.of());
               return catalog;
             },
             _ -> {},

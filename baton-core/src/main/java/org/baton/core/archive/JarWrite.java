@@ -1,6 +1,7 @@
 package org.baton.core.archive;
 
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.baton.api.Artifact;
 import org.jspecify.annotations.Nullable;
@@ -14,23 +15,27 @@ final class JarWrite {
   interface Writer {
     /**
      * Throws unless the jar is already stored, or {@code spareBytes} can remain free beside it.
-     * Returns false, and writes nothing, if the jar is not accepted and would displace history.
+     * Returns false, and writes nothing, if the jar is not accepted and would displace history. To
+     * free space, it may delete the jars that are not in {@code usedHashes}.
      */
-    boolean writeJar(Artifact jar, boolean isAccepted, long spareBytes) throws IOException;
+    boolean writeJar(Artifact jar, boolean isAccepted, long spareBytes, Set<String> usedHashes)
+        throws IOException;
   }
 
   private final Callable<Artifact> source;
   private final boolean isAccepted;
   private final long spareBytes;
+  private final Set<String> usedHashes;
   private volatile boolean isSynced;
   private volatile boolean isDeferred;
   private volatile @Nullable String failure;
 
   /** {@code isAccepted} is false for the jar of a pending swap, which the archive may refuse. */
-  JarWrite(Callable<Artifact> source, boolean isAccepted, long spareBytes) {
+  JarWrite(Callable<Artifact> source, boolean isAccepted, long spareBytes, Set<String> usedHashes) {
     this.source = source;
     this.isAccepted = isAccepted;
     this.spareBytes = spareBytes;
+    this.usedHashes = usedHashes;
   }
 
   /** Throws if the disk cannot take an accepted jar. */
@@ -44,7 +49,7 @@ final class JarWrite {
       return;
     }
     try {
-      isSynced = writer.writeJar(jar, isAccepted, isAccepted ? 0 : spareBytes);
+      isSynced = writer.writeJar(jar, isAccepted, isAccepted ? 0 : spareBytes, usedHashes);
       isDeferred = !isSynced;
     } catch (IOException e) {
       failure = String.valueOf(e.getMessage());

@@ -261,7 +261,8 @@ final class DataDirectory {
   }
 
   private Extent inspectArchive(Archive archive) throws IOException {
-    ArchiveState state = archive.inspect(onProgress);
+    var jarTracker = new RequiredJars.Tracker(onProgress);
+    ArchiveState state = archive.inspect(jarTracker);
     Stream.concat(state.warnings().stream(), state.damage().stream())
         .forEach(fault -> LOG.warn("data directory {}: {}", disk, fault));
     Extent extent =
@@ -273,7 +274,8 @@ final class DataDirectory {
             state.end(),
             state.damage().isPresent(),
             state.syncedEnd(),
-            MemberSample.EMPTY);
+            MemberSample.EMPTY,
+            jarTracker.getLatest());
     return extent.generation().hasFounder() ? extent : extent.withMembers(sampleMembers(extent));
   }
 

@@ -20,6 +20,7 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
    * @param damaged synced entries may be missing after {@code end}
    * @param syncedEnd a power loss may erase the later entries, although they are readable
    * @param members identifies the history if {@code generation} has no founder
+   * @param requiredJars follows from the last state in this extent
    */
   record Extent(
       String archiveName,
@@ -29,10 +30,19 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
       ArchivePosition end,
       boolean damaged,
       ArchivePosition syncedEnd,
-      MemberSample members) {
+      MemberSample members,
+      RequiredJars requiredJars) {
     Extent withMembers(MemberSample sample) {
       return new Extent(
-          archiveName, generation, hasSnapshot, start, end, damaged, syncedEnd, sample);
+          archiveName,
+          generation,
+          hasSnapshot,
+          start,
+          end,
+          damaged,
+          syncedEnd,
+          sample,
+          requiredJars);
     }
 
     boolean continuesFrom(ArchivePosition position) {

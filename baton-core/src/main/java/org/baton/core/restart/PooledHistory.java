@@ -80,9 +80,11 @@ record PooledHistory(
       return listNewestSnapshots();
     }
     if (!end.isAfter(localEnd.get())) {
+      List<String> requiredHashes = listRequiredJarHashes();
       return listFiles(
           inventory ->
               inventory.jarHashes().stream()
+                  .filter(requiredHashes::contains)
                   .filter(hash -> !localJarHashes.contains(hash))
                   .map(StoredFile.Jar::new));
     }
@@ -93,6 +95,16 @@ record PooledHistory(
                     .filter(extent -> extent.continuesFrom(localEnd.get()))
                     .map(extent -> new StoredFile.Segment(extent, localEnd.get())));
     return segments.isEmpty() ? listNewestSnapshots() : segments;
+  }
+
+  /** A directory may also have jars that the group has dropped, or never accepted. */
+  private List<String> listRequiredJarHashes() {
+    return selectExtents()
+        .map(Extent::requiredJars)
+        .filter(it -> it.slotIndex() <= end.slotIndex())
+        .max(Comparator.comparingLong(RequiredJars::slotIndex))
+        .orElse(RequiredJars.UNKNOWN)
+        .hashes();
   }
 
   private List<Offer> listNewestSnapshots() {

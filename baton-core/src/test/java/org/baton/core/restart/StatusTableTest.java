@@ -96,7 +96,15 @@ class StatusTableTest {
   private static Inventory.Extent createExtent(Generation generation, long lastIndex) {
     ArchivePosition position = new ArchivePosition(7, lastIndex);
     return new Inventory.Extent(
-        "archive", generation, true, position, position, false, position, MemberSample.EMPTY);
+        "archive",
+        generation,
+        true,
+        position,
+        position,
+        false,
+        position,
+        MemberSample.EMPTY,
+        RequiredJars.UNKNOWN);
   }
 
   private static Peer createPeer(long id) {

@@ -98,9 +98,8 @@ public final class Archive {
     return inspect(() -> {});
   }
 
-  /** Calls {@code onProgress} for each entry, and for each chunk of a snapshot. */
-  public ArchiveState inspect(Runnable onProgress) throws IOException {
-    return new ArchiveInspection(this, onProgress).inspectFiles();
+  public ArchiveState inspect(InspectionObserver observer) throws IOException {
+    return new ArchiveInspection(this, observer).inspectFiles();
   }
 
   /** Returns the position before the oldest retained entry. */

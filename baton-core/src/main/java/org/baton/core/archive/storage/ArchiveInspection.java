@@ -14,14 +14,14 @@ final class ArchiveInspection {
   private static final int CHUNK_BYTES = 16 << 10;
 
   private final Archive archive;
-  private final Runnable onProgress;
+  private final InspectionObserver observer;
   private final List<String> warnings = new ArrayList<>();
   private ArchivePosition end = ArchivePosition.ORIGIN;
   private ArchivePosition syncedEnd = ArchivePosition.ORIGIN;
   private @Nullable String damage;
 
-  ArchiveInspection(Archive archive, Runnable onProgress) {
-    this.onProgress = onProgress;
+  ArchiveInspection(Archive archive, InspectionObserver observer) {
+    this.observer = observer;
     this.archive = archive;
   }
 
@@ -50,9 +50,10 @@ final class ArchiveInspection {
       throws ClosedChannelException {
     for (ArchivePosition position : snapshots.reversed()) {
       try (InputStream input = archive.openSnapshot(position)) {
+        observer.onSnapshot(position, input);
         byte[] chunk = new byte[CHUNK_BYTES];
         while (input.read(chunk) >= 0) {
-          onProgress.run();
+          observer.onProgress();
         }
         return Optional.of(position);
       } catch (IOException e) {
@@ -81,8 +82,9 @@ final class ArchiveInspection {
   private void readEntries(ArchiveReader reader) throws IOException {
     try {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
+        observer.onEntry(entry);
         end = entry.position();
-        onProgress.run();
+        observer.onProgress();
       }
     } finally {
       if (reader.getSyncedPosition().isAfter(syncedEnd)) {

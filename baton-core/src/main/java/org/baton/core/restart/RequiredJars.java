@@ -1,0 +1,57 @@
+package org.baton.core.restart;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.baton.core.archive.ArchivedSlot;
+import org.baton.core.archive.SnapshotHeader;
+import org.baton.core.archive.storage.ArchivePosition;
+import org.baton.core.archive.storage.ArchiveReader;
+import org.baton.core.archive.storage.InspectionObserver;
+import org.baton.core.state.GroupState;
+import org.baton.spi.codec.MalformedMessageException;
+
+/** The jars that a restart needs if the last state of its history is that of {@code slotIndex}. */
+record RequiredJars(long slotIndex, List<String> hashes) {
+  static final RequiredJars UNKNOWN = new RequiredJars(-1, List.of());
+
+  /** Follows the states of one archive during its inspection. */
+  static final class Tracker implements InspectionObserver {
+    private final Runnable onProgress;
+    private RequiredJars latest = UNKNOWN;
+
+    Tracker(Runnable onProgress) {
+      this.onProgress = onProgress;
+    }
+
+    RequiredJars getLatest() {
+      return latest;
+    }
+
+    @Override
+    public void onProgress() {
+      onProgress.run();
+    }
+
+    @Override
+    public void onSnapshot(ArchivePosition position, InputStream input) throws IOException {
+      try {
+        recordState(position, SnapshotHeader.readFrom(input).state());
+      } catch (MalformedMessageException e) {
+        throw new IOException("its header has an unknown format", e);
+      }
+    }
+
+    @Override
+    public void onEntry(ArchiveReader.Entry entry) throws IOException {
+      ArchivedSlot.decodeState(entry).ifPresent(state -> recordState(entry.position(), state));
+    }
+
+    /** A restart aborts the pending swap, and so does not need its jars. */
+    private void recordState(ArchivePosition position, GroupState state) {
+      latest =
+          new RequiredJars(
+              position.slotIndex(), List.copyOf(state.deployment().getAcceptedJarHashes()));
+    }
+  }
+}
