@@ -18,6 +18,9 @@ it required every voter to be a source. `CatchUpSources` requires one in every m
 
 Review of this rule showed that a takeover reset a node's entry epoch. That was harmless while it only delayed promotions, but would now have evicted. It is saved with the node's state.
 
+`model/promotion.pml` was added later. With five nodes, four view changes and outdated reports, no promotion leaves a majority without a source (1.4 million states), and two
+weaker rules do. Its third planted bug shows that a removal can. So between a removal and the laggard's eviction, the crash of a minority can still stop the group.
+
 **Tests.** `LaggingNodeTest`. Its first version delayed the blocks by 30 s at once, and only showed the eviction of a member that consumes nothing.
 
 **Cost.** A node that lags by over 3 s can be evicted below its retention limit, when about half of the group is newer than its position.
