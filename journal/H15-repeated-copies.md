@@ -29,3 +29,9 @@ so the outbox now repeats only the runs that it has sent to another leaf.
 
 The first fix probed only for blocks of 16 KiB or more. `ResendTest.smallBlockIsNotRepairedAgainWhileItsCopyIsQueued` counted up to 25 copies of one block of 10 kB on one link of 200 kB/s.
 A small block is now repeated once without a probe, so that a single loss costs no further attempt, and after that only when a probe has been answered. The test allows two copies.
+
+## Small runs (open)
+
+In the same test, the outboxes repeated 361 runs that were still queued. Two attempts failed, in single runs. Requiring a probe from the third repetition on gave 442, because
+the first two already repeat every batch. Requiring one for a backlog that is larger than a full run and older than 1 s gave 1,571, which was not traced.
+`smallRunsAreRepeatedAtMostOnceWhileTheyAreQueued` is marked as expected to fail.

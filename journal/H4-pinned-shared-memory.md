@@ -39,7 +39,8 @@ the leader. Once the holder is evicted, it divides what is not pinned in the sam
 `FullSharedMemoryTest.nodeContinuesWhileAnEvictedProcessPinsItsWholeLog` failed before.
 
 Revoking the pin was rejected on paper. The process may have stopped inside a callback, and would resume with other bytes in its payload.
-So the memory stays finite: further processes that each stop while the log is full, and are never killed, can pin the rest.
+So the memory stays finite: further processes that each stop while the log is full, and are never killed, could pin the rest. A test with three
+of them did not reach that.
 
 ## A leaver whose application hangs
 

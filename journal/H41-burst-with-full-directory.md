@@ -40,8 +40,14 @@ the 20 members of such a host were evicted for their lag.
 | The blocks of a slot that a recovery had dropped kept the memory that the leader needed to order them again | In a shortage they leave the log |
 | Every recovery adopted the slot that the majority could not hold | After a round that did not open, the candidate grants to the lowest safe log. `model/log.pml` checks that as `LOWEST_GRANT` |
 | The leader's successor knew no report | It assumes 2 MiB until a node's first status, for at most a stall timeout |
+| Readers kept their pins until the next executed slot, which needed that memory | In a shortage, the delegate publishes the floor whenever it has moved by a chunk |
+
+The first tests of this section passed without the new grant rule, because a node with a majority of its own simply grants to itself. With exactly half of the voters on the full node,
+`recoveryDropsTheSlotsThatTheMajorityCannotHold` fails without it. Looking for that case found the last row, without which `minorityCatchesUpWithSlotsThatExceedItsMemory` fails.
+No test fails without the successor's 2 MiB.
 
 One case has no fix here: a directory fills, and a node that the majority then lacks crashes, both before the next report. The slots may be decided, so the full node must hold them.
+`groupSurvivesACrashBeforeAFullNodeHasReported` shows that, and is marked as expected to fail.
 
 **Cost.** A block is decompressed when its slot arrives and no longer before, which adds that time to the vote. This was not measured. A successor pulls the unordered
 blocks of other nodes again.

@@ -85,6 +85,30 @@ class FullSharedMemoryTest {
   }
 
   @Test
+  void nodeContinuesWhileThreeEvictedProcessesStayStopped() {
+    assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(1),
+        cluster -> {
+          for (SimulatedMember stopped : cluster.getMembers().subList(3, 6)) {
+            cluster.getWorkload().start(new Workload.Settings(100, 1, 20, 500_000, 0, 0));
+            cluster.getFaults().pause(cluster.getMembers().get(2), Duration.ofMillis(1500));
+            cluster.runFor(Duration.ofMillis(1400));
+            cluster.getFaults().pause(stopped, Duration.ofMinutes(1));
+            cluster.getWorkload().stop();
+            cluster.runFor(Duration.ofSeconds(5));
+          }
+          SimulatedMember sender = cluster.getMembers().get(1);
+          long sequence = sender.send(new byte[Member.MAX_MESSAGE_BYTES]);
+
+          Scripts.awaitCondition(
+              cluster,
+              () -> sequence > 0 && sender.getAcceptedSequence() >= sequence,
+              Duration.ofSeconds(20));
+        });
+  }
+
+  @Test
   void nodeSurvivesALargeMessageFromEveryMember() {
     assertPasses(
         1,

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
+import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
@@ -22,6 +23,7 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ResendTest {
   private static final int PAYLOAD_BYTES = 30_000;
@@ -97,7 +99,6 @@ final class ResendTest {
         cluster -> {
           cluster.forbidEvictions();
           SimulatedNetwork network = cluster.getWorld().getNetwork();
-          network.setConditions(new NetworkConditions(1_000_000, 0, 200_000, 0, 0, 0, false));
           Map<List<Object>, Integer> copyCounts = new HashMap<>();
           network.setInterceptor(
               frame -> {
@@ -115,17 +116,40 @@ final class ResendTest {
                 return frame;
               });
 
-          SimulatedMember sender = Scripts.getLeader(cluster);
-          var random = cluster.getWorld().splitRandom();
-          for (int index = 0; index < 60; index++) {
-            sender.send(random.nextBytes(10_000));
-            cluster.runFor(Duration.ofMillis(30));
-          }
-          cluster.runFor(Duration.ofSeconds(30));
+          sendOverSlowLinks(cluster);
 
           // The first repetition needs no probe.
           assertThat(Collections.max(copyCounts.values())).isLessThanOrEqualTo(2);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H15: a timeout repeats small runs that are still queued",
+      withExceptions = AssertionError.class)
+  void smallRunsAreRepeatedAtMostOnceWhileTheyAreQueued() {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          cluster.getWorkload().stop();
+          sendOverSlowLinks(cluster);
+
+          assertThat(cluster.sumCounter("runs_resent")).isLessThanOrEqualTo(60);
+        });
+  }
+
+  private static void sendOverSlowLinks(Cluster cluster) {
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setConditions(new NetworkConditions(1_000_000, 0, 200_000, 0, 0, 0, false));
+    SimulatedMember sender = Scripts.getLeader(cluster);
+    var random = cluster.getWorld().splitRandom();
+    for (int index = 0; index < 60; index++) {
+      sender.send(random.nextBytes(10_000));
+      cluster.runFor(Duration.ofMillis(30));
+    }
+    cluster.runFor(Duration.ofSeconds(30));
   }
 
   /** The other senders keep the lanes of the unreachable writers advancing. */

@@ -7,13 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Member;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Workload;
+import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shared memory runs out on the first of three hosts, which has three of the five members. */
 class SharedMemoryDeadlockTest {
@@ -71,6 +75,39 @@ class SharedMemoryDeadlockTest {
   }
 
   @Test
+  void minorityCatchesUpWithSlotsThatExceedItsMemory() {
+    runAsDirectoryFills(54, 5, cluster -> awaitAcceptance(cluster, sendLargeMessages(cluster), 1));
+  }
+
+  @Test
+  void recoveryDropsTheSlotsThatTheMajorityCannotHold() {
+    runAsDirectoryFills(76, 10, cluster -> awaitAcceptance(cluster, sendLargeMessages(cluster), 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H41: the full node must retain decided slots for the crashed one",
+      withExceptions = AssertionError.class)
+  void groupSurvivesACrashBeforeAFullNodeHasReported() {
+    runAsDirectoryFills(
+        54,
+        5,
+        cluster -> {
+          List<SimulatedMember> survivors = new ArrayList<>(sendLargeMessages(cluster));
+          long index = Scripts.getLeader(cluster).getApplication().getLastIndex();
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          Scripts.awaitCondition(
+              cluster, () -> leader.getApplication().getLastIndex() >= index + 28, TIMEOUT);
+          // This member is a node by itself.
+          SimulatedMember victim = cluster.getMembers().get(13);
+          survivors.remove(victim);
+          cluster.getFaults().crash(victim, true);
+
+          awaitAcceptance(cluster, survivors, 1);
+        });
+  }
+
+  @Test
   void successorOfTheLeaderOrdersNothingForAFullNode() {
     SharedMemoryScripts.assertPasses(
         1,
@@ -88,6 +125,29 @@ class SharedMemoryDeadlockTest {
 
           awaitAcceptance(cluster, survivors, 1);
           assertThat(survivors).allMatch(SimulatedMember::isActive);
+        });
+  }
+
+  /** The second of two hosts fills up. The leavers decide whether the majority needs its node. */
+  private static void runAsDirectoryFills(
+      int memberCount, int leaverCount, Consumer<Cluster> script) {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(memberCount)
+            .withHostCount(2)
+            .withModules(List.of(ModuleSpec.of(ModuleKind.RELIABLE_MULTICAST, "direct"))),
+        cluster -> {
+          for (int index = 1; index <= leaverCount; index++) {
+            cluster.getFaults().leave(cluster.getMembers().get(2 * index));
+          }
+          cluster.runFor(Duration.ofMillis(1060));
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false));
+
+          fillDirectories(cluster, 1);
+          script.accept(cluster);
         });
   }
 

@@ -56,6 +56,7 @@ public final class NodeLog implements BlockLog {
   private long unorderedOwnBytes;
   private @Nullable LogSpace lastSpace;
   private long measuredEnd;
+  private long publishedFloorPosition;
 
   /** A block was refused since the last truncation. */
   private boolean hasRefusedBlock;
@@ -200,9 +201,7 @@ public final class NodeLog implements BlockLog {
         break;
       }
     }
-    long floorPosition = getFloorPosition();
-    writer.append(RecordTypes.FLOOR, Long.BYTES, body -> body.putLong(floorPosition));
-    wakeFollowersAfterCommit();
+    publishFloor();
     return true;
   }
 
@@ -274,7 +273,20 @@ public final class NodeLog implements BlockLog {
     writer.truncate(position);
     if (hadShortage) {
       writer.padShortLog(RecordTypes.PADDING);
+      if (getFloorPosition() - publishedFloorPosition >= memory.getChunkBytes()) {
+        publishFloor();
+      }
     }
+  }
+
+  /**
+   * Readers otherwise release their pins only at the next executed slot, which may need that
+   * memory.
+   */
+  private void publishFloor() {
+    publishedFloorPosition = getFloorPosition();
+    writer.append(RecordTypes.FLOOR, Long.BYTES, body -> body.putLong(publishedFloorPosition));
+    wakeFollowersAfterCommit();
   }
 
   private void updateShortage() {

@@ -16,10 +16,7 @@ public final class RecordTypes {
   /** An executed slot of which every member's modules are notified. */
   public static final int EXECUTED_WITH_STATE = 6;
 
-  /**
-   * {@link NodeLog#getFloorPosition} after a compaction, which no executed slot may follow for
-   * long.
-   */
+  /** {@link NodeLog#getFloorPosition} in a shortage, when no executed slot may follow for long. */
   public static final int FLOOR = 7;
 
   // What a successor needs. See RecoveryLog.
