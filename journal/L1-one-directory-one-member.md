@@ -45,4 +45,5 @@ empty directory at a reused address still answers for that name: nothing tells i
 - `IdentityFaults` adds clones, foreign old copies and swapped addresses to `simulate --archive`. It runs last, so
   earlier seeds keep their schedules. Its first version chose any three members, and found nothing in 100 seeds
   of the old code. It now chooses a bare minority of the archives and runs more often, and finds the bug in seeds 23, 35 and 80 of
-  `--members 3 --seeds 1..100`.
+  `--members 3 --seeds 1..100`. It is the planted bug `DIRECTORY_ANSWERS_FOR_TWO_MEMBERS`. With only the rule for reused names
+  taken out, seven minutes of those runs found nothing.

@@ -33,8 +33,12 @@ In each pair, all running members have the same disks and get the same messages,
 **An emptied last directory.** B has left a view of A and B. In the first run, A stops, and its disk is lost. In the
 second, A admits C, of which B never hears; they accept messages, A's disk is lost, and C is late. A restart by
 B and the empty A is right in the first run, and reuses indexes in the second. So it waits. Only B's consent to each later
-view would help, and B has left. Both seeds are this case: their traces end with the only voter's directory emptied. The
-random schedule assumed two voters, and now leaves the only voter's directory alone. A script covers the wait and the force.
+view would help, and B has left. That a view of one takes no sends or swaps does not change this: it only
+makes the first run lossless. Nor does it help that B was joining again and has A's last slot, because C may have been admitted after B crashed.
+An operator may also have forced A to run alone. `LastLeaverTest` runs the second case.
+
+Both seeds were this case: their traces ended with the only voter's directory emptied. The random runs then spared that directory for a while.
+They damage it again, also after an orderly shutdown. If the restart waits, they put its intact state back, and demand that nothing is lost.
 
 **An old copy of the only archive.** In the first run, the member loses power at index 100. In the second, its directory
 is copied at index 100, it accepts up to 200, and the copy is restored, end mark included. The first run must restart.

@@ -31,4 +31,5 @@ now blocks a restart until it is emptied.
 Formats 2 and 3 needed [a second fix](L6-histories-without-founders.md).
 
 **Tests.** `LineageTest`, and `ForeignHistoryTest`, whose four tests fail if every founder id is 0.
-The random runs do not inject foreign files.
+A fifth of the random runs with redundant archives return to a backup.
+If `Inventory` matches only the number, seed 116 of the harsh runs of three members fails. `model/restart.pml` has foreign files, but no foreign records.

@@ -8,7 +8,7 @@ the excuses in `HistoryCheck` and `RemovalCheck`, and the other changes before 0
 | Seeds 9012 and 3501 | Restored as regression tests |
 | The disabled case of `SlowHostTest`, overload seed 120, `SlowConsumerHostTest` with 9 s | They run as expected failures |
 | `MarketOpenTest` | Still off by default. Its four cases had not finished after 14 minutes on shared cores. One missed its quiet p99, with 290 ms |
-| Seeds 14161 and 20598 | They pass only because `FaultyDirectory` spares a sole voter, also from truncation. `SoleVoterTest` scripts those faults instead. Still weaker |
+| Seeds 14161 and 20598 | `FaultyDirectory` damages a sole voter again. Their timing no longer reaches that, so `SoleVoterSeedTest` runs their settings through a shutdown. The restart may wait until the directory is put back |
 | `PersistentFaultCheck` | Excuses a view of one that refuses sends, also that of a founder. Still weaker |
 | Four runs of `model/check --large` | Narrowed with `ALL_SNAPSHOTS`; two did not complete without it |
 | `ModuleMistakeTest` | An echo between peers need not abort a dry run. Still weaker than its first version |

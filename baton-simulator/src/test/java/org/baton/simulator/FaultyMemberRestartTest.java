@@ -19,6 +19,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One faulty member does not block the restart of the others. */
 final class FaultyMemberRestartTest {
@@ -144,6 +145,25 @@ final class FaultyMemberRestartTest {
                       .getFaults()
                       .fillDisk(cluster.getMembers().get(it.getIndex()), 20_000, FOREVER));
           awaitAcceptedSend(cluster, TIMEOUT);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H5: a restart needs a record on a majority of the last view's disks",
+      withExceptions = AssertionError.class)
+  void groupOfTwoRestartsWithOneUnwritableDiskAndANewMember() {
+    runScript(
+        ClusterSettings.of(2).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          SimulatedDisk files = cluster.getDirectories().getFiles(members.getLast());
+          files.failAfter(0);
+          restart(cluster, members);
+          cluster.getFaults().join();
+          awaitAcceptedSend(cluster, TIMEOUT);
+          files.failAfter(Long.MAX_VALUE);
         });
   }
 

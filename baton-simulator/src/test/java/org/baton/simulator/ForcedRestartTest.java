@@ -77,6 +77,22 @@ final class ForcedRestartTest {
         });
   }
 
+  @Test
+  void directoryWithoutARecordNamesTheMissingArchives() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember first = cluster.getMembers().getFirst();
+          List<Peer> others =
+              cluster.getMembers().stream().skip(1).map(SimulatedMember::getSelf).toList();
+          losePower(cluster, cluster.listRunning());
+          cluster.getDirectories().deleteFile(first, "view");
+
+          assertThat(cluster.await(startAlone(cluster, first).forceRestart()).missingArchives())
+              .containsAll(others);
+        });
+  }
+
   /** The second member hears of each step of the forced restart, and applies for admission. */
   @Test
   void interruptedForcedRestartDoesNotBlockAnOrdinaryOne() {

@@ -13,9 +13,13 @@ import static org.baton.simulator.RestartScripts.restartAll;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.baton.core.archive.ArchivedMessages;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
@@ -25,6 +29,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data directories with the files of another group, or of an abandoned history of this one. */
 final class ForeignHistoryTest {
@@ -155,26 +160,63 @@ final class ForeignHistoryTest {
             Scripts.addLoad(
                 cluster -> {
                   awaitFullArchive(cluster);
-                  List<SimulatedMember> members = cluster.listRunning();
-                  List<SimulatedDisk> backups =
-                      members.stream().map(cluster.getDirectories()::copyDirectory).toList();
-                  cluster.runFor(Duration.ofSeconds(1));
-                  SimulatedMember unrestored = cluster.getFaults().join();
-                  cluster.runFor(Duration.ofSeconds(2));
-                  losePower(cluster, cluster.listRunning());
-                  members.forEach(
-                      it ->
-                          cluster
-                              .getDirectories()
-                              .restoreDirectory(it, backups.get(it.getIndex())));
-                  awaitCondition(cluster, restart(cluster, members).getFirst()::isActive, TIMEOUT);
+                  abandonEndOfGeneration(cluster, cluster.listRunning(), cluster.getFaults()::join);
 
-                  SimulatedMember joiner = cluster.getFaults().restart(unrestored);
+                  SimulatedMember joiner =
+                      cluster.getFaults().restart(cluster.getMembers().getLast());
                   awaitCondition(cluster, () -> !joiner.isRunning(), TIMEOUT);
                   details.add(String.valueOf(joiner.getApplication().getTermination()));
                 }));
 
     assertThat(details).singleElement().asString().contains("diverges");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W11: a lineage does not store the index at which a generation ended",
+      withExceptions = AssertionError.class)
+  void abandonedEndWithoutALaterViewIsNotRead() throws IOException {
+    SimulatedDisk files = new SimulatedDisk();
+    AtomicLong recoveredIndex = new AtomicLong();
+    new Simulation(1, FIVE_ARCHIVES, null)
+        .run(
+            Scripts.addLoad(
+                cluster -> {
+                  awaitFullArchive(cluster);
+                  List<SimulatedMember> restored = cluster.listRunning().subList(0, 4);
+                  abandonEndOfGeneration(cluster, restored, () -> {});
+                  SimulatedMember joiner =
+                      cluster.getFaults().restart(cluster.getMembers().getLast());
+                  cluster.runFor(Duration.ofSeconds(3));
+                  recoveredIndex.set(
+                      cluster
+                          .listActive()
+                          .getFirst()
+                          .getStatus()
+                          .archive()
+                          .restart()
+                          .orElseThrow()
+                          .recoveredIndex());
+                  files.restore(cluster.getDirectories().getFiles(joiner));
+                }));
+
+    List<Long> indexes = new ArrayList<>();
+    ArchivedMessages.open(files, Optional.of(1L))
+        .read(recoveredIndex.get() + 1, Long.MAX_VALUE, it -> indexes.add(it.index()));
+    assertThat(indexes).as("abandoned indexes").isEmpty();
+  }
+
+  /** Backs up {@code members}, runs traffic and {@code step}, and restarts from the backups. */
+  private static void abandonEndOfGeneration(
+      Cluster cluster, List<SimulatedMember> members, Runnable step) {
+    List<SimulatedDisk> copies =
+        members.stream().map(cluster.getDirectories()::copyDirectory).toList();
+    cluster.runFor(Duration.ofSeconds(1));
+    step.run();
+    cluster.runFor(Duration.ofSeconds(2));
+    losePower(cluster, cluster.listRunning());
+    members.forEach(it -> cluster.getDirectories().restoreDirectory(it, copies.get(it.getIndex())));
+    awaitCondition(cluster, restart(cluster, members).getFirst()::isActive, TIMEOUT);
   }
 
   private static SimulatedDisk createFilesOfOtherGroup(ClusterSettings settings, String suffix) {

@@ -18,6 +18,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts after an orderly shutdown, whose last view has one member. */
 final class LastLeaverTest {
@@ -48,6 +49,45 @@ final class LastLeaverTest {
           assertNoGroupForms(cluster, cluster.listRunning());
           cluster.getFaults().restartAsFounder(witness, List.of(last));
           assertNoGroupForms(cluster, cluster.listRunning());
+          restartAll(cluster);
+        });
+  }
+
+  /** The answering directories are the same as if the last member had admitted nobody. */
+  @Test
+  void restartWithoutTheSoleVotersDirectoryWaitsForTheMembersThatItMayHaveAdmitted() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          SimulatedMember last = SoleVoterTest.shrinkToOneMember(cluster);
+          SimulatedMember joiner = cluster.getFaults().join();
+          awaitCondition(cluster, () -> joiner.getAcceptedSequence() > 0, TIMEOUT);
+          losePower(cluster, cluster.listRunning());
+          cluster.getDirectories().emptyDirectory(last);
+
+          assertNoGroupForms(cluster, restart(cluster, members));
+          restartAll(cluster);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L13: the copy equals the directory of a view of one that admitted nobody",
+      withExceptions = AssertionError.class)
+  void copyOfARunningSoleVoterDoesNotRestartWithoutItsLaterMembers() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          SimulatedMember last = SoleVoterTest.shrinkToOneMember(cluster);
+          SimulatedDisk backup = cluster.getDirectories().copyDirectory(last);
+          SimulatedMember joiner = cluster.getFaults().join();
+          awaitCondition(cluster, () -> joiner.getAcceptedSequence() > 0, TIMEOUT);
+          losePower(cluster, cluster.listRunning());
+          cluster.getDirectories().restoreDirectory(last, backup);
+
+          assertNoGroupForms(cluster, restart(cluster, members));
           restartAll(cluster);
         });
   }

@@ -69,10 +69,35 @@ final class ArchiveRun {
       runFailedSyncs();
     }
     if (isRedundant() && !hasSmallDisks && random.nextBoolean(0.2)) {
+      runShutdown();
+    }
+    if (isRedundant() && !hasSmallDisks && random.nextBoolean(0.2)) {
       // The poller would ask for the sends of the abandoned history.
       poller.stop();
       runAbandonedHistory();
     }
+  }
+
+  /** Lets the members leave one by one under load, and damages the directory of the last one. */
+  void runShutdown() {
+    cluster.runFor(REPAIR_TIME);
+    List<SimulatedMember> members =
+        random.sample(cluster.listRunning(), cluster.listRunning().size());
+    FaultyDirectory directory = new FaultyDirectory(cluster, members.getLast().getIndex());
+    faultyDirectory = Optional.of(directory);
+    cluster.getWorkload().start(settings.workload());
+    for (SimulatedMember member : members) {
+      directory.takeBackup();
+      faults.leave(member);
+      if (!cluster.runUntil(() -> !member.isRunning(), RESTART_TIMEOUT)) {
+        throw cluster.abort(
+            Invariant.NO_DEADLOCK.getKey(), "the leave of " + member + " did not end");
+      }
+    }
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofMillis(200));
+    directory.injectDamage();
+    demandRecovery();
   }
 
   /** Returns to a backup, and later gives one directory the files of the abandoned history. */
