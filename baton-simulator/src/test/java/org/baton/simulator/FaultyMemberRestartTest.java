@@ -6,12 +6,10 @@ import static org.baton.simulator.RestartScripts.losePower;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.baton.core.archive.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -198,7 +196,10 @@ final class FaultyMemberRestartTest {
           // Only the replaying candidate has no promise of another member.
           SimulatedMember candidate =
               cluster.listRunning().stream()
-                  .filter(it -> readPromise(cluster, it).founderId() == it.getSelf().id())
+                  .filter(
+                      it ->
+                          RestartScripts.readRecord(cluster, it).promise().founderId()
+                              == it.getSelf().id())
                   .findAny()
                   .orElseThrow();
           cluster.listRunning().forEach(it -> it.getProcess().getDeliveryExecutor().resume());
@@ -223,12 +224,6 @@ final class FaultyMemberRestartTest {
               () -> successors.stream().anyMatch(SimulatedMember::isActive),
               Duration.ofSeconds(150));
         });
-  }
-
-  private static MemberRecord.Ballot readPromise(Cluster cluster, SimulatedMember member) {
-    return assertDoesNotThrow(() -> MemberRecord.read(cluster.getDirectories().getFiles(member)))
-        .orElseThrow()
-        .promise();
   }
 
   private static void awaitAcceptedSend(Cluster cluster, Duration timeout) {

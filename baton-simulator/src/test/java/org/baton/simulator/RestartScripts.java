@@ -3,12 +3,14 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.Scripts.awaitCondition;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
+import org.baton.core.archive.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
@@ -128,6 +130,11 @@ final class RestartScripts {
   static void deleteSnapshots(Cluster cluster, SimulatedMember member) {
     SimulatedDisk files = cluster.getDirectories().getFiles(member);
     files.listFiles().stream().filter(it -> it.endsWith(".snapshot")).forEach(files::removeFile);
+  }
+
+  static MemberRecord readRecord(Cluster cluster, SimulatedMember member) {
+    return assertDoesNotThrow(() -> MemberRecord.read(cluster.getDirectories().getFiles(member)))
+        .orElseThrow();
   }
 
   static NodeDisk getDisk(Cluster cluster, SimulatedMember member) {

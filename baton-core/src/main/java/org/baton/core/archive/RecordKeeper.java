@@ -190,7 +190,9 @@ public final class RecordKeeper {
 
   private void writeMarkerIfRequested() {
     ViewRecord view = requireNonNull(latest).view();
-    if (view.version().revision() == node.getRevisionToMark()
+    // The proposal of a restart has the revision 0, which also means that no marker is requested.
+    if (view.version().revision() > 0
+        && view.version().revision() == node.getRevisionToMark()
         && !view.version().equals(markedVersion)
         && !queue.isBusy()) {
       queue.run(

@@ -26,6 +26,8 @@ public final class RecordMarker {
   /** Returns the highest version of which the directory has a marker. */
   public static Optional<ViewRecord.Version> read(Disk disk, long groupId) throws IOException {
     return listMarkers(disk, groupId).values().stream()
+        // Release 0.3.0 also marked the proposals of restarts, which no other directory may have.
+        .filter(version -> version.revision() > 0)
         .reduce((first, second) -> first.isAfter(second) ? first : second);
   }
 

@@ -85,7 +85,8 @@ final class DiskQuorums {
 
   /**
    * Returns {@code nomineeIds}, with as few learners in place of failed members as make a working
-   * majority. The result is no smaller, so no message has fewer copies.
+   * majority. The result is no smaller, so no message has fewer copies. It has each data directory
+   * once, because a restart counts that for one member.
    */
   List<Long> substituteLearners(
       List<Long> nomineeIds,
@@ -102,14 +103,27 @@ final class DiskQuorums {
     ids.addAll(
         listWorkingIds(DurableView.listIds(membership.learners()), membership).stream()
             .filter(id -> !ids.contains(id) && !change.listRemovedIds().contains(id))
+            .filter(
+                id -> ids.stream().noneMatch(formerId -> isSucceededBy(formerId, id, membership)))
             .sorted(Comparator.comparing(id -> !durability.nomineeIds().contains(id)))
             .limit(majority - ids.size())
             .toList());
     if (ids.size() < majority) {
       return nomineeIds;
     }
-    ids.addAll(nomineeIds);
+    ids.addAll(
+        nomineeIds.stream()
+            .filter(
+                formerId -> ids.stream().noneMatch(id -> isSucceededBy(formerId, id, membership)))
+            .toList());
     return ids.stream().limit(size).sorted().toList();
+  }
+
+  private boolean isSucceededBy(long formerId, long memberId, Membership membership) {
+    return membership
+        .findMember(memberId)
+        .filter(member -> isPredecessor(formerId, member, membership))
+        .isPresent();
   }
 
   private boolean lacksRecordingDisks(Durability durability, Membership membership) {
