@@ -103,7 +103,7 @@ its gain.
 | A successor forgets its promise | A script; 400 random seeds missed it | `total_order` |
 | It forgets undecided slots | Random seeds | `virtual_synchrony` |
 | It forgets the senders' sequences | Random seeds | `accepted_delivered` |
-| It takes waiting slots as durable | Archive seeds | `total_order` |
+| It takes waiting slots as durable | A script; archive seeds needed from 9 to 464 | `total_order` |
 | It appends to its predecessor's segment | Random seeds | A read of an overwritten entry; rarely `virtual_synchrony` alone |
 | It resumes module instances | A script that counts their starts | An instance starts twice |
 | It does not repeat its own runs | Random seeds | `no_deadlock` |

@@ -69,6 +69,18 @@ final class PowerLossScripts {
     startNodes(List.of());
   }
 
+  /** A delegate is deposed while the last messages wait for the disks, which then lose them. */
+  void losePowerAfterTakeover() {
+    cluster.getMembers().forEach(member -> getDisk(member).setHung(true));
+    cluster.runFor(Duration.ofMillis(100));
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofMillis(cluster.getWorld().splitRandom().nextInt(20, 300)));
+    cluster.getFaults().pause(cluster.listCoordinators().getLast(), Duration.ofMillis(200));
+    cluster.runFor(Duration.ofMillis(600));
+    losePower();
+    startNodes(List.of());
+  }
+
   private long getDeliveredIndex() {
     return cluster.getMembers().stream()
         .mapToLong(it -> it.getApplication().getLastIndex())

@@ -20,7 +20,7 @@ enum Search {
   ARCHIVE_SEEDS,
   FOUR_ARCHIVE_SEEDS,
   TAKEOVER_SEEDS,
-  TAKEOVER_ARCHIVE_SEEDS,
+  POWER_LOSS_AFTER_TAKEOVER,
   TAKEOVER_IN_TRIAL,
   TAKEOVER_AT_EACH_STEP,
   TAKEOVER_AFTER_PROMISE,
@@ -39,8 +39,11 @@ enum Search {
       case ARCHIVE_SEEDS -> runProfile(seed, settings.withArchive(seed), Profile.HARSH);
       case FOUR_ARCHIVE_SEEDS -> runWithFourArchives(seed);
       case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
-      case TAKEOVER_ARCHIVE_SEEDS ->
-          runProfile(seed, drawSharedNodes(seed).withArchive(seed), Profile.HARSH);
+      case POWER_LOSS_AFTER_TAKEOVER ->
+          runScript(
+              seed,
+              ClusterSettings.of(6).withHostCount(3),
+              PowerLossScripts::losePowerAfterTakeover);
       case TAKEOVER_IN_TRIAL -> runOnThreeNodes(seed, TakeoverScripts::countInstanceStarts);
       case TAKEOVER_AFTER_PROMISE -> runOnThreeNodes(seed, TakeoverScripts::deposeAfterPromise);
       case TAKEOVER_AT_EACH_STEP ->
@@ -79,8 +82,12 @@ enum Search {
   }
 
   private static List<Violation> runScript(long seed, Consumer<PowerLossScripts> script) {
-    ClusterSettings settings =
-        ClusterSettings.of(9).withArchive(new ClusterSettings.Archive(3, 1 << 20));
+    return runScript(seed, ClusterSettings.of(9), script);
+  }
+
+  private static List<Violation> runScript(
+      long seed, ClusterSettings group, Consumer<PowerLossScripts> script) {
+    ClusterSettings settings = group.withArchive(new ClusterSettings.Archive(3, 1 << 20));
     return new Simulation(seed, settings, null)
         .run(Scripts.addLoad(cluster -> script.accept(new PowerLossScripts(cluster))))
         .violations();
@@ -88,15 +95,11 @@ enum Search {
 
   int getMaxSeed() {
     return switch (this) {
-      case LEADER_CHURN_SEEDS,
-          HARSH_SEEDS,
-          ARCHIVE_SEEDS,
-          TAKEOVER_SEEDS,
-          FOUR_ARCHIVE_SEEDS,
-          TAKEOVER_ARCHIVE_SEEDS ->
+      case LEADER_CHURN_SEEDS, HARSH_SEEDS, ARCHIVE_SEEDS, TAKEOVER_SEEDS, FOUR_ARCHIVE_SEEDS ->
           2000;
       case TAKEOVER_AT_EACH_STEP -> 200;
       case TAKEOVER_IN_TRIAL,
+          POWER_LOSS_AFTER_TAKEOVER,
           TAKEOVER_AFTER_PROMISE,
           RESTORED_DIRECTORY,
           POWER_LOSS_IN_REPLAY,
