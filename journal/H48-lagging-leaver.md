@@ -12,7 +12,8 @@ after 2.5 s without an answer, although only the leader polled it, so a later le
 releases its removal. A follower sees no checkpoints, so it applies the stable slot when it takes over. Keeping all leavers instead would make each new leader
 poll every host that has ever left.
 
-**Limit.** A leader that was admitted after the leave does not know the leaver, and releases its backlog.
+The first fix missed a leader that was admitted after the leave. A joiner now assumes that every retained leaver is running, until a checkpoint passes its admission.
 
-**Tests.** `LaggingNodeTest.laggingLeaverWaitsForARepairBehindItsBacklog` and `newLeaderKeepsTheBacklogOfALaggingLeaver`. In their first versions the leaver
+**Tests.** `LaggingNodeTest.laggingLeaverWaitsForARepairBehindItsBacklog`, `leaderAdmittedAfterALeaveKeepsTheBacklogOfTheLeaver`
+and `newLeaderKeepsTheBacklogOfALaggingLeaver`. In their first versions the leaver
 sent messages too, so it had caught up before its removal.

@@ -158,6 +158,32 @@ class LaggingNodeTest {
   }
 
   @Test
+  void leaderAdmittedAfterALeaveKeepsTheBacklogOfTheLeaver() {
+    DepartureTest.assertNoViolations(
+        1,
+        ClusterSettings.of(3).withHostCount(3),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listCoordinators();
+          SimulatedMember leaver = members.getLast();
+          useSingleSender(cluster);
+          delayBlocks(cluster, leaver);
+          dropBlocks(cluster, leaver);
+          cluster.getFaults().leave(leaver);
+          endDelay(cluster, leaver);
+          cluster.runFor(Duration.ofSeconds(1));
+          SimulatedMember joiner = cluster.getFaults().join();
+          Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(2));
+
+          cluster.getFaults().leave(members.getFirst());
+          assertLeaves(cluster, members.getFirst());
+          cluster.runFor(Duration.ofSeconds(1));
+
+          assertThat(joiner.getApplication().getCoordinators()).startsWith(joiner.getSelf());
+          assertLeaves(cluster, leaver);
+        });
+  }
+
+  @Test
   void takeoverOnTheLeadingHostRestoresNoLaggingNode() {
     Scripts.assertPasses(
         1,

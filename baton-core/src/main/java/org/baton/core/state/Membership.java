@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
@@ -90,6 +91,12 @@ public record Membership(
         .flatMap(memberId -> findDeparture(memberId).stream())
         .map(it -> new Removal(it.member().id(), it.voluntary(), it.reason()))
         .toList();
+  }
+
+  /** Returns the departures from addresses that no member uses now, oldest first. */
+  public List<Departure> listUnreplacedDepartures() {
+    Set<String> addresses = Set.copyOf(listMembers().stream().map(Peer::address).toList());
+    return departures.stream().filter(it -> !addresses.contains(it.member().address())).toList();
   }
 
   public Optional<Departure> findDeparture(long memberId) {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.core.state.Membership;
@@ -23,11 +22,9 @@ final class EvictedMembers {
 
   /** Returns up to {@code maxCount} members to poll now, the latest evictions first. */
   List<Peer> takeDueMembers(Membership membership, int maxCount, long nowNanos) {
-    Set<String> usedAddresses =
-        membership.listMembers().stream().map(Peer::address).collect(Collectors.toSet());
     List<Peer> evicted =
-        membership.departures().reversed().stream()
-            .filter(it -> !it.voluntary() && !usedAddresses.contains(it.member().address()))
+        membership.listUnreplacedDepartures().reversed().stream()
+            .filter(it -> !it.voluntary())
             .map(Departure::member)
             .toList();
     schedules.keySet().retainAll(Set.copyOf(evicted));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
@@ -35,6 +36,19 @@ final class LeavingNodes {
     // A follower learns of no stable slot, so the retained departures are its only bound.
     while (entriesByNodeId.size() > after.departures().size()) {
       entriesByNodeId.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Any leaver from before a joiner's admission may still be running, until a checkpoint passes
+   * {@code entrySlot}. Their nodes are unknown, so each counts as a node with its member id.
+   */
+  void addEarlierLeavers(Membership membership, long entrySlot, long nowNanos) {
+    for (Departure departure : membership.listUnreplacedDepartures()) {
+      if (departure.voluntary()) {
+        List<Peer> members = new ArrayList<>(List.of(departure.member()));
+        entriesByNodeId.put(departure.member().id(), new Entry(members, entrySlot, nowNanos));
+      }
     }
   }
 

@@ -116,7 +116,9 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     if (state != null) {
       leavingNodes.addRemovedNodes(
           state.membership(), start.state().membership(), epochBoundarySlot, epochStartNanos);
-      schedulePoll(TIMING.getTickIntervalNanos());
+    } else if (start.state().membership().learners().contains(self)) {
+      leavingNodes.addEarlierLeavers(
+          start.state().membership(), epochBoundarySlot, epochStartNanos);
     }
     searchTimer.scheduleIfIdle(TIMING.toleratedPauseNanos());
   }
@@ -221,8 +223,11 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   }
 
   private void answerQuery(Peer source, RemovalMessage.Query query, GroupState current) {
-    leavingNodes.recordAnswer(query.nodeId(), clock.getNanos());
     RemovalMessage.Query own = createQuery(current);
+    if (query.generation() == own.generation()) {
+      leavingNodes.recordAnswer(query.nodeId(), clock.getNanos());
+      leavingNodes.recordAnswer(source.id(), clock.getNanos());
+    }
     List<Removal> removals = current.membership().listRemovals(query.memberIds());
     ArchivePosition durablePosition = node.getDurabilityGate().getPosition();
     // Only a departure shows that a member is of the same memory-only group.
