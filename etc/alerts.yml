@@ -30,6 +30,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} could not write its archive. Its log has the cause."
+      - alert: BatonArchiveSnapshotFailed
+        expr: increase(baton_archive_snapshot_failures_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} could not write a snapshot, so its archive grows. Its log has the cause."
       - alert: BatonCertificateExpiresThisWeek
         expr: baton_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: { severity: critical }

@@ -31,6 +31,10 @@ tests:
         values: 1+0x40
       - series: baton_archive_failures_total{group="faulty", instance="faulty"}
         values: 0+1x40
+      - series: baton_archive_snapshot_failures_total{group="healthy", instance="healthy"}
+        values: 1+0x40
+      - series: baton_archive_snapshot_failures_total{group="faulty", instance="faulty"}
+        values: 0+1x40
       - series: baton_evictions_total{group="healthy", instance="healthy"}
         values: 1+0x40
       - series: baton_evictions_total{group="faulty", instance="faulty"}
@@ -64,6 +68,7 @@ tests:
           - { labels: '{alertname="BatonMemberDown"}', value: 1 }
           - { labels: '{alertname="BatonModuleRolledBack", group="faulty"}', value: 1 }
           - { labels: '{alertname="BatonArchiveFailed", group="faulty"}', value: 1 }
+          - { labels: '{alertname="BatonArchiveSnapshotFailed", group="faulty"}', value: 1 }
           - { labels: '{alertname="BatonMemberNotReady", group="faulty"}', value: 1 }
           - { labels: '{alertname="BatonMemberThrottlesSenders", group="faulty"}', value: 1 }
           - { labels: '{alertname="BatonMemberEvicted", group="faulty"}', value: 1 }

@@ -78,11 +78,25 @@ class MonitorTest extends MonitorTestBase {
                 .results()
                 .map(name -> name.group() + "{")
                 .toList());
+    assertThat(metrics).contains(listDocumentedMetrics());
     Process promtool = startPromtool("check", "metrics");
     try (var input = promtool.outputWriter()) {
       input.write(metrics);
     }
     assertSuccess(promtool);
+  }
+
+  /** Returns the start of the TYPE line of each metric in the manual's table. */
+  private static List<String> listDocumentedMetrics() throws IOException {
+    return Files.readAllLines(Path.of(System.getProperty("baton.home"), "docs/monitoring.md"))
+        .stream()
+        .dropWhile(line -> !line.startsWith("| Metric |"))
+        .takeWhile(line -> line.startsWith("|"))
+        .flatMap(
+            line ->
+                Pattern.compile("`(\\w+)`").matcher(line).region(0, line.indexOf('|', 1)).results())
+        .map(name -> "# TYPE baton_" + name.group(1) + " ")
+        .toList();
   }
 
   /** Runs the sample of docs/monitoring.md. */

@@ -38,6 +38,7 @@ final class ArchiveSession {
   private final LocalMember local;
   private final Clock clock;
   private final SpaceReserve reserve;
+  private final ArchiveCounters counters;
   private final Runnable onProgress;
   private final DiskQueue entryQueue;
   private final DiskQueue snapshotQueue;
@@ -74,10 +75,12 @@ final class ArchiveSession {
       Clock clock,
       ArchiveQueues queues,
       SpaceReserve reserve,
+      ArchiveCounters counters,
       Runnable onProgress) {
     this.local = local;
     this.clock = clock;
     this.reserve = reserve;
+    this.counters = counters;
     this.onProgress = onProgress;
     this.entryQueue = queues.entries();
     this.snapshotQueue = queues.snapshots();
@@ -175,7 +178,7 @@ final class ArchiveSession {
     lastSnapshotFailed = true;
     bytesUntilSnapshot = 0;
     nextSnapshotNanos = clock.getNanos() + Archiver.RETRY_DELAY_NANOS;
-    local.counters().register("archive_snapshot_failures").increment();
+    counters.snapshotFailures().increment();
     continueWork();
   }
 
@@ -320,8 +323,8 @@ final class ArchiveSession {
     // Views and states count towards the next snapshot too.
     bytesUntilSnapshot -= Math.max(commit.entryBytes() - estimatedBytes, 0);
     reserve.recordEntries(commit.entryBytes());
-    local.counters().register("archive_syncs").increment();
-    local.counters().register("archive_bytes").add(commit.entryBytes());
+    counters.syncs().increment();
+    counters.bytes().add(commit.entryBytes());
     continueWork();
   }
 
@@ -345,7 +348,7 @@ final class ArchiveSession {
     lastRequiredBytes = 0;
     bytesUntilSnapshot += Math.max(byteCount - local.config().snapshotIntervalBytes(), 0);
     reserve.commitSnapshot(byteCount);
-    local.counters().register("archive_snapshots").increment();
+    counters.snapshots().increment();
     continueWork();
   }
 

@@ -11,7 +11,6 @@ import org.baton.api.ArchiveMember.State;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.replacement.SwapPreparation;
 import org.baton.core.state.Durability;
-import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.timing.Backoff;
@@ -44,7 +43,7 @@ final class Archiver {
   private final Runnable onProgress;
   private final Clock clock;
 
-  private final Counters.Counter failureCount;
+  private final ArchiveCounters counters;
   private final SpaceReserve reserve = new SpaceReserve();
   private final long backlogLimitBytes;
   private final Backoff snapshotBackoff = new Backoff(MAX_SNAPSHOT_BACKOFF_NANOS);
@@ -77,7 +76,7 @@ final class Archiver {
     this.clock = context.require(Clock.SERVICE);
     this.queues = new ArchiveQueues(() -> new DiskQueue(local.platform(), clock, protocolExecutor));
 
-    this.failureCount = local.counters().register("archive_failures");
+    this.counters = new ArchiveCounters(local.counters());
     this.backlogLimitBytes =
         Math.clamp(
             local.config().retentionBytes() / 8, MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES);
@@ -184,7 +183,7 @@ final class Archiver {
     Optional<String> blockage = findBlockage();
     if (blockage.isPresent() && !isBlocked) {
       LOG.error("{} cannot archive: {}", local.self(), blockage.get());
-      failureCount.increment();
+      counters.failures().increment();
     }
     isBlocked = blockage.isPresent();
   }
@@ -232,7 +231,7 @@ final class Archiver {
   private void openSession(DurabilityGate gate, Durability durability) {
     LOG.info("{} starts to archive after {}", local.self(), gate.getArchivedPosition());
     lastOpenNanos = clock.getNanos();
-    session = new ArchiveSession(local, clock, queues, reserve, onProgress);
+    session = new ArchiveSession(local, clock, queues, reserve, counters, onProgress);
     session.open(durability, gate.getArchivedPosition());
     jars = new ArchivedJars(library, session, gate.getArchivedPosition(), gate.getState());
     gate.getEarlierEntries().forEach(session::append);
@@ -251,7 +250,7 @@ final class Archiver {
             : open.getFailure();
     if (failure != null) {
       LOG.error("{} stops archiving: {}", local.self(), failure);
-      failureCount.increment();
+      counters.failures().increment();
       nextOpenNanos = lastOpenNanos + RETRY_DELAY_NANOS;
       failureEndNanos = clock.getNanos() + RETRY_DELAY_NANOS;
       closeSession();
