@@ -49,5 +49,11 @@ No test fails without the successor's 2 MiB.
 One case has no fix here: a directory fills, and a node that the majority then lacks crashes, both before the next report. The slots may be decided, so the full node must hold them.
 `groupSurvivesACrashBeforeAFullNodeHasReported` shows that, and is marked as expected to fail.
 
+## Held-back runs
+
+The same review found another cycle, which `heldBackRunsLeaveMemoryForTheirPredecessors` reproduced. Small runs were lost, and the 1 MiB messages after them were ordered, held back by the
+delivery filter, and filled the memory that the repeated small runs needed. A slot that orders nothing for lack of memory now drops the held runs if they exceed 2 MiB, as a new
+epoch does. That depends on the log alone, and the senders' timeouts repeat them.
+
 **Cost.** A block is decompressed when its slot arrives and no longer before, which adds that time to the vote. This was not measured. A successor pulls the unordered
 blocks of other nodes again.

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.baton.api.Member;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
+import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -22,6 +23,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Shared memory runs out on the first of three hosts, which has three of the five members. */
 class SharedMemoryDeadlockTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final NetworkConditions FAST_NETWORK =
+      new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false);
 
   @Test
   void groupEvictsAPausedFollowerWhoseBacklogFillsTheMemory() {
@@ -107,6 +110,30 @@ class SharedMemoryDeadlockTest {
         });
   }
 
+  /** Each large message is ordered first, and is held back until its lost predecessor follows. */
+  @Test
+  void heldBackRunsLeaveMemoryForTheirPredecessors() {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(48).withHostCount(16),
+        cluster -> {
+          fillDirectories(cluster, 16);
+          cluster.runFor(Duration.ofMillis(500));
+          var network = cluster.getWorld().getNetwork();
+          network.setConditions(FAST_NETWORK);
+          network.setInterceptor(
+              it ->
+                  it.priority() == Network.Priority.BULK && it.body().length < 1000
+                      ? Scripts.dropFrame(it)
+                      : it);
+          cluster.listActive().forEach(it -> it.send(new byte[10]));
+          cluster.runFor(Duration.ofMillis(3));
+          network.setInterceptor(it -> it);
+
+          awaitAcceptance(cluster, sendLargeMessages(cluster), 2);
+        });
+  }
+
   @Test
   void successorOfTheLeaderOrdersNothingForAFullNode() {
     SharedMemoryScripts.assertPasses(
@@ -141,10 +168,7 @@ class SharedMemoryDeadlockTest {
             cluster.getFaults().leave(cluster.getMembers().get(2 * index));
           }
           cluster.runFor(Duration.ofMillis(1060));
-          cluster
-              .getWorld()
-              .getNetwork()
-              .setConditions(new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false));
+          cluster.getWorld().getNetwork().setConditions(FAST_NETWORK);
 
           fillDirectories(cluster, 1);
           script.accept(cluster);

@@ -69,9 +69,7 @@ final class DeliveryFilter {
    * of members that are not its voters are dropped from here on.
    */
   void enterEpoch(EpochStart start) {
-    for (Sender sender : senders.values()) {
-      sender.heldRuns.values().forEach(run -> resolve(run.source()));
-    }
+    dropHeldRuns();
     for (OpenBlock source : partlyOrderedBlocks.values()) {
       source.streamUnorderedRuns().forEach(_ -> resolve(source));
     }
@@ -82,6 +80,24 @@ final class DeliveryFilter {
           voter.id(), new Sender(voter, start.senderSequences().getOrDefault(voter.id(), 0L)));
     }
     orderedIndex = start.orderedIndex();
+  }
+
+  /** Their senders repeat them. */
+  void dropHeldRuns() {
+    for (Sender sender : senders.values()) {
+      sender.heldRuns.values().forEach(run -> resolve(run.source()));
+      sender.heldRuns.clear();
+    }
+  }
+
+  /** Returns the uncompressed size of the blocks with a held run. */
+  long countHeldBytes() {
+    return senders.values().stream()
+        .flatMap(sender -> sender.heldRuns.values().stream())
+        .map(HeldRun::source)
+        .distinct()
+        .mapToLong(source -> source.block.getUncompressedByteCount())
+        .sum();
   }
 
   SavedExecution.Filter save(List<Peer> voters) {

@@ -43,6 +43,9 @@ import org.slf4j.Logger;
 public final class DeliveryModule implements ProtocolModule, Group {
   private static final Logger LOG = PlainTextLogger.getLogger(DeliveryModule.class);
 
+  /** More held runs than this could occupy the memory that their predecessors wait for. */
+  private static final long MAX_HELD_BYTES_IN_SHORTAGE = 2 << 20;
+
   /** A block that no slot after {@code slotIndex} refers to. */
   private record ResolvedBlock(long slotIndex, BlockId id) {}
 
@@ -304,6 +307,9 @@ public final class DeliveryModule implements ProtocolModule, Group {
   private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
     Cut cut = sequence.cut();
     if (cut.lastBlocks().isEmpty()) {
+      if (sequence.isMemoryLimited() && filter.countHeldBytes() > MAX_HELD_BYTES_IN_SHORTAGE) {
+        filter.dropHeldRuns();
+      }
       return List.of();
     }
     List<ExecutedSlot.DeliveredRun> runs = new ArrayList<>();
