@@ -23,7 +23,7 @@ A trace showed two more causes, which we had not expected:
 
 ## Fix
 
-`EvictionTiming` schedules the eviction backward from the deadline, with the shortest recent round trip, so load shortens nothing.
+`EvictionTiming` schedules the eviction backward from the deadline, with the shortest round trip of the last 2 s, so a burst of load shortens nothing.
 
 1. The thresholds count the round trip that a silence omits.
 2. The leader prepares the view while the silence runs. A prepared view could always be cancelled, so the quorums and the models are unchanged.

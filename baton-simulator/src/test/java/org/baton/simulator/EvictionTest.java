@@ -130,6 +130,24 @@ final class EvictionTest {
         });
   }
 
+  /** With an archive, a view takes three slots. None may wait for further blocks. */
+  @Test
+  void removesASilentCrashWithin5SecondsWhileBlocksAreSlow() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(12).withArchive(new ClusterSettings.Archive(3, 256 << 20)),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(2));
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          long delayNanos = Duration.ofMillis(1300).toNanos();
+          cluster.listActive().forEach(it -> network.setBulkDelay(it.getIndex(), delayNanos));
+
+          assertRemovedInTime(cluster, List.of(Scripts.listOrdinary(cluster).getLast()));
+
+          cluster.listActive().forEach(it -> network.setBulkDelay(it.getIndex(), 0));
+        });
+  }
+
   /** With an archive, a view takes three slots, and each waits for the queued blocks. */
   @Test
   void removesASilentCrashWithin5SecondsWhileBlocksQueueOnEveryLink() {
@@ -145,6 +163,24 @@ final class EvictionTest {
           assertRemovedInTime(cluster, List.of(Scripts.listOrdinary(cluster).getLast()));
 
           network.setConditions(NetworkConditions.CLEAN);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void pausesThatAre50MillisecondsApartEvictNobody(int hostCount) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(hostCount),
+        cluster -> {
+          cluster.forbidEvictions();
+          for (SimulatedMember paused :
+              List.of(Scripts.listOrdinary(cluster).getLast(), Scripts.getLeader(cluster))) {
+            for (int pauseIndex = 0; pauseIndex < 4; pauseIndex++) {
+              cluster.getFaults().pause(paused, Duration.ofSeconds(1));
+              cluster.runFor(Duration.ofMillis(1050));
+            }
+          }
         });
   }
 

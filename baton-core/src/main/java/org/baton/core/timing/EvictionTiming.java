@@ -5,7 +5,7 @@ package org.baton.core.timing;
  * last answer arrived. Its silence ends at the last probe that a majority has answered, and is
  * therefore one round trip shorter. See journal/O1-long-round-trips.md.
  *
- * @param minRoundTripNanos excludes queues, so that load shortens no timeout
+ * @param minRoundTripNanos excludes transient queues, so that a burst shortens no timeout
  */
 public record EvictionTiming(long minRoundTripNanos) {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;

@@ -31,6 +31,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
   private final ViewPlanner planner;
+  private final OrderingSuspension suspension;
   private final Departures departures;
   private final LeaderTask leaderTask;
   private long checkpointPeriodIndex = -1;
@@ -43,6 +44,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
     this.joiners = new PendingJoiners(clock);
     this.operatorEviction = new OperatorEviction(context);
     this.planner = new ViewPlanner(context, local, joiners, operatorEviction);
+    this.suspension = new OrderingSuspension(context);
     this.departures = new Departures(context);
     this.leaderTask = new LeaderTask(context, this::submitCommands);
 
@@ -95,6 +97,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       checkpointPeriodIndex = periodIndex;
       submitCheckpoint(roster);
     }
+    suspension.runTick(state.getEpoch(), roster);
     planner.changeView(state, roster);
   }
 
