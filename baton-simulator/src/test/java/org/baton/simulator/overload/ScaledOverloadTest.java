@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.cost.Host;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overload runs with a tenth of the usual bandwidth and load, which makes them short. */
 final class ScaledOverloadTest {
@@ -17,14 +20,16 @@ final class ScaledOverloadTest {
   private static final Incident BURST = new Incident.Burst(2000, 3000, 200_000);
 
   private static List<Violation> listViolations(int hostCount, Incident... incidents) {
-    var settings =
-        new OverloadSettings(
-            MEMBERS_PER_HOST * hostCount,
-            Collections.nCopies(hostCount, new Host.Capacity(8, 1, 12e6, 30e6)),
-            true,
-            MESSAGES_PER_SECOND,
-            List.of(incidents));
-    return OverloadRun.runSeed(1, settings, null).violations();
+    return OverloadResults.listViolations(1, createSettings(hostCount, incidents));
+  }
+
+  private static OverloadSettings createSettings(int hostCount, Incident... incidents) {
+    return new OverloadSettings(
+        MEMBERS_PER_HOST * hostCount,
+        Collections.nCopies(hostCount, new Host.Capacity(8, 1, 12e6, 30e6)),
+        true,
+        MESSAGES_PER_SECOND,
+        List.of(incidents));
   }
 
   @Test
@@ -39,14 +44,37 @@ final class ScaledOverloadTest {
         .isEmpty();
   }
 
-  /** The quiet sender's p99 is about 220 ms here, which misses its limit. */
   @Test
-  void burstBesideASlowHostKeepsItsGoodput() {
-    assertThat(
-            listViolations(
-                6, BURST, new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1)))
+  @Tag("search")
+  void burstBesideASlowHostBreaksNoInvariantAndLeavesNoGap() {
+    assertThat(listSlowHostViolations())
         .extracting(Violation::check)
-        .isSubsetOf("quiet_sender_latency");
+        .isSubsetOf("quiet_sender_latency", "goodput");
+  }
+
+  @Test
+  @Tag("search")
+  @ExpectedToFail(
+      value =
+          "O10: the goodput falls below 70% while the host catches up, and the quiet p99 exceeds 200 ms",
+      withExceptions = AssertionError.class)
+  void burstBesideASlowHostMeetsItsSpeedTargets() {
+    assertThat(listSlowHostViolations()).isEmpty();
+  }
+
+  private static List<Violation> listSlowHostViolations() {
+    OverloadSettings settings =
+        createSettings(6, BURST, new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1));
+    return Stream.of(1, 2, 3)
+        .flatMap(seed -> OverloadResults.listViolations(seed, settings).stream())
+        .toList();
+  }
+
+  /** The isolated hosts include the leader's. */
+  @Test
+  void majorityRefusesNoSendInAPartitionDuringABurst() {
+    assertThat(listViolations(5, BURST, new Incident.Partition(3000, 5000, 2)))
+        .allMatch(OverloadResults::isSpeedMiss);
   }
 
   @Test

@@ -7,7 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.cost.Host;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,11 +25,25 @@ final class SlowHostTest {
       Pattern.compile("LOAD delivered (\\d+),.* blocks_written (\\d+), blocks_repaired (\\d+)");
 
   @Test
+  @Tag("search")
   @ExpectedToFail(
       value = "O10: the leader is replaced too late for a quiet p99 of 200 ms",
       withExceptions = AssertionError.class)
   void othersKeepTheirRateBesideALeaderWithACappedLink() {
+    assertThat(listCappedLeaderViolations()).isEmpty();
     othersKeepTheirRateAndLittleIsRepaired(0, Incident.Resource.LINK, 0.2);
+  }
+
+  @Test
+  @Tag("search")
+  void leaderWithACappedLinkBreaksNoInvariant() {
+    assertThat(listCappedLeaderViolations()).allMatch(OverloadResults::isSpeedMiss);
+  }
+
+  @Test
+  @Tag("search")
+  void overloadSeed120BreaksNoInvariant() {
+    assertThat(listSeed120Violations()).allMatch(OverloadResults::isSpeedMiss);
   }
 
   @Test
@@ -36,18 +52,32 @@ final class SlowHostTest {
       value = "O10: this seed misses its goodput",
       withExceptions = AssertionError.class)
   void overloadSeed120Passes() {
-    assertThat(OverloadRun.runSeed(120, OverloadSettings.draw(120, 0, 0), null).violations())
-        .isEmpty();
+    assertThat(listSeed120Violations()).isEmpty();
+  }
+
+  private static List<Violation> listSeed120Violations() {
+    return OverloadResults.listViolations(120, OverloadSettings.draw(120, 0, 0));
+  }
+
+  private static List<Violation> listCappedLeaderViolations() {
+    OverloadSettings settings = createSettings(0, Incident.Resource.LINK, 0.2);
+    return Stream.of(1, 2, 3)
+        .flatMap(seed -> OverloadResults.listViolations(seed, settings).stream())
+        .toList();
+  }
+
+  private static OverloadSettings createSettings(
+      int hostIndex, Incident.Resource resource, double fraction) {
+    var fault = new Incident.SlowHost(2000, 3000, hostIndex, resource, fraction);
+    return new OverloadSettings(
+        8, Collections.nCopies(8, HOST), false, MESSAGES_PER_SECOND, List.of(fault));
   }
 
   @ParameterizedTest
   @CsvSource({"5, LINK, 0.2", "5, CPU, 0.02", "0, STOLEN_CPU, 0.1"})
   void othersKeepTheirRateAndLittleIsRepaired(
       int hostIndex, Incident.Resource resource, double fraction) {
-    var fault = new Incident.SlowHost(2000, 3000, hostIndex, resource, fraction);
-    var settings =
-        new OverloadSettings(
-            8, Collections.nCopies(8, HOST), false, MESSAGES_PER_SECOND, List.of(fault));
+    OverloadSettings settings = createSettings(hostIndex, resource, fraction);
     List<MatchResult> seconds = new ArrayList<>();
 
     Outcome outcome =
