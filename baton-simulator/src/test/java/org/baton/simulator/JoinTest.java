@@ -17,6 +17,7 @@ import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.spi.ModuleFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joining and founding while seeds and older members depart. */
@@ -144,8 +145,9 @@ final class JoinTest {
     }
   }
 
-  @Test
-  void joinerThatIsCutOffFromAJarJoinsAgain() {
+  @ParameterizedTest
+  @CsvSource({"7, false", "12, true"})
+  void joinerThatIsCutOffFromAJarJoinsAgain(int partitionSeconds, boolean isEvictionExpected) {
     Scripts.assertPasses(
         3,
         cluster -> {
@@ -157,11 +159,17 @@ final class JoinTest {
           while (!isAdmitted(joiner)) {
             cluster.runEvents(1, TIMEOUT);
           }
-          cluster.getFaults().partition(List.of(joiner), false, Duration.ofSeconds(7));
-          cluster.runFor(Duration.ofSeconds(7));
+          cluster
+              .getFaults()
+              .partition(List.of(joiner), false, Duration.ofSeconds(partitionSeconds));
+          cluster.runFor(Duration.ofSeconds(partitionSeconds));
 
-          Scripts.awaitCondition(cluster, () -> !joiner.isRunning(), Duration.ofSeconds(5));
-          assertThat(joiner.getApplication().getTermination().shouldRejoin()).isTrue();
+          if (isEvictionExpected) {
+            Scripts.awaitCondition(cluster, () -> !joiner.isRunning(), Duration.ofSeconds(5));
+            assertThat(joiner.getApplication().getTermination().shouldRejoin()).isTrue();
+          } else {
+            Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(5));
+          }
           Scripts.awaitCondition(cluster, () -> cluster.listActive().size() == 4, TIMEOUT);
         });
   }

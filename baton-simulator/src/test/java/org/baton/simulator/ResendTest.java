@@ -23,7 +23,6 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ResendTest {
   private static final int PAYLOAD_BYTES = 30_000;
@@ -124,9 +123,6 @@ final class ResendTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H15: a timeout repeats small runs that are still queued",
-      withExceptions = AssertionError.class)
   void smallRunsAreRepeatedAtMostOnceWhileTheyAreQueued() {
     Scripts.assertPasses(
         4,

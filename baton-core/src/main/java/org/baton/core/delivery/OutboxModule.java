@@ -20,6 +20,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.system.BatchPacer;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
 import org.baton.spi.Roster;
@@ -45,6 +46,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     long precedingSequence;
 
     long lastSentNanos;
+
+    /** See {@link Outbox#getStallNanos}. */
+    long stallNanos;
 
     SentBatch(RunBatch batch, long sequence, long sentNanos) {
       this.batch = batch;
@@ -80,6 +84,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   private int consecutiveBypassCount;
   private int resendCount;
+  private long lastMessageNanos;
 
   public OutboxModule(ModuleContext context, LocalMember local, SendPort ownSends) {
     this.self = local.self();
@@ -103,6 +108,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   @Override
   public boolean dependsOnBypass() {
     return consecutiveBypassCount > 1;
+  }
+
+  @Override
+  public long getStallNanos() {
+    return unorderedBatches.isEmpty() ? 0 : unorderedBatches.element().stallNanos;
   }
 
   @Override
@@ -161,6 +171,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
+    recordStall(slot);
     removeOrderedBatches();
     for (Command command : slot.getCommands()) {
       if (command instanceof Command.RecordDelegate takeover && takeover.nodeId() != self.id()) {
@@ -176,6 +187,18 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
         && !((group.isMemoryLimited() || hasLargeBatch())
             && pollInTransit(unorderedBatches.element()))) {
       resendOverdueBatches(unorderedBatches.element());
+    }
+  }
+
+  /** A log that orders nothing, or is short of memory, says nothing about this node. */
+  private void recordStall(ExecutedSlot slot) {
+    if (slot.getMessageCount() > 0) {
+      if (!unorderedBatches.isEmpty() && !group.isMemoryLimited()) {
+        unorderedBatches.element().stallNanos +=
+            Math.min(
+                clock.getNanos() - lastMessageNanos, TimingConfig.DEFAULT.toleratedPauseNanos());
+      }
+      lastMessageNanos = clock.getNanos();
     }
   }
 

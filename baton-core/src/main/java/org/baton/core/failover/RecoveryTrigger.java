@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
+import org.baton.core.delivery.Group;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
 import org.baton.core.liveness.PeerLiveness;
@@ -43,6 +44,7 @@ final class RecoveryTrigger {
   }
 
   private final Clock clock;
+  private final Group group;
   private final GroupLog log;
   private final Transport transport;
   private final PeerLiveness liveness;
@@ -58,8 +60,12 @@ final class RecoveryTrigger {
   private long sealedSinceNanos = NEVER;
   private long lastProbeNanos;
 
+  /** The last ordered message when this node last tried to open a round. */
+  private long recoveryIndex = -1;
+
   RecoveryTrigger(ModuleContext context) {
     this.clock = context.require(Clock.SERVICE);
+    this.group = context.require(Group.SERVICE);
     this.log = context.require(GroupLog.SERVICE);
     this.transport = context.require(Transport.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
@@ -155,6 +161,7 @@ final class RecoveryTrigger {
     if (progress.isLeaderWithoutRound()
         || nowNanos - sealedSinceNanos > timing.getRecoveryTimeoutNanos()
         || (stallNanos >= SUSPICION_NANOS && stallNanos >= getTimeoutNanos(progress, timing))) {
+      recoveryIndex = group.getOrderedIndex();
       log.recover(new Command.Recover(getRoster().getSelf().id(), listDemotions()), sealedTerm);
     }
   }
@@ -172,6 +179,12 @@ final class RecoveryTrigger {
       return Math.max(delayNanos, timing.getResponseTimeoutNanos());
     }
     long pendingTermCount = progress.promisedRound().term() - progress.decidedRound().term();
+    if (pendingTermCount == 0
+        && responsible.equals(getRoster().getSelf())
+        && group.getOrderedIndex() == recoveryIndex) {
+      // Its last round ordered nothing, perhaps because its blocks reach nobody. Standbys go first.
+      delayNanos += Membership.COORDINATOR_COUNT * timing.getStallTimeoutNanos();
+    }
     return delayNanos
         + Backoff.computeDelayNanos(
             timing.getRecoveryTimeoutNanos(),

@@ -163,6 +163,7 @@ final class StatusReporter implements FailureDetector.Events {
         members.measureOrderableBytes(),
         replacement.isRunningCurrentModules(),
         multicastGauge.isFailing() || outbox.dependsOnBypass(),
+        outbox.getStallNanos(),
         replacement.listFaults(),
         listSuspectIds(current),
         collectSilences(),

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.baton.api.Peer;
+import org.baton.core.flow.Flow;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
 import org.baton.core.liveness.PeerLiveness;
@@ -19,6 +20,7 @@ import org.baton.core.timing.EvictionTiming;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
 
 /**
  * Decides which members have failed. A node's delegate decides for its followers. A node that is
@@ -30,6 +32,11 @@ import org.baton.spi.Roster;
  */
 final class EvictionPolicy {
   private static final int MIN_OBSERVER_COUNT = 2;
+  private static final double MAX_JOINER_USAGE = 0.25;
+
+  /** The largest message needs this long on a link of 35 kB/s. */
+  private static final long MAX_ORDERING_STALL_NANOS =
+      3 * TimingConfig.DEFAULT.getProgressTimeoutNanos();
 
   /**
    * @param isLeaderFaulty most observers reach a node that is silent to the leader, which should
@@ -51,9 +58,13 @@ final class EvictionPolicy {
 
   private final PeerLiveness liveness;
   private final Statuses statuses;
+  private final Flow flow;
+  private final Clock clock;
 
   EvictionPolicy(ModuleContext context) {
     this.liveness = context.require(PeerLiveness.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
+    this.clock = context.require(Clock.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
   }
 
@@ -69,6 +80,9 @@ final class EvictionPolicy {
       Observers observers = entry.getValue();
       long silenceNanos = liveness.getSilenceNanos(node);
       long maxSilenceNanos = Math.max(silenceNanos, observers.maxSilenceNanos);
+      if (isStartingJoiner(node, maxSilenceNanos, roster, reports)) {
+        continue;
+      }
       // The second condition ends the resignations if no node reaches all others.
       if ((maxSilenceNanos >= getEvictionTiming().getConfirmingSilenceNanos()
               && isConfirmed(observers, responsiveVoters))
@@ -85,7 +99,29 @@ final class EvictionPolicy {
     if (isAnyDue) {
       failedNodes.forEach(node -> removals.addAll(listRemovals(node, membership, roster)));
     }
+    removals.addAll(listUnorderedSenders(membership, reports));
     return new Assessment(removals, isLeaderFaulty);
+  }
+
+  /**
+   * Evicts the nodes that follow the log, but whose own messages never reach it. Their sends would
+   * otherwise get no result. If most voters are affected, the fault is not theirs.
+   */
+  private List<Removal> listUnorderedSenders(Membership membership, Map<Peer, Status> reports) {
+    String reason =
+        "its host's messages do not reach the group, although its heartbeats do; check the MTU";
+    List<Removal> removals =
+        reports.entrySet().stream()
+            .filter(it -> it.getValue().orderingStallNanos() >= MAX_ORDERING_STALL_NANOS)
+            .filter(
+                it ->
+                    flow.getLag(it.getValue().executedSlot(), clock.getNanos()).nanos()
+                        < liveness.getTiming().getRecoveryTimeoutNanos())
+            .flatMap(
+                it -> membership.findNode(it.getKey().id()).orElseThrow().listMemberIds().stream())
+            .map(memberId -> new Removal(memberId, false, reason))
+            .toList();
+    return 2 * removals.size() < membership.voters().size() ? removals : List.of();
   }
 
   /**
@@ -103,6 +139,18 @@ final class EvictionPolicy {
             .filter(node -> liveness.getUnansweredNanos(node) < maxNanos)
             .flatMap(node -> listRemovals(node, membership, roster).stream())
             .toList();
+  }
+
+  /**
+   * A cold JVM can be silent for seconds. A node without voters is in no view, so no deadline
+   * applies to it, as long as the others can easily retain its backlog.
+   */
+  private boolean isStartingJoiner(
+      Peer node, long silenceNanos, Roster roster, Map<Peer, Status> reports) {
+    return !roster.isVoter(node.id())
+        && !liveness.isDown(node)
+        && silenceNanos < liveness.getTiming().getProgressTimeoutNanos()
+        && reports.values().stream().allMatch(it -> it.retention().usage() < MAX_JOINER_USAGE);
   }
 
   private EvictionTiming getEvictionTiming() {

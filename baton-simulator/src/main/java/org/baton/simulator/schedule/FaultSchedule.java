@@ -144,8 +144,13 @@ final class FaultSchedule {
       case ISOLATE -> faults.partition(List.of(target), random.nextBoolean(0.3), duration);
       case PARTITION, ONE_WAY_PARTITION ->
           faults.partition(drawGroup(target, running), kind != FaultKind.PARTITION, duration);
-      case BROKEN_LINK ->
+      case BROKEN_LINK -> {
+        if (random.nextBoolean(0.1)) {
+          faults.rejectConnections(target, duration);
+        } else {
           faults.breakLink(target, choosePeer(target, running), random.nextBoolean(0.5), duration);
+        }
+      }
       case BROKEN_LINKS ->
           faults.breakLinks(
               random.nextLogUniform(0.15, 0.6), random.getGenerator().nextLong(), duration);
