@@ -149,7 +149,7 @@ public final class ClientSession implements Application {
     getOutput().addEvent(new FrameBuilder(FrameType.RESTORE_END).putLong(index));
     if (reportsProgress) {
       CompletableFuture.anyOf(restored, inputEnded).join();
-    } else {
+    } else if (hasState) {
       restoreEnd =
           new RestoreEnd(
               System.nanoTime() + SnapshotDelay.MAX_NANOS,

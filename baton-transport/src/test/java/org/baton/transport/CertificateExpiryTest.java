@@ -134,9 +134,7 @@ class CertificateExpiryTest {
 
   @Test
   void memberConnectionEndsWhenItsAuthorityExpires() throws Exception {
-    Credentials authority = Credentials.inDirectory(directory, "ca");
-    byte[] renewedAuthority = Files.readAllBytes(authority.authorities());
-    Instant expiry = shortenAuthority(authority);
+    Instant expiry = shortenAuthority();
     TestNode client = cluster.addNode();
     TestNode server = cluster.addNode();
     cluster.exchangeFrame(client, server);
@@ -148,20 +146,18 @@ class CertificateExpiryTest {
 
     assertRefused(client, server);
     assertThat(client.refusals.getFirst()).contains("authority", "expired");
-    Files.write(authority.authorities(), renewedAuthority, APPEND);
+    renewAuthority();
     pollUntilReconnected(client, server);
   }
 
   @Test
   void authorityRenewedInTimeKeepsItsConnections() throws Exception {
-    Credentials authority = Credentials.inDirectory(directory, "ca");
-    byte[] renewedAuthority = Files.readAllBytes(authority.authorities());
-    Instant expiry = shortenAuthority(authority);
+    Instant expiry = shortenAuthority();
     TestNode client = cluster.addNode();
     TestNode server = cluster.addNode();
     cluster.exchangeFrame(client, server);
 
-    Files.write(authority.authorities(), renewedAuthority, APPEND);
+    renewAuthority();
     cluster.pollFor(Duration.between(Instant.now(), expiry.plusSeconds(3)));
 
     cluster.exchangeFrame(client, server);
@@ -223,8 +219,15 @@ class CertificateExpiryTest {
     Files.copy(directory.resolve("member.key"), files.privateKey(), REPLACE_EXISTING);
   }
 
+  private void renewAuthority() throws IOException {
+    Files.write(
+        directory.resolve("ca.pem"), Files.readAllBytes(directory.resolve("renewed.pem")), APPEND);
+  }
+
   /** Replaces the authority's certificate with one for the same key, and returns its expiry. */
-  private static Instant shortenAuthority(Credentials files) throws Exception {
+  private Instant shortenAuthority() throws Exception {
+    Credentials files = Credentials.inDirectory(directory, "ca");
+    Files.copy(files.authorities(), directory.resolve("renewed.pem"));
     LoadedCredentials authority = LoadedCredentials.load(files);
     X509Certificate original = authority.certificateChain().getFirst();
     TestCertificates.signAndWrite(

@@ -25,6 +25,7 @@ import org.baton.core.state.Command.Credit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of two senders, without credit, in a group whose applications consume nothing. */
 class StalledSendQueueTest {
@@ -212,11 +213,7 @@ class StalledSendQueueTest {
   @Test
   @Timeout(30)
   void waitBehindAQueueThatExceedsEveryExemptionThrows() {
-    queue.applyCredit(createLightCredit(0), 0);
-    for (int i = 0; i < 1500; i++) {
-      assertThat(queue.offer(payload)).isPositive();
-    }
-    CompletableFuture<SendResult> result = queue.multicast(payload);
+    CompletableFuture<SendResult> result = sendBehindOversizedQueue();
     var wait = new FutureTask<>(result.thenApply(Object::toString)::join);
     Thread worker = Thread.ofPlatform().daemon().start(wait);
     while (LockSupport.getBlocker(worker) == null && worker.isAlive()) {
@@ -237,6 +234,18 @@ class StalledSendQueueTest {
       acceptRuns();
     }
     assertThat(result.join()).isInstanceOf(SendResult.Accepted.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H13: a wait on a latch behind a queue that exceeds every exemption never ends",
+      withExceptions = AssertionError.class)
+  void sendBehindAQueueThatExceedsEveryExemptionGetsAResult() {
+    CompletableFuture<SendResult> result = sendBehindOversizedQueue();
+
+    runGroup(60_000);
+
+    assertThat(result).isDone();
   }
 
   @Test
@@ -297,6 +306,14 @@ class StalledSendQueueTest {
       runGroup(2000);
     }
     return queue.getAcceptedSequence();
+  }
+
+  private CompletableFuture<SendResult> sendBehindOversizedQueue() {
+    queue.applyCredit(createLightCredit(0), 0);
+    for (int i = 0; i < 1500; i++) {
+      assertThat(queue.offer(payload)).isPositive();
+    }
+    return queue.multicast(payload);
   }
 
   /** Returns the last sequence number. */
