@@ -20,8 +20,19 @@ import org.junit.jupiter.api.io.TempDir;
 class SmallHeapTest {
   @Test
   void contactedMemberRejectsAJarThatExceedsItsHeap(@TempDir Path directory) throws Exception {
-    ProcessBuilder builder = CommandProcess.createFounder(directory);
-    builder.command().addAll(1, List.of("-Xmx112m", "-XX:+ExitOnOutOfMemoryError"));
+    ProcessBuilder builder =
+        CommandProcess.createFounder(directory, "--data-directory=" + directory.resolve("data"));
+    builder.command().remove("--memory-only");
+    builder
+        .command()
+        .addAll(
+            1,
+            List.of(
+                "-Xmx192m",
+                "-XX:+UseSerialGC",
+                "-Xmn80m",
+                "-XX:SurvivorRatio=3",
+                "-XX:+ExitOnOutOfMemoryError"));
     Process member = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
     try {
       String address =
@@ -33,8 +44,9 @@ class SmallHeapTest {
       assertThat(tooLarge.state()).isEqualTo(SwapRecord.State.REJECTED);
       assertThat(tooLarge.reason()).contains("heap", "-Xmx");
       for (int i = 0; i < 3; i++) {
-        assertThat(swapJar(client, 7 << 20).state())
-            .as("a file that fits, but is no jar")
+        client.getStatus(); // By its reply, the previous connection has released its share.
+        assertThat(swapJar(client, 28 << 20).state())
+            .as("a file that just fits, but is no jar")
             .isEqualTo(SwapRecord.State.ABORTED);
       }
     } finally {

@@ -2,6 +2,7 @@ package org.baton.core.transfer;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -44,7 +45,7 @@ public final class JarLibrary implements ProtocolModule {
 
   private static final int MAX_CHUNK_COUNT = Artifact.MAX_BYTES / Spool.CHUNK_BYTES + 1;
 
-  /** Reading a jar briefly takes three copies, and the archive may read it during its load. */
+  /** A member briefly holds three copies of a jar, which may take half of its heap. */
   public static final int HEAP_BYTES_PER_JAR_BYTE = 6;
 
   /** A module's code, which does not depend on its parameters. */
@@ -256,8 +257,10 @@ public final class JarLibrary implements ProtocolModule {
           "the jar needs a heap of %d MiB, but the member's has %d MiB; raise -Xmx"
               .formatted(requiredBytes >> 20, heapBytes >> 20));
     }
-    try (InputStream input = jar.openStream(() -> {})) {
-      Artifact artifact = new Artifact(input.readNBytes(Artifact.MAX_BYTES));
+    try (InputStream counted = jar.openStream(() -> {});
+        InputStream input = jar.openStream(() -> {})) {
+      long byteCount = counted.transferTo(OutputStream.nullOutputStream());
+      Artifact artifact = Artifact.readFrom(input, (int) Math.min(byteCount, Artifact.MAX_BYTES));
       if (!artifact.getHash().equals(hash)) {
         throw new IOException("the jar " + hash + " has the hash " + artifact.getHash());
       }

@@ -13,7 +13,6 @@ import java.util.function.Function;
 import org.baton.api.MemberStatus;
 import org.baton.api.PendingRestart;
 import org.baton.api.SwapRecord;
-import org.baton.api.SwapRequest;
 import org.baton.core.diagnostics.Diagnostics;
 import org.baton.core.diagnostics.MessageTap;
 import org.baton.core.member.ManagedMember;
@@ -69,7 +68,10 @@ public final class AdminServer implements Consumer<AdminConnection> {
                 AdminMessage.Status::new,
                 connection);
         case AdminMessage.ListModules() -> new AdminMessage.Modules(JarModuleLoader.listModules());
-        case AdminMessage.Swap swap -> runSwap(swap.toRequest(), connection);
+        case AdminMessage.Swap swap ->
+            member.getStatus().hasMajority()
+                ? awaitSwap(swap.id(), member.swap(swap.toRequest()), connection)
+                : NO_MAJORITY;
         case AdminMessage.ForceRestart(long index) -> forceRestart(index, connection);
         case AdminMessage.Send(byte[] payload) -> sendMessage(payload, connection);
         case AdminMessage.Tail() -> streamMessages(connection);
@@ -87,15 +89,15 @@ public final class AdminServer implements Consumer<AdminConnection> {
     }
   }
 
-  private AdminMessage runSwap(SwapRequest request, AdminConnection connection)
+  /** Takes no request, so that its jars can be collected meanwhile. */
+  private AdminMessage awaitSwap(
+      String swapId, CompletableFuture<SwapRecord> outcome, AdminConnection connection)
       throws IOException, InterruptedException {
     MemberStatus status = member.getStatus();
-    CompletableFuture<SwapRecord> outcome = null;
+
     while (status.hasMajority()) {
-      if (outcome == null) {
-        outcome = member.swap(request);
-      }
-      new AdminMessage.Progress(SwapProgress.of(request.id(), status)).sendTo(connection);
+
+      new AdminMessage.Progress(SwapProgress.of(swapId, status)).sendTo(connection);
       AdminMessage reply = pollReply(outcome, AdminMessage.Outcome::new);
       if (reply != null) {
         return reply;
