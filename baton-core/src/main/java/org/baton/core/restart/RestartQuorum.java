@@ -259,6 +259,12 @@ record RestartQuorum(
 
   private String describeMissing(Tally tally) {
     List<Peer> unmatched = new DirectoryMatching(table).listUnmatchedSuccessors(tally.silent());
+    List<Peer> withoutRecord =
+        table.listMembers(
+            it ->
+                it.recorded().isPresent()
+                    && it.getMemberIds().isEmpty()
+                    && !it.inventory().extents().isEmpty());
     return (tally.silent().isEmpty() ? "" : "; no answer from " + formatNames(tally.silent()))
         + (unmatched.isEmpty()
             ? ""
@@ -267,7 +273,10 @@ record RestartQuorum(
                 + " has another member's data directory: start the missing directory, or an empty one with that name if it is lost")
         + (tally.faulty().isEmpty()
             ? ""
-            : "; empty, outdated, damaged or unwritable: " + formatNames(tally.faulty()));
+            : "; empty, outdated, damaged or unwritable: " + formatNames(tally.faulty()))
+        + (withoutRecord.isEmpty()
+            ? ""
+            : "; no intact view record on " + formatNames(withoutRecord));
   }
 
   static String formatNames(List<?> items) {
