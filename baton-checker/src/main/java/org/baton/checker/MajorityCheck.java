@@ -114,7 +114,8 @@ final class MajorityCheck {
             send -> {
               if (send.result() == Refusal.NO_MAJORITY.code()
                   && resumed.contains(send.timeNanos())
-                  && !TimeSpan.anyContains(exempt, send.timeNanos())) {
+                  && !TimeSpan.anyContains(exempt, send.timeNanos())
+                  && !mayLackSecondCopy(send.timeNanos())) {
                 refusalTimes.accept(send.timeNanos());
               }
             });
@@ -127,6 +128,15 @@ final class MajorityCheck {
           RESUME_DEADLINE_NANOS / SECOND,
           "s");
     }
+  }
+
+  /**
+   * A group with an archive refuses sends in a view of one, until it has learned of the next view.
+   */
+  private boolean mayLackSecondCopy(long timeNanos) {
+    return Stream.of(timeNanos, timeNanos - MAX_BACKLOG_NANOS)
+        .flatMap(nanos -> timeline.findViewAt(nanos).stream())
+        .anyMatch(view -> view.memberIds().size() == 1);
   }
 
   private void checkView(GroupView previous, GroupView view) {

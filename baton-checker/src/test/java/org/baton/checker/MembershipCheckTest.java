@@ -262,6 +262,19 @@ class MembershipCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void viewOfOneMayRefuseSendsAfterAnOutage() {
+    runEvenSplit(3000, 1000);
+    for (int index = 3; index > 0; index--) {
+      var _ = group.get(index).recorder.leave();
+      group.advance(100);
+      group.installView(group.select(0, 1, 2).subList(0, index));
+      group.kill(index);
+    }
+    group.runStalled(6000, group.select(0), Refusal.NO_MAJORITY);
+    assertNoViolation();
+  }
+
+  @Test
   void minorityMustNotRemoveACrashedMajority() {
     group.kill(2, 3, 4);
     group.advance(10);
