@@ -10,6 +10,10 @@ that, because the new window bounds the queues. It does not bound a delay that n
 It resumes when the next epoch is durable, when the node answers, or after 3.5 s. A suspension before every eviction was rejected on paper,
 because each crash would then stall a healthy group for half a second.
 
+**Failed attempt.** The first version passed the restored test, but took 8.4 and 8.5 s with the next two seeds. Only the leader measured and suspended. A slow log opens
+new rounds, which discarded the sampled slot and changed the leader. Now all coordinators do both, and a stall counts as a slow slot. In 22 runs with delays
+of 0.3 to 1.3 s, six of them with a crashed leader, the removal took 2.1 to 4.0 s.
+
 **Cost.** Such a group delivers nothing new until the view.
 
-**Test.** The restored test, unchanged. It failed without the fix.
+**Test.** The restored test, now with four seeds. Its original seed failed without the fix.

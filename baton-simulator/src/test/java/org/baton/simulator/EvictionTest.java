@@ -131,10 +131,11 @@ final class EvictionTest {
   }
 
   /** With an archive, a view takes three slots. None may wait for further blocks. */
-  @Test
-  void removesASilentCrashWithin5SecondsWhileBlocksAreSlow() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void removesASilentCrashWithin5SecondsWhileBlocksAreSlow(long seed) {
     Scripts.assertPasses(
-        1,
+        seed,
         ClusterSettings.of(12).withArchive(new ClusterSettings.Archive(3, 256 << 20)),
         cluster -> {
           cluster.runFor(Duration.ofSeconds(2));

@@ -1,5 +1,7 @@
 package org.baton.core.view;
 
+import java.util.List;
+import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
 import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.GroupLog;
@@ -8,6 +10,7 @@ import org.baton.core.timing.EvictionTiming;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
+import org.baton.spi.service.Clock;
 import org.baton.spi.service.Timer;
 
 /**
@@ -23,33 +26,57 @@ final class OrderingSuspension {
   private final GroupLog log;
   private final SlotExchange slots;
   private final PeerLiveness liveness;
+  private final Clock clock;
+  private final Timer tickTimer;
   private final Timer resumeTimer;
+
+  private long epoch;
+  private List<Peer> voters = List.of();
   private long suspendedEpoch;
 
   private long sampledIndex;
   private long sampleAgeNanos;
   private long lastLatencyNanos;
+  private long slowUntilNanos;
 
   OrderingSuspension(ModuleContext context) {
     this.log = context.require(GroupLog.SERVICE);
     this.slots = context.require(SlotExchange.SERVICE);
     this.liveness = context.require(PeerLiveness.SERVICE);
+    this.clock = context.require(Clock.SERVICE);
+    this.tickTimer = new Timer(context, this::runTick);
     this.resumeTimer = new Timer(context, this::resumeOrdering);
     context.subscribe(Archives.SERVICE, this::onEpochDurable);
   }
 
-  /** Called once per tick on the leader. */
-  void runTick(long epoch, Roster roster) {
-    boolean isLogSlow =
-        measureLatencyNanos() > TIMING.getGracePeriodNanos() + 2 * liveness.getMinRoundTripNanos();
+  /** Standbys suspend too, because a slow log often changes its leader. */
+  void updateState(long newEpoch, Roster roster) {
+    epoch = newEpoch;
+    voters = roster.getVoters();
+    if (roster.getCoordinators().contains(roster.getSelf())) {
+      tickTimer.scheduleIfIdle(0);
+    } else {
+      tickTimer.cancel();
+    }
+  }
+
+  private void runTick() {
+    long nowNanos = clock.getNanos();
+    tickTimer.schedule(TIMING.getNanosUntilTick(nowNanos));
+    // A new round can discard the sampled slot, so a stall counts too.
+    long latencyNanos =
+        Math.max(measureLatencyNanos(), nowNanos - log.getProgress().lastProgressNanos());
+    if (latencyNanos > TIMING.getGracePeriodNanos() + 2 * liveness.getMinRoundTripNanos()) {
+      slowUntilNanos = nowNanos + TIMING.getGracePeriodNanos();
+    }
     if (resumeTimer.isScheduled()) {
-      if (epoch == suspendedEpoch && !isEvictionImminent(roster)) {
+      if (epoch == suspendedEpoch && !isEvictionImminent()) {
         resumeOrdering();
       } else {
         // The end of an epoch can void slots that the previous limit has counted.
         suspendOrdering();
       }
-    } else if (isLogSlow && isEvictionImminent(roster)) {
+    } else if (nowNanos < slowUntilNanos && isEvictionImminent()) {
       suspendedEpoch = epoch;
       resumeTimer.schedule(TIMING.removalDeadlineNanos() - TIMING.getMaxHealthySilenceNanos());
       suspendOrdering();
@@ -68,15 +95,15 @@ final class OrderingSuspension {
     return Math.max(lastLatencyNanos, sampleAgeNanos);
   }
 
-  private boolean isEvictionImminent(Roster roster) {
+  private boolean isEvictionImminent() {
     long minNanos = new EvictionTiming(liveness.getMinRoundTripNanos()).getConfirmingSilenceNanos();
-    return roster.getVoters().stream()
+    return voters.stream()
         .mapToLong(liveness::getSilenceNanos)
         .anyMatch(nanos -> nanos >= minNanos && nanos < TIMING.getMajorityLeaseNanos());
   }
 
-  private void onEpochDurable(long epoch) {
-    if (resumeTimer.isScheduled() && epoch > suspendedEpoch) {
+  private void onEpochDurable(long durableEpoch) {
+    if (resumeTimer.isScheduled() && durableEpoch > suspendedEpoch) {
       resumeOrdering();
     }
   }

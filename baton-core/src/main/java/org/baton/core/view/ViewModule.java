@@ -65,6 +65,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
 
   @Override
   public void onState(GroupState state, Roster roster) {
+    suspension.updateState(state.getEpoch(), roster);
     boolean wasLeader = leaderTask.isLeader();
     leaderTask.updateState(state, roster);
     if (leaderTask.isLeader() && !wasLeader) {
@@ -97,7 +98,6 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       checkpointPeriodIndex = periodIndex;
       submitCheckpoint(roster);
     }
-    suspension.runTick(state.getEpoch(), roster);
     planner.changeView(state, roster);
   }
 
