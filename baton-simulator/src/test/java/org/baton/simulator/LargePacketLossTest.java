@@ -10,6 +10,7 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One host's large frames are lost, as with a wrong MTU, while its heartbeats pass. */
 final class LargePacketLossTest {
@@ -47,6 +48,23 @@ final class LargePacketLossTest {
 
           assertThat(Scripts.getLeader(cluster)).isNotEqualTo(leader);
           assertThat(leader.getApplication().getLastIndex()).isGreaterThan(startIndex + 100);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O10: only the messages of others show that the fault is the sender's",
+      withExceptions = AssertionError.class)
+  void onlySenderOfAnIdleGroupGetsAResult() {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          cluster.getWorkload().stop();
+          SimulatedMember sender = Scripts.listOrdinary(cluster).getFirst();
+
+          sendDuringLoss(cluster, sender, Duration.ofSeconds(40));
+
+          assertThat(sender.isRunning()).isFalse();
         });
   }
 

@@ -38,6 +38,14 @@ final class LongRoundTripTest {
     runScript(600, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "O1: a removal takes 1.5 s and five round trips",
+      withExceptions = AssertionError.class)
+  void removesACrashWithin5SecondsAtTheLongestRoundTrip() {
+    removesACrashWithin5Seconds(740);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {500, 740})
   void pausesOfOneSecondEvictNobody(int roundTripMillis) {
