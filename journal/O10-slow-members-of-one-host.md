@@ -20,7 +20,8 @@ That alone did not pass. Single runs of the test, whose limit is 300 missing mes
 **A wrong premise.** The test said that its load was 5 MB/s. The counters showed 6.3, and as much in the archive, so even one copy filled 94% of the link. Half of its payloads are
 zeros, but `CompressionPolicy` skips blocks after an incompressible one.
 
-**Tests.** That case, and `membersAtDifferentPositionsCatchUpWhileTheirProxyPauses`.
+**Tests.** That case, and `membersAtDifferentPositionsCatchUpWhileTheirProxyPauses`. The first version of the latter flipped with unrelated changes. All its links had 2.7 MB/s, which
+congested the healthy hosts too. With only the laggards' link at that rate, two of six seeds still missed its 30 s: one copy filled 93% of it. That link now has 3.6 MB/s. The test then passed without the proxy, so the applications are slow for 5 s longer.
 
 **Rejected on paper.** Spilling the backlog to a file needs no link. But every laggard would write the full load to a temporary directory, which may be memory or an archive's disk.
 

@@ -1,11 +1,13 @@
 package org.baton.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
@@ -39,24 +41,25 @@ class SlowConsumerHostTest {
     assertCatchesUp(Duration.ofSeconds(9), Duration.ofSeconds(15));
   }
 
-  /** The load and the links have a fifth of the usual sizes. */
+  /** The laggards' link carries 3.6 MB/s. The load takes 1.5, and each fetched copy 1. */
   @Test
   void membersAtDifferentPositionsCatchUpWhileTheirProxyPauses() {
     assertPasses(
         5,
-        cluster -> {
+        (cluster, hardware) -> {
           RestartScripts.awaitFullArchive(cluster);
           cluster.forbidEvictions();
           cluster.getWorkload().start(new Workload.Settings(100, 1, 1, 30_000, 0, 0));
           List<SimulatedMember> laggards = RestartScripts.listOnNonArchiveHost(cluster);
+          hardware.getHost(laggards.getFirst().getIndex()).setLinkFraction(0.27);
           for (int index = 0; index < laggards.size(); index++) {
-            Duration duration = Duration.ofSeconds(12 - 3 * index);
+            Duration duration = Duration.ofSeconds(17 - 3 * index);
             cluster
                 .getFaults()
                 .slowConsumer(laggards.reversed().get(index), Duration.ofMillis(150), duration);
             cluster.runFor(Duration.ofSeconds(3));
           }
-          cluster.runFor(Duration.ofSeconds(3));
+          cluster.runFor(Duration.ofSeconds(8));
           cluster.getFaults().pause(laggards.getFirst(), Duration.ofMillis(800));
 
           Scripts.awaitCondition(
@@ -67,11 +70,12 @@ class SlowConsumerHostTest {
   }
 
   private static void assertCatchesUp(Duration duration, Duration catchUpTime) {
-    assertPasses(1, cluster -> runSlowPeriod(cluster, duration, catchUpTime));
+    assertPasses(1, (cluster, _) -> runSlowPeriod(cluster, duration, catchUpTime));
   }
 
-  private static void assertPasses(int sizeDivisor, Consumer<Cluster> script) {
-    var host = new Host.Capacity(8, 1, 13.5e6 / sizeDivisor, 300e6);
+  private static void assertPasses(int sizeDivisor, BiConsumer<Cluster, Hardware> script) {
+    var host = new Host.Capacity(8, 1, 13.5e6, 300e6);
+    var hardware = new AtomicReference<Hardware>();
     ClusterSettings settings =
         ClusterSettings.of(3 * HOST_COUNT)
             .withHostCount(HOST_COUNT)
@@ -81,12 +85,12 @@ class SlowConsumerHostTest {
         new Simulation(1, settings, null)
             .run(
                 cluster -> {
-                  var _ =
+                  hardware.set(
                       new Hardware(
-                          cluster.getWorld(), COSTS, Collections.nCopies(HOST_COUNT, host));
+                          cluster.getWorld(), COSTS, Collections.nCopies(HOST_COUNT, host)));
                   cluster.startInitialMembers();
                 },
-                script);
+                cluster -> script.accept(cluster, requireNonNull(hardware.get())));
 
     assertThat(outcome.violations()).isEmpty();
   }
