@@ -34,4 +34,5 @@ A small block is now repeated once without a probe, so that a single loss costs 
 
 In the same test, the outboxes repeated 361 runs that were still queued. Two attempts failed, in single runs. Requiring a probe from the third repetition on gave 442, because
 the first two already repeat every batch. Requiring one for a backlog that is larger than a full run and older than 1 s gave 1,571, which was not traced.
-`smallRunsAreRepeatedAtMostOnceWhileTheyAreQueued` is marked as expected to fail.
+Since a leader whose round orders nothing yields to a standby, `smallRunsAreRepeatedAtMostOnceWhileTheyAreQueued` passes. The outbox is unchanged, and
+`smallRunsAreNotRepeatedWhileTheyAreQueued` is marked as expected to fail.

@@ -23,6 +23,7 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ResendTest {
   private static final int PAYLOAD_BYTES = 30_000;
@@ -131,6 +132,20 @@ final class ResendTest {
           sendOverSlowLinks(cluster);
 
           assertThat(cluster.sumCounter("runs_resent")).isLessThanOrEqualTo(60);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H15: a timeout repeats small runs that are still queued",
+      withExceptions = AssertionError.class)
+  void smallRunsAreNotRepeatedWhileTheyAreQueued() {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          sendOverSlowLinks(cluster);
+
+          assertThat(cluster.sumCounter("runs_resent")).isZero();
         });
   }
 
