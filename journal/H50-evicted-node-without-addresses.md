@@ -13,3 +13,12 @@ triggers the usual question, so the conditions for a notice are unchanged. Polls
 that knows no current address therefore learns of its eviction up to a quarter of its isolation late. A rejecting firewall ends the polls until the leader changes.
 
 **Test.** `DepartureTest.evictedMemberIsToldByMembersAtNewAddresses`.
+
+## The leaves overtook the eviction
+
+In three reruns, before and after that fix, the script never reached the eviction. Both older members had left, and the view of the laggard and the joiner accepted
+nothing for the 15 s observed. The laggard's eviction was requested only once a view already lacked sources, and `RemovalGuard` then passed the older request, the
+second leave, first.
+
+The eviction is now computed for the view without the leavers, and a leave waits while that view would lack sources. That wait ends when the laggard
+catches up, or lags by 3 s. The test is `LaggingNodeTest.leaveOfAllSourcesEvictsTheLaggingNodeFirst`.

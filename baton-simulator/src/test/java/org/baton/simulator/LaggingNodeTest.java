@@ -96,6 +96,27 @@ class LaggingNodeTest {
   }
 
   @Test
+  void leaveOfAllSourcesEvictsTheLaggingNodeFirst() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listCoordinators();
+          SimulatedMember laggard = members.getLast();
+          useSingleSender(cluster);
+          delayBlocks(cluster, laggard);
+          SimulatedMember joiner = cluster.getFaults().join();
+          Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(5));
+
+          members.subList(0, 2).forEach(cluster.getFaults()::leave);
+          cluster.runFor(Duration.ofSeconds(2));
+
+          assertThat(joiner.getStatus().view().members())
+              .doesNotContainAnyElementsOf(members.stream().map(SimulatedMember::getSelf).toList());
+          endDelay(cluster, laggard);
+        });
+  }
+
+  @Test
   void laggingNodeWaitsForARepairBehindItsBacklog() {
     Scripts.assertPasses(
         3,

@@ -47,7 +47,7 @@ final class LearnerPolicy {
             membership.learners().stream()
                 .flatMap(learner -> statuses.findFreshReport(learner.id()).stream())
                 .flatMap(learner -> findRemoval(learner).stream()),
-            listLaggardRemovals(membership).stream())
+            listLaggardRemovals(membership, Set.of()).stream())
         .toList();
   }
 
@@ -78,10 +78,10 @@ final class LearnerPolicy {
 
   /**
    * Evicts the laggards for which too few voters are a source, counting the learners that have
-   * waited for long.
+   * waited for long, but not the voters with {@code leaverIds}.
    */
-  private List<Removal> listLaggardRemovals(Membership membership) {
-    CatchUpSources sources = findSources(membership, Set.of()).orElse(null);
+  List<Removal> listLaggardRemovals(Membership membership, Set<Long> leaverIds) {
+    CatchUpSources sources = findSources(membership, leaverIds).orElse(null);
     if (sources == null) {
       return List.of();
     }
@@ -104,6 +104,15 @@ final class LearnerPolicy {
                         .isPresent())
             .map(it -> new Removal(it.memberId(), false, reason))
             .toList();
+  }
+
+  /**
+   * Tells whether a majority of the voters without {@code removedIds} could lack a laggard's slots.
+   */
+  boolean lacksSourcesWithout(Membership membership, Set<Long> removedIds) {
+    return findSources(membership, removedIds)
+        .filter(it -> !it.hasSourceInEveryMajority())
+        .isPresent();
   }
 
   /** The result is empty unless every remaining voter's node has sent a status. */

@@ -82,8 +82,8 @@ final class ViewPlanner {
     }
     Membership membership = state.membership();
     EvictionPolicy.Assessment assessment = evictionPolicy.assessMembers(membership, roster);
-    List<Removal> evictions = listEvictionRequests(membership);
     List<Removal> leaves = listLeaveRequests(membership);
+    List<Removal> evictions = listEvictionRequests(membership, leaves);
     removalGuard.setRequests(
         selectRemovalsOf(
             membership.voters(), Stream.concat(evictions.stream(), leaves.stream()).toList()));
@@ -103,7 +103,7 @@ final class ViewPlanner {
     } else if (!liveness.hasMajorityWithout(List.copyOf(removals.keySet()))) {
       return;
     }
-    removalGuard.addSafeRemovals(leaves, removals);
+    addLeaves(membership, leaves, removals);
     var change =
         new Command.ChangeView(
             state.getEpoch(),
@@ -114,6 +114,15 @@ final class ViewPlanner {
         || !viewChanger.tryPrepare(
             evictionPolicy.listImpendingRemovals(membership, roster), state)) {
       viewChanger.run(change, state);
+    }
+  }
+
+  /** A laggard's sources stay until it has caught up, or is evicted. */
+  private void addLeaves(Membership membership, List<Removal> leaves, Map<Long, Removal> removals) {
+    Map<Long, Removal> extended = new LinkedHashMap<>(removals);
+    removalGuard.addSafeRemovals(leaves, extended);
+    if (!leaves.isEmpty() && !learnerPolicy.lacksSourcesWithout(membership, extended.keySet())) {
+      removals.putAll(extended);
     }
   }
 
@@ -130,9 +139,13 @@ final class ViewPlanner {
   }
 
   /** Returns the evictions of members that may be running. */
-  private List<Removal> listEvictionRequests(Membership membership) {
+  private List<Removal> listEvictionRequests(Membership membership, List<Removal> leaves) {
     List<Removal> requests = new ArrayList<>(flow.listLagRemovals());
     requests.addAll(learnerPolicy.listRemovals(membership));
+    if (!leaves.isEmpty()) {
+      Set<Long> leaverIds = Set.copyOf(leaves.stream().map(Removal::memberId).toList());
+      requests.addAll(learnerPolicy.listLaggardRemovals(membership, leaverIds));
+    }
     operatorEviction.findRemoval().ifPresent(requests::add);
     return selectRemovalsOf(membership.listMembers(), requests);
   }
