@@ -41,6 +41,8 @@ Seconds until the last survivor has the view, in the simulator, for three seeds:
 | 700 ms | | 5.3 to 5.4 | | 7.5 to 8.3 |
 
 **Cost.** Above 200 ms, a pause can cause a prepared view and its cancellation. If the paused member archives, another may replace it, at the cost of a snapshot.
+The shorter silence also leaves less time for TCP to retransmit. In a model-run test of the fix at 500 ms, 1 s of dropped packets evicted a healthy member in one of three runs.
+The deadline leaves at most 0.8 s more at that round trip, and 0.2 s at 600 ms.
 
 **Test.** `LongRoundTripTest`.
 
