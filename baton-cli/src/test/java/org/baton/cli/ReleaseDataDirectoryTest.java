@@ -73,7 +73,9 @@ class ReleaseDataDirectoryTest {
     "0.2.0/shut-down, a, 19, 36",
     "0.2.0/shut-down, b, 19, 33",
     "0.2.0/shut-down, c, 19, 27",
-    "0.2.0/pending-swap, a b c, 1, 33"
+    "0.2.0/pending-swap, a b c, 1, 33",
+    "d65abc1/active-jar, a b c, 1, 81",
+    "d65abc1/shut-down, a b, 19, 33"
   })
   void archiveReadPrintsEveryMessage(String name, String members, int firstIndex, int lastIndex)
       throws IOException {
@@ -94,7 +96,9 @@ class ReleaseDataDirectoryTest {
     "0.2.0/killed,       a b c,     COMPLETED, sequencer{}",
     "0.2.0/active-jar,   a b c,     COMPLETED, chain{chain_length=2}",
     "0.2.0/shut-down,    a b c,     COMPLETED, sequencer{}",
-    "0.2.0/pending-swap, a b c d e, ABORTED,   sequencer{}"
+    "0.2.0/pending-swap, a b c d e, ABORTED,   sequencer{}",
+    "d65abc1/active-jar, a b c,     COMPLETED, chain{chain_length=2}",
+    "d65abc1/shut-down,  a b c,     COMPLETED, sequencer{}"
   })
   void groupRestartsAndContinues(
       String name, String members, SwapRecord.State lastSwapState, String rollbackModule)
