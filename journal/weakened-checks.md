@@ -1,19 +1,72 @@
-# Weakened checks
+# Limits and weakened checks
 
-The state of the tests and checks that are known to have lost strength. The reviews are model-labelled. The list is incomplete:
-the excuses in `HistoryCheck` and `RemovalCheck`, and the other changes before 0.3.0, have not been examined.
+A model-run audit of the history listed the limits that entered the documents after a failing run, and the tests that lost strength.
+This is the outcome of each. The judgments are model-labelled. Those on removals are in [their own file](O1-removal-checks.md).
 
-| Test or check | State |
+## Limits that followed a failing run
+
+| Commit | Limit | Outcome |
+| --- | --- | --- |
+| 6ab482c | A disk needs a second of traffic or 4 MiB | The failure is [fixed](H42-slot-exceeds-small-disks.md). The sentence stays as advice on sizing |
+| ea6998c | A restart waits for space | [Narrowed](H5-faulty-archives-block-restart.md). Open as H5 if half of the view cannot write |
+| cc741bd | The lagging members of a host never catch up | [Fixed](O10-slow-members-of-one-host.md) |
+| cc741bd, 9eca184 | One long slot evicts its consumer | [Fixed](O3-evictions-of-running-members.md) |
+| b8bbee6 | Only force continues without the last leaver's directory | [Impossible](L13-last-member.md) to fix safely |
+| b8bbee6, 7b38ea9 | Two forced restarts that do not meet | Stays. Neither can know of the other. [Their files no longer mix](L6-history-identity.md) |
+| 36dbd37 | An old copy restarts alone; two faulty archives | [Narrowed](L14-old-copy-restarts-alone.md) to what no member can tell apart |
+| e65e1ca | A view of one has no second copy | [Fixed](L13-last-member.md) for a group that has shrunk |
+| e65e1ca | Majorities refer to the committed view | [Impossible](O10-crash-before-view-delivery.md) to fix |
+| e65e1ca | An outage restarts the 5 s | [Narrowed](O1-removal-checks.md) |
+| 484f068, 62373c7 | A member key can run code; revocation spares jars | Fixed: [S2](S2-unsigned-jars-at-start.md), [S3](S3-certificate-usage-and-revocation.md) |
+| b8886a7 | Certificates and requests depend on the clock | [Narrowed](O8-refused-jars-and-certificates.md). An expiry needs a clock |
+| fcda0d4 | Waiting for capacity in a callback | [Fixed](H13-waiting-callbacks.md). Some waits for another thread are open as H13 |
+| 3b6426a | The application must disable the JDK's name cache | [Fixed](O10-cached-lookups.md) |
+| 9673812 | Some overload seeds fail | Open as O10. They miss speed targets |
+| ad1cc13 | `archive read` starts after the last gap | [Fixed](W7-archive-read.md) |
+| 771299c | Network faults roll a correct module back | [Fixed](O4-wrong-rollbacks.md) for cut links. The sentence stays: a network that delays only a module's frames looks like a faulty module |
+| b6aec3d | Retry on `BUSY` | [Fixed](O10-busy-after-disconnect.md) |
+| dfc218b, 0cb86fe, 0a36be7 | A view queues behind the backlog | Stays. Virtual synchrony demands it |
+| 91d5626 and six others | Deleted exceptions to the 5 s | The case without a rerun had a late removal, which is [fixed](O1-partial-partition.md) |
+
+## Tests and checks before 0.3.0
+
+| Commit or test | Outcome |
 | --- | --- |
-| Seeds 9012 and 3501 | Restored as regression tests |
-| The disabled case of `SlowHostTest`, overload seed 120, `SlowConsumerHostTest` with 9 s | They run as expected failures |
-| `MarketOpenTest` | Still off by default. Its four cases had not finished after 14 minutes on shared cores. One missed its quiet p99, with 290 ms |
-| Seeds 14161 and 20598 | `FaultyDirectory` damages a sole voter again. Their timing no longer reaches that, so `SoleVoterSeedTest` runs their settings through a shutdown. The restart may wait until the directory is put back |
-| `PersistentFaultCheck` | Excuses a view of one that refuses sends, also that of a founder. Still weaker |
-| Four runs of `model/check --large` | Narrowed with `ALL_SNAPSHOTS`; two did not complete without it |
-| `ModuleMistakeTest` | An echo between peers need not abort a dry run. Still weaker than its first version |
-| `DepartureTest`, `LagPolicyTest` | Leaves no longer overlap a removal in one case; the policy test covers only a node's retention |
-| Regression seeds 50710 and 78864 | The search for a timing now uses the settings of 78864. Those of 50710 draw no join: 0 of 100 timings reached the markers, on 0.2.0 too |
-| Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction. None of 80 runs reached it, and each change of timing repeats that search. A script in `SeedTest` reaches it every time |
-| Regression seeds 6777, and 93, 4062 and 17028 | They still run. With the new timing they miss their markers, and one search had not ended after 15 minutes. Seeds 29 and 42 reach them, and were added. Not checked independently |
-| `MutatedStack` | Counts a member's own check of the next index as a detection, because it fails before the checker can see the gap. Not checked independently |
+| e67446e, bad7ff8: seeds 9012 and 3501 | Restored |
+| bad7ff8: seeds 14161 and 20598 | `FaultyDirectory` damages a sole voter. Their timing no longer reaches that, so `SoleVoterSeedTest` runs their settings through a shutdown. The restart may wait until the directory is put back |
+| bad7ff8: the disabled case of `SlowHostTest` | It runs. Its latency target is an expected failure |
+| 2ae036f: `MarketOpenTest` | It runs at a reduced size. Two speed targets are expected failures |
+| 6ab482c: disks of 700 kB | Restored. It [found a bug](H42-slot-exceeds-small-disks.md) |
+| 949008f: `JoinTest` | Kept. A joiner that is cut off should rejoin, not fail. `JarLibraryTest` demands "no member supplied" for a jar that nobody has. Seed 290 still runs |
+| 6d914c0: `CatchUpTest` | The old test was wrong: freeing those blocks breaks `majority_required`, which its replacement checks |
+| 80918fe: a partly deleted archive | Kept. A restart pools files, so an archive without a snapshot is valid. One with a snapshot must still be whole |
+| d855b5f: `VIEW_MAJORITY` counts leavers | Kept. A leaver votes for its own removal |
+| 8a27b34, a075431: regression seeds may vary their timing | Still weaker. Any change of timing moves a seed off its bug, and markers only approximate the situation |
+| fead7a4: a planted bug shows as a read of overwritten memory | Kept. Such a read is the bug itself |
+| Four planted bugs outside the suite | `ReplicaTest` checks stale votes directly, and `VoteTallyTest` repeated ones. The records of a failed commit and a rewritten lane are still missing |
+| 9c918fa: `RoutesTest` | The property is restored. A run of all 397 ranks showed that the old bound of 8 links is wrong for the 16 top relays, which need 10 or 11 |
+| e0c7427: `RollingUpgradeTest` | Kept. The client has no earlier message to compare |
+| b273632, 8133e6c | Restored before 0.2.0 |
+| 96f91ea: `CongestionTest` | Restored to 2 s |
+| 4b51c1d, 729d9b7: hops and upload in `RoutesTest` | Kept. They follow deliberate changes of the routes, and bound only speed |
+| 1c8d1f3: the Python fault test | Kept. The test blocked its own SIGCONT |
+| Twelve test classes that were deleted with their mechanisms | Three exist again under their names. By the names of their cases, `LivenessTest`, `FailoverTest`, `FlowControlTest`, `HandlerTimeBudgetTest` and `NodeDirectoryTest` cover the successors of the others. Their assertions were not compared |
+| The checker exempts a forced restart and a crashed member's tail | Kept. The first may lose messages by definition, and the second is in no history |
+| `real_time_order` skips what a sender never delivered; a joiner can count twice in a restart's majority | Not examined |
+| `RandomSchedulesTest` was opt-in | One run on shared hosts is now the default |
+| `assumeTrue` in three classes | Kept. They test for the platform, and for what `bin/verify` installs |
+
+## Changes during the fixes of 0.3.0
+
+| Test or check | Outcome |
+| --- | --- |
+| `PersistentFaultCheck`, `ModuleMistakeTest`, `DiagnosticsTest` | Restored |
+| `DepartureTest` | Restored. It found that the member meant to leave last could be removed first |
+| `LagPolicyTest` | Still covers only a node's retention |
+| Four runs of `model/check --large` | Still narrowed with `ALL_SNAPSHOTS`; two did not complete without it |
+| Regression seeds 50710 and 78864 | The search for a timing uses the settings of 78864. Those of 50710 draw no join: 0 of 100 timings reached the markers, on 0.2.0 too |
+| Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction, which none of 80 runs reached. A script in `SeedTest` reaches it every time |
+| Regression seeds 6777, and 93, 4062 and 17028 | They still run, but missed their markers, and one search had not ended after 15 minutes. Seeds 29 and 42 were added |
+| `MutatedStack` | Counts a member's own check of the next index as a detection, because it fails before the checker can see the gap |
+| `MajorityCheck` | Has two new allowances, for [false alarms](late-view-false-alarm.md) |
+| `ScaledOverloadTest` | Weaker: its goodput beside a slow host is an expected failure. It changed sides with unrelated commits, and d65abc1 gave 71% and 59% against 70% |
