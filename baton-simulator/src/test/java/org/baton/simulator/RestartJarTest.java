@@ -45,6 +45,43 @@ final class RestartJarTest {
   }
 
   @Test
+  void moduleThatLoadsNowhereIsRolledBackInARestart() {
+    runScript(
+        3,
+        cluster -> {
+          Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
+          assertCompleted(Scripts.swap(cluster, module, jar));
+          cluster.getCatalog().setLoadable(jar, false);
+
+          RestartScripts.restartAll(cluster);
+
+          assertThat(Scripts.getLeader(cluster).getStatus().modules())
+              .isNotEmpty()
+              .doesNotContain(module);
+        });
+  }
+
+  /** {@code sign-jars} uses dry runs, and the second member may need their signatures to join. */
+  @Test
+  void groupThatHasShrunkToOneMemberValidatesADryRun() {
+    Scripts.assertPasses(
+        1,
+        RestartScripts.createSettings(2),
+        cluster -> {
+          ModuleSpec module = installJar(cluster);
+          cluster.getFaults().leave(cluster.listActive().getLast());
+          awaitCondition(cluster, () -> cluster.listActive().size() == 1, TIMEOUT);
+
+          SwapRequest request = cluster.createSwap(SwapRequest.Mode.DRY_RUN, List.of(module));
+          SwapRecord result = cluster.await(cluster.listActive().getFirst().swap(request));
+
+          assertThat(result.state()).as(result.reason()).isEqualTo(SwapRecord.State.VALIDATED);
+          cluster.getFaults().join();
+        });
+  }
+
+  @Test
   void forcedRestartKeepsADownloadedJar() {
     runScript(
         3,

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.core.node.NodeRequest;
 import org.baton.core.node.OwnNode;
@@ -75,7 +76,10 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
       finishedSwaps.add(proposal.createRejection(0, reason));
       return;
     }
-    if (state != null && state.lacksSecondCopy() && !isRecorded(proposal.id())) {
+    if (state != null
+        && state.lacksSecondCopy()
+        && proposal.mode() != SwapRequest.Mode.DRY_RUN
+        && !isRecorded(proposal.id())) {
       finishedSwaps.add(
           proposal.createRejection(
               node.getExecutedPosition().lastIndex(), SoleVoters.SWAP_REFUSAL));
@@ -122,7 +126,8 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
       loaded.preload(installation.fallback());
       if (!loaded.preload(installation.spec())) {
         hasLoadedModules = false;
-        if (current.membership().learners().contains(self)) {
+        // A restart's candidate rolls the module back only if this learner reports its fault too.
+        if (current.membership().learners().contains(self) && !current.isProvisional()) {
           terminateIfUnloadable(installation.spec());
         }
       }

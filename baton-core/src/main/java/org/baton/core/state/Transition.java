@@ -7,6 +7,7 @@ import java.util.function.LongUnaryOperator;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
 
 /** The effect of one slot's commands: the next state, and the swap records that it adds. */
 public record Transition(GroupState state, List<SwapRecord> swapEvents) {
@@ -80,7 +81,12 @@ public record Transition(GroupState state, List<SwapRecord> swapEvents) {
     if (hasOtherLeader(current.membership(), membership)) {
       editor.recordLeaderChange();
     }
-    if (views.build().filter(it -> it.record().lacksSecondCopy()).isPresent()) {
+    if (views.build().filter(it -> it.record().lacksSecondCopy()).isPresent()
+        && editor
+            .build()
+            .pendingSwap()
+            .filter(it -> it.proposal().mode() != SwapRequest.Mode.DRY_RUN)
+            .isPresent()) {
       editor.abortPendingSwap(SoleVoters.SWAP_REFUSAL);
     }
     editor.advanceSwap(membership.voters());
