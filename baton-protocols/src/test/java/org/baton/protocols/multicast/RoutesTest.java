@@ -159,6 +159,7 @@ class RoutesTest {
   /** The successor of a tree's top relay gets all its children, and connects to them in advance. */
   @ParameterizedTest
   @CsvSource({
+    "striped-tree, 12, 12",
     "striped-tree, 16, 11",
     "striped-tree, 24, 8",
     "striped-tree, 201, 4",
