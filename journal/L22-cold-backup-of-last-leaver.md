@@ -13,6 +13,10 @@ is recorded without the sole voter's promise, so a sole voter that lacks that pr
 
 Waiting for the seeds of every answering member was suggested. That depends on the configuration, which was the gap.
 
+A model-run attempt to break this fix lost messages in two more ways. I had excused a witness that could not write, so that one faulty disk
+would not block the restart; once repaired, it knew nothing. Now the restart waits for it, unless it has resigned as the founder. And if all members had
+one name, any of them answered for the witness, because a view of one shows no shared name. The departures now decide that.
+
 **Cost.** After a shutdown, a restart needs the last two members. An empty directory with the witness's name suffices. A backup from
 before an interrupted restart needs a force.
 

@@ -93,6 +93,22 @@ final class LastLeaverTest {
   }
 
   @Test
+  void restartWaitsUntilTheWitnessHasRecordedIt() {
+    runScript(
+        3,
+        cluster -> {
+          shutDownGroup(cluster);
+          SimulatedDisk files = cluster.getDirectories().getFiles(cluster.getMembers().getLast());
+          files.failAfter(0);
+          List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
+          assertNoGroupForms(cluster, members);
+
+          files.failAfter(Long.MAX_VALUE);
+          awaitCondition(cluster, members.getFirst()::isActive, TIMEOUT);
+        });
+  }
+
+  @Test
   void emptyDirectoryAnswersForTheSecondLastLeaver() {
     runScript(
         3,

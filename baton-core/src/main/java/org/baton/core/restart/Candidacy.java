@@ -202,7 +202,8 @@ final class Candidacy {
   }
 
   /**
-   * Returns the {@link StatusTable#findWitness} unless it has {@code record}, or cannot write it.
+   * Returns the {@link StatusTable#findWitness} unless it has {@code record}. A founder that has
+   * resigned cannot write it, but has the record of its own attempt.
    */
   private static Optional<Peer> findMissingWitness(ViewRecord record, StatusTable table) {
     return table
@@ -212,7 +213,11 @@ final class Candidacy {
                 table
                     .findWitnessEntry()
                     .map(StatusTable.Entry::status)
-                    .filter(it -> it.hasRecorded(record) || it.isUnwritable())
+                    .filter(
+                        it ->
+                            it.hasRecorded(record)
+                                || it.hasResignedAfter(
+                                    table.findArchiveGeneration().orElse(Long.MAX_VALUE)))
                     .isEmpty());
   }
 

@@ -66,8 +66,8 @@ record RestartStatus(
     return phase == Phase.STALLED;
   }
 
-  boolean isUnwritable() {
-    return recorded.isEmpty() && (known.isPresent() || readFailed);
+  boolean hasResignedAfter(long generation) {
+    return recorded.isEmpty() && resignationCount > 0 && getFencedGeneration() > generation;
   }
 
   List<Long> getMemberIds() {

@@ -161,12 +161,23 @@ final class StatusTable {
   }
 
   Optional<Entry> findWitnessEntry() {
-    return findWitness()
-        .map(
-            witness ->
-                new DirectoryMatching(this)
-                    .matchMembers(List.of(record.findSoleVoter().orElseThrow(), witness))
-                    .get(witness));
+    return findWitness().flatMap(this::matchWitness);
+  }
+
+  /** The view of one cannot show that the witness's name is shared, but the departures do. */
+  private Optional<Entry> matchWitness(Peer witness) {
+    boolean isNameShared =
+        Stream.of(record.listVoters(), record.formerArchiveMembers(), record.departed())
+            .flatMap(List::stream)
+            .anyMatch(
+                it -> it.name().equals(witness.name()) && !it.address().equals(witness.address()));
+    List<Peer> members = List.of(record.findSoleVoter().orElseThrow(), witness);
+    return Optional.ofNullable(new DirectoryMatching(this).matchMembers(members).get(witness))
+        .filter(
+            it ->
+                !isNameShared
+                    || it.status().getMemberIds().contains(witness.id())
+                    || it.member().address().equals(witness.address()));
   }
 
   Stream<Entry> selectCandidates() {

@@ -53,6 +53,23 @@ class StatusTableTest {
     assertThat(table.listDivergedMembers()).isEmpty();
   }
 
+  @Test
+  void sharedNameAnswersForTheWitnessOnlyAtItsAddress() {
+    Peer witness = new Peer(9, "m2", "host9", "host9:7800");
+    ViewRecord shared =
+        createRecord(1, 1, List.of(createPeer(2), witness), Lineage.createFirst(11))
+            .requireSecondCopy();
+    StatusTable table = new StatusTable(shared);
+    addDirectory(table, 2, shared);
+    assertThat(table.findWitness()).contains(witness);
+    assertThat(table.findWitnessEntry()).isEmpty();
+
+    ViewRecord unique =
+        createRecord(2, 1, List.of(witness), Lineage.createFirst(11)).requireSecondCopy();
+    table.addRecord(unique);
+    assertThat(table.findWitnessEntry()).isPresent();
+  }
+
   private static void addDirectory(
       StatusTable table, long memberId, ViewRecord record, Inventory.Extent... extents) {
     var known =
