@@ -17,3 +17,7 @@ The first draft defined "no backlog" by slots only. In an idle group, a follower
 **Cost.** Under load, a promotion can wait for one more status, 100 ms. A joiner of an idle group has nothing to consume, so its hang shows only when it is a member.
 
 **Test.** `StalledJoinerTest.hungJoinersAreEvictedWithoutEnteringTheView`.
+
+**Still open for socket clients.** A model-run test of this fix had three Python clients hang in their first message. All were promoted, and nothing was accepted
+for the 32 s observed. A daemon's `onMessage` returns once `FrameWriter` has queued the message, so 512 KiB and the socket's buffer count as consumed. A fix probably
+needs the client to report its consumed index, and none was tried. `ClientProgressTest.clientThatReadsNothingShowsNoProgress` shows the cause, as an expected failure.
