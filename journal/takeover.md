@@ -115,3 +115,8 @@ Three more are not in the suite. A successor that rewrites its lane broke `total
 check as well. Delivering the records of a failed commit showed in neither 400 seeds nor the sweep, probably because a
 shared node's vote needs acknowledgements that follow a commit. Adding up a node's repeated votes showed in none of the
 few hundred seeds that I gave it.
+
+## A seed that never ended
+
+One of 3,000 archive seeds spun in `NodeMemory.tryTakeOver` for half an hour. The probable cause: a simulated crash at a step closes the memory
+on the calling thread, after which no publication succeeds. A real `close` waits for the lock. The loop now tests that flag.

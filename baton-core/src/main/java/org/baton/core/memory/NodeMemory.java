@@ -196,7 +196,7 @@ public final class NodeMemory implements AutoCloseable {
     }
     Pin pin = openPin(Pin.WRITER_INDEX, Pin.FIRST_READER_INDEX);
     for (Head head = readHead();
-        head.state().term() == expectedTerm && !head.state().isClosed();
+        !closed && head.state().term() == expectedTerm && !head.state().isClosed();
         head = readHead()) {
       NodeState next = head.state().withDelegate(expectedTerm + 1, self.getMemberId());
       pin.setRange(next.start(), next.end());
