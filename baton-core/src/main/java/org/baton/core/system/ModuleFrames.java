@@ -48,6 +48,7 @@ public final class ModuleFrames implements ProtocolModule {
   /** The frames of one instance to one peer. */
   private static final class Flow {
     final ArrayDeque<byte[]> waitingFrames = new ArrayDeque<>(0);
+    long waitingCost;
     long sentCost;
     long markedCost;
     long acknowledgedCost;
@@ -55,8 +56,8 @@ public final class ModuleFrames implements ProtocolModule {
     /** What has left {@code waitingFrames} since that was last empty. */
     long delayedCost;
 
-    /** The length of {@code waitingFrames} when the first of those left. */
-    int initialWaitingCount;
+    /** The value of {@code waitingCost} when the first of those left. */
+    long initialWaitingCost;
   }
 
   private final Network network;
@@ -93,7 +94,7 @@ public final class ModuleFrames implements ProtocolModule {
         moduleId,
         flow ->
             flow.delayedCost > 2 * MAX_WINDOW_COST
-                && flow.waitingFrames.size() > 2 * flow.initialWaitingCount);
+                && flow.waitingCost > 2 * flow.initialWaitingCost);
   }
 
   private boolean matchesMostFlows(long moduleId, Predicate<Flow> condition) {
@@ -152,6 +153,7 @@ public final class ModuleFrames implements ProtocolModule {
       if (waitingCost < MAX_WAITING_COST) {
         flow.waitingFrames.add(frame);
         waitingCost += computeCost(frame);
+        flow.waitingCost += computeCost(frame);
       }
       resendTimer.scheduleIfIdle(RESEND_INTERVAL_NANOS);
     }
@@ -163,12 +165,13 @@ public final class ModuleFrames implements ProtocolModule {
       }
       flow.acknowledgedCost = Math.clamp(sentCost, flow.acknowledgedCost, flow.sentCost);
       if (flow.delayedCost == 0) {
-        flow.initialWaitingCount = flow.waitingFrames.size();
+        flow.initialWaitingCost = flow.waitingCost;
       }
       while (!flow.waitingFrames.isEmpty() && hasRoom(flow)) {
         byte[] frame = flow.waitingFrames.remove();
         int cost = computeCost(frame);
         waitingCost -= cost;
+        flow.waitingCost -= cost;
         delayedCost += cost;
         flow.delayedCost += cost;
         transmitFrame(source, flow, frame);
