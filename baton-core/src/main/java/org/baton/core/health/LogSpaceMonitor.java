@@ -27,8 +27,12 @@ final class LogSpaceMonitor {
    */
   private static final long INITIAL_BYTES = 2 << 20;
 
-  /** {@code freeNanos} is when the node last had free memory. */
-  private record Report(long expiryNanos, long freeNanos, boolean isOverdue) {}
+  /**
+   * {@code freeNanos} is when the node last had free memory. {@code lateNanos} sums the recent
+   * times in which it was late, because the limit itself keeps the lag of a slow node short.
+   */
+  private record Report(
+      long expiryNanos, long freeNanos, long receivedNanos, long lateNanos, boolean isOverdue) {}
 
   private final Clock clock;
   private final GroupLog log;
@@ -53,10 +57,13 @@ final class LogSpaceMonitor {
     Report previous = reports.get(node.id());
     long freeNanos =
         previous == null || status.orderableBytes() > 0 ? nowNanos : previous.freeNanos();
+    long lagNanos = flow.getLag(status.executedSlot(), nowNanos).nanos();
+    long lateNanos = previous == null ? 0 : computeLateNanos(previous, lagNanos, nowNanos);
     boolean isOverdue =
-        nowNanos - freeNanos > MAX_WAIT_NANOS
-            || flow.getLag(status.executedSlot(), nowNanos).nanos() > MAX_LAG_NANOS;
-    reports.put(node.id(), new Report(nowNanos + MAX_WAIT_NANOS, freeNanos, isOverdue));
+        nowNanos - freeNanos > MAX_WAIT_NANOS || Math.max(lagNanos, lateNanos) > MAX_LAG_NANOS;
+    reports.put(
+        node.id(),
+        new Report(nowNanos + MAX_WAIT_NANOS, freeNanos, nowNanos, lateNanos, isOverdue));
     log.limitOrdering(
         node.id(),
         status.executedSlot(),
@@ -81,11 +88,20 @@ final class LogSpaceMonitor {
       long expiryNanos = nowNanos + liveness.getTiming().getStallTimeoutNanos();
       for (Peer node : roster.getVoters()) {
         if (roster.getWeight(node) > 1 && roster.isEligible(node)) {
-          reports.put(node.id(), new Report(expiryNanos, nowNanos, false));
+          reports.put(node.id(), new Report(expiryNanos, nowNanos, nowNanos, 0, false));
           log.limitOrdering(node.id(), log.getDecidedIndex(), INITIAL_BYTES);
         }
       }
     }
+  }
+
+  /** A pause counts for no more than one stall timeout. */
+  private static long computeLateNanos(Report previous, long lagNanos, long nowNanos) {
+    TimingConfig timing = TimingConfig.DEFAULT;
+    long elapsedNanos =
+        Math.min(nowNanos - previous.receivedNanos(), timing.getStallTimeoutNanos());
+    long changeNanos = lagNanos > timing.getGracePeriodNanos() ? elapsedNanos : -elapsedNanos / 2;
+    return Math.clamp(previous.lateNanos() + changeNanos, 0, MAX_WAIT_NANOS);
   }
 
   private void removeLimit(long nodeId) {
