@@ -1,0 +1,13 @@
+# What the fixes of 0.3.0 cost on the data path
+
+`bin/baton benchmark --members 16 --payload fix --rate 300000` on 32 otherwise idle cores, with TLS and three archives, alternating the commits.
+The FIX payloads have a mean of 395 B, and compress 2.9 to 3.0 times. Every run delivered the offered rate, and kept every invariant.
+
+| Members per host | Commit | p50, ms | p99, ms | CPU-s per million deliveries |
+| --- | --- | --- | --- | --- |
+| 1 | ad1cc13 | 15.1, 12.4, 13.9, 12.1 | 33.8, 24.6, 26.0, 26.9 | 4.48, 4.45, 4.43, 4.47 |
+| 1 | d65abc1 | 17.6, 13.4, 13.5, 13.4 | 30.9, 27.0, 27.4, 29.9 | 4.37, 4.52, 4.50, 4.55 |
+| 4 | ad1cc13 | 14.2, 13.2, 11.5 | 26.0, 21.2, 21.0 | 2.09, 1.97, 1.90 |
+| 4 | c26f5ee | 20.5, 18.7, 18.4 | 34.3, 31.2, 29.0 | 1.97, 1.90, 2.03 |
+
+With shared hosts, the median latency has risen by about 6 ms, and the p99 by about 9 ms. Which fix causes that has not been examined.
