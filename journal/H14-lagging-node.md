@@ -19,7 +19,28 @@ it required every voter to be a source. `CatchUpSources` requires one in every m
 Review of this rule showed that a takeover reset a node's entry epoch. That was harmless while it only delayed promotions, but would now have evicted. It is saved with the node's state.
 
 `model/promotion.pml` was added later. With five nodes, four view changes and outdated reports, no promotion leaves a majority without a source (1.4 million states), and two
-weaker rules do. Its third planted bug shows that a removal can. So between a removal and the laggard's eviction, the crash of a minority can still stop the group.
+weaker rules do. Its third planted bug shows that a removal can.
+
+## Removals
+
+**How it showed.** Of six voters, three are sources, one lags and two are new. One source is evicted, and the other two crash before the laggard's eviction follows.
+They are a minority of five, but the group stopped for good. The simulator showed it at the first attempt, with and without an archive.
+
+**Cause.** The rule was checked before promotions and leaves, but only after evictions.
+
+**Fix.** `LaggardPolicy` checks every change of the voters, and the model now has no exception for removals. An eviction that leaves too few sources takes the laggards with it.
+`ViewChanger` can commit a part of the required change, such as a view that it prepared during the silence, so it checks that part too.
+
+| Case | Choice | Why not the obvious one |
+| --- | --- | --- |
+| The current majority needs the laggard | The removal waits | The laggard catches up before it votes, so its eviction would only shrink the group |
+| A voter's status is old or missing | The removal waits until that voter answers, or is evicted too | An old status would evict a paused member. Ignoring it would leave the window open |
+| A checkpoint has passed the last admission | No status is needed | Otherwise a new leader would wait for every silent node |
+
+**Cost.** While a node has not executed the last admission, a second silent node can delay a removal by up to 1.5 s, and a laggard's eviction by one round trip.
+
+**Tests.** `LaggingNodeTest.minorityMayCrashRightAfterTheEvictionOfASource` failed in all three cases without the fix. `laggingNodeThatTheMajorityNeedsIsNotEvictedWithASource`
+passes without it too, and guards the first row. The window lasts milliseconds on a local network, so it was not run on real processes.
 
 **Tests.** `LaggingNodeTest`. Its first version delayed the blocks by 30 s at once, and only showed the eviction of a member that consumes nothing.
 

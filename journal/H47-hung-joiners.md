@@ -21,3 +21,5 @@ The first draft defined "no backlog" by slots only. In an idle group, a follower
 **Still open for socket clients.** A model-run test of this fix had three Python clients hang in their first message. All were promoted, and nothing was accepted
 for the 32 s observed. A daemon's `onMessage` returns once `FrameWriter` has queued the message, so 512 KiB and the socket's buffer count as consumed. A fix probably
 needs the client to report its consumed index, and none was tried. `ClientProgressTest.clientThatReadsNothingShowsNoProgress` shows the cause, as an expected failure.
+
+**Model.** The rule only delays promotions. `model/promotion.pml` lets each promotion wait for any time, so it needs no change.

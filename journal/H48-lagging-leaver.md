@@ -17,3 +17,6 @@ The first fix missed a leader that was admitted after the leave. A joiner now as
 **Tests.** `LaggingNodeTest.laggingLeaverWaitsForARepairBehindItsBacklog`, `leaderAdmittedAfterALeaveKeepsTheBacklogOfTheLeaver`
 and `newLeaderKeepsTheBacklogOfALaggingLeaver`. In their first versions the leaver
 sent messages too, so it had caught up before its removal.
+
+**Model.** `model/leave.pml` was added later. With three nodes that join and lead in any order, no checkpoint releases the slots of a running leaver.
+Its two planted bugs are the timeout without a poll, and the joiner that knows no leaver. It assumes that a running leaver answers each poll in time.

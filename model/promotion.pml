@@ -1,13 +1,15 @@
 /*
- * Promotions beside lagging nodes (view.CatchUpSources and view.LearnerPolicy).
+ * View changes beside lagging nodes (view.CatchUpSources and view.LaggardPolicy).
  *
  * A node holds the epochs from its admission up to the one that it has reached. The leader knows a
- * possibly outdated report of the latter. log.pml covers the view changes themselves.
+ * possibly outdated report of the latter. log.pml covers the view changes themselves. A promotion
+ * may wait for any time, which covers the further conditions of view.LearnerPolicy.
  *
  * majorityCatchesUp  Within every majority, each voter can get the slots up to the latest admission
- *                    of a voter. Only a removal can break that, and then a laggard is to be evicted.
+ *                    of a voter.
+ * removalIsPossible  Any voter can be removed, if necessary together with the laggards.
  *
- * Each BUG_ switch breaks one rule, and must violate the property.
+ * Each BUG_ switch breaks one rule, and must violate a property.
  */
 
 #ifndef NODE_COUNT
@@ -26,11 +28,10 @@
 
 byte epoch, voters = FIRST_VOTERS, learners, nextNode = countNodes(FIRST_VOTERS);
 byte entryEpochs[NODE_COUNT], reachedEpochs[NODE_COUNT], reportedEpochs[NODE_COUNT];
-bool hasRemovedVoter;
 
 /* Scratch variables, which are valid within one d_step. */
 hidden byte i, j, survivors, slowestEpoch, maxEntryEpoch, minEpoch, sourceCount, hasSources;
-hidden byte majorityCatchesUp;
+hidden byte nextVoters, majorityCatchesUp, removalIsPossible;
 
 /* Sets hasSources to CatchUpSources.hasSourceInEveryMajority. It holds if nobody lags. */
 inline assessSources(nodes) {
@@ -76,13 +77,9 @@ inline catchUpSlowestSurvivor() {
 
 inline checkMajorities() {
   assessSources(voters);
-#ifdef BUG_KEEP_LAGGARDS
-  hasSources = true;
-#endif
   for (survivors : 1 .. voters) {
     if
-    :: (hasSources || !hasRemovedVoter) && (survivors & ~voters) == 0 &&
-       2 * countNodes(survivors) > countNodes(voters) ->
+    :: (survivors & ~voters) == 0 && 2 * countNodes(survivors) > countNodes(voters) ->
       catchUpSlowestSurvivor();
       majorityCatchesUp = (slowestEpoch >= maxEntryEpoch);
       assert(majorityCatchesUp)
@@ -119,17 +116,33 @@ active [NODE_COUNT] proctype runNode() {
     :: hasSources ->
       epoch++;
       voters = voters | (1 << _pid);
-      learners = learners & ~(1 << _pid);
-      hasRemovedVoter = false
+      learners = learners & ~(1 << _pid)
     :: else
     fi;
     checkMajorities()
   }
+
+  /* LaggardPolicy.listRemovals */
   :: d_step {
     epoch < MAX_EPOCH && contains(voters, _pid) && countNodes(voters) > 1 ->
+    nextVoters = voters & ~(1 << _pid);
+    assessSources(nextVoters);
+#ifndef BUG_KEEP_LAGGARDS
+    if
+    :: !hasSources ->
+      for (j : 0 .. NODE_COUNT - 1) {
+        nextVoters = (reportedEpochs[j] < maxEntryEpoch -> nextVoters & ~(1 << j) : nextVoters)
+      }
+      assessSources(nextVoters)
+    :: else
+    fi;
+#endif
+#ifndef BUG_REMOVE_WITHOUT_SOURCES
+    removalIsPossible = hasSources && nextVoters != 0;
+    assert(removalIsPossible);
+#endif
     epoch++;
-    voters = voters & ~(1 << _pid);
-    hasRemovedVoter = true;
+    voters = nextVoters;
     checkMajorities()
   }
   od

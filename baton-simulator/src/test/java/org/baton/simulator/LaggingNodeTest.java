@@ -11,6 +11,8 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One of three nodes gets its blocks 16 s late, and its control frames on time. */
 class LaggingNodeTest {
@@ -92,6 +94,64 @@ class LaggingNodeTest {
 
           assertLagEviction(cluster, laggard);
           endDelay(cluster, laggard);
+        });
+  }
+
+  /** At the longer round trip, the view is prepared before the eviction is due. */
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 2", "true, 300"})
+  void minorityMayCrashRightAfterTheEvictionOfASource(boolean hasArchive, int roundTripMillis) {
+    ClusterSettings settings = ClusterSettings.of(4);
+    Scripts.assertPasses(
+        1,
+        hasArchive ? settings.withArchive(new ClusterSettings.Archive(7, 8 << 20)) : settings,
+        cluster -> {
+          List<SimulatedMember> sources = cluster.listCoordinators();
+          SimulatedMember laggard = Scripts.listOrdinary(cluster).getFirst();
+          useSingleSender(cluster);
+          delayBlocks(cluster, laggard);
+          List<SimulatedMember> joiners =
+              List.of(cluster.getFaults().join(), cluster.getFaults().join());
+          Scripts.awaitCondition(
+              cluster,
+              () -> joiners.stream().allMatch(SimulatedMember::isActive),
+              Duration.ofSeconds(9));
+          Scripts.setRoundTrip(cluster, Duration.ofMillis(roundTripMillis));
+          cluster.runFor(Duration.ofSeconds(3));
+
+          cluster.getFaults().crash(sources.getLast(), true);
+          SimulatedMember observer = joiners.getFirst();
+          while (observer.listExecutedDepartures().isEmpty()) {
+            cluster.runEvents(1, Duration.ofMillis(1));
+          }
+          int voterCount = 6 - observer.listExecutedDepartures().size();
+          sources.subList(0, (voterCount - 1) / 2).forEach(it -> cluster.getFaults().crash(it, true));
+          endDelay(cluster, laggard);
+
+          long sequence = observer.send(new byte[100]);
+          Scripts.awaitCondition(
+              cluster, () -> observer.getAcceptedSequence() >= sequence, Duration.ofSeconds(30));
+        });
+  }
+
+  @Test
+  void laggingNodeThatTheMajorityNeedsIsNotEvictedWithASource() {
+    Scripts.assertPasses(
+        3,
+        cluster -> {
+          SimulatedMember laggard = cluster.listCoordinators().getLast();
+          SimulatedMember source = cluster.listCoordinators().get(1);
+          delayBlocks(cluster, laggard);
+          Scripts.awaitCondition(
+              cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(5));
+
+          // Unlike a crash, a partition has no removal deadline, which the laggard would miss.
+          cluster.getFaults().partition(List.of(source), false, Duration.ofSeconds(25));
+          endDelay(cluster, laggard);
+
+          Scripts.awaitCondition(
+              cluster, () -> Scripts.isRemoved(cluster, source), Duration.ofSeconds(20));
+          assertThat(laggard.isActive()).isTrue();
         });
   }
 

@@ -87,6 +87,16 @@ public final class Scripts {
     assertThat(cluster.runUntil(condition, timeout)).as("condition within %s", timeout).isTrue();
   }
 
+  /** Gives every link this round trip, without jitter. */
+  public static void setRoundTrip(Cluster cluster, Duration roundTrip) {
+    long bytesPerSecond = NetworkConditions.CLEAN.bytesPerSecond();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setConditions(
+            new NetworkConditions(roundTrip.toNanos() / 2, 0, bytesPerSecond, 0, 0, 0, true));
+  }
+
   /** Retransmission would deliver the frames of a partition after it heals, and hide a loss. */
   public static void disableRetransmission(Cluster cluster) {
     NetworkConditions clean = NetworkConditions.CLEAN;

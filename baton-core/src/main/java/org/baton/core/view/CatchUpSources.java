@@ -2,6 +2,7 @@ package org.baton.core.view;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.baton.core.health.Status;
 
 /**
  * Checks that a voter that lags can catch up from any majority. A node holds no slot from before
@@ -9,7 +10,11 @@ import java.util.List;
  */
 record CatchUpSources(List<Voter> voters) {
   /** A voter whose node was admitted in {@code entryEpoch}, and has reached {@code epoch}. */
-  record Voter(long memberId, long entryEpoch, long epoch) {}
+  record Voter(long memberId, long entryEpoch, long epoch) {
+    static Voter of(long memberId, Status status) {
+      return new Voter(memberId, status.entryEpoch(), status.epoch());
+    }
+  }
 
   CatchUpSources withVoter(Voter voter) {
     List<Voter> extended = new ArrayList<>(voters);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.archive.Archives;
 import org.baton.core.flow.Flow;
@@ -17,7 +16,6 @@ import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
-import org.baton.core.state.Node;
 import org.baton.core.state.Removal;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
@@ -31,10 +29,12 @@ final class LearnerPolicy {
   private final Archives archives;
   private final Flow flow;
   private final Statuses statuses;
+  private final LaggardPolicy laggardPolicy;
   private final Map<Long, Long> readySinceNanos = new HashMap<>();
   private final Map<Long, LearnerProgress> progressById = new HashMap<>();
 
-  LearnerPolicy(ModuleContext context) {
+  LearnerPolicy(ModuleContext context, LaggardPolicy laggardPolicy) {
+    this.laggardPolicy = laggardPolicy;
     this.clock = context.require(Clock.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
@@ -43,11 +43,9 @@ final class LearnerPolicy {
 
   List<Removal> listRemovals(Membership membership) {
     progressById.keySet().retainAll(Set.copyOf(DurableView.listIds(membership.learners())));
-    return Stream.concat(
-            membership.learners().stream()
-                .flatMap(learner -> statuses.findFreshReport(learner.id()).stream())
-                .flatMap(learner -> findRemoval(learner).stream()),
-            listLaggardRemovals(membership, Set.of()).stream())
+    return membership.learners().stream()
+        .flatMap(learner -> statuses.findFreshReport(learner.id()).stream())
+        .flatMap(learner -> findRemoval(learner).stream())
         .toList();
   }
 
@@ -58,14 +56,14 @@ final class LearnerPolicy {
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
     List<ObservedMember> learners = listReadyLearners(membership, removedIds);
     CatchUpSources sources =
-        learners.isEmpty() ? null : findSources(membership, removedIds).orElse(null);
+        learners.isEmpty() ? null : laggardPolicy.findSources(membership, List.of(), removedIds).orElse(null);
     if (sources == null) {
       return List.of();
     }
     List<Long> promotedIds = new ArrayList<>();
     for (ObservedMember learner : learners) {
       CatchUpSources next =
-          sources.withVoter(describeVoter(learner.report().memberId(), learner.nodeStatus()));
+          sources.withVoter(CatchUpSources.Voter.of(learner.report().memberId(), learner.nodeStatus()));
       if (next.listLaggards().isEmpty()
           || (getReadyNanos(learner) > TIMING.getProbationNanos()
               && next.hasSourceInEveryMajority())) {
@@ -76,65 +74,12 @@ final class LearnerPolicy {
     return promotedIds;
   }
 
-  /**
-   * Evicts the laggards for which too few voters are a source, counting the learners that have
-   * waited for long, but not the voters with {@code leaverIds}.
-   */
-  List<Removal> listLaggardRemovals(Membership membership, Set<Long> leaverIds) {
-    CatchUpSources sources = findSources(membership, leaverIds).orElse(null);
-    if (sources == null) {
-      return List.of();
-    }
-    for (ObservedMember learner : listReadyLearners(membership, Set.of())) {
-      if (getReadyNanos(learner) > TIMING.getProgressTimeoutNanos()) {
-        sources =
-            sources.withVoter(describeVoter(learner.report().memberId(), learner.nodeStatus()));
-      }
-    }
-    String reason =
-        "it lags behind the admission of so many nodes that a majority could lack its backlog";
-    return sources.hasSourceInEveryMajority()
-        ? List.of()
-        : sources.listLaggards().stream()
-            .filter(
-                it ->
-                    statuses
-                        .findFreshReport(it.memberId())
-                        .filter(member -> getNodeLagNanos(member) > TIMING.getProbationNanos())
-                        .isPresent())
-            .map(it -> new Removal(it.memberId(), false, reason))
-            .toList();
-  }
-
-  /**
-   * Tells whether a majority of the voters without {@code removedIds} could lack a laggard's slots.
-   */
-  boolean lacksSourcesWithout(Membership membership, Set<Long> removedIds) {
-    return findSources(membership, removedIds)
-        .filter(it -> !it.hasSourceInEveryMajority())
-        .isPresent();
-  }
-
-  /** The result is empty unless every remaining voter's node has sent a status. */
-  private Optional<CatchUpSources> findSources(Membership membership, Set<Long> removedIds) {
-    List<CatchUpSources.Voter> voters = new ArrayList<>();
-    for (Node node : membership.nodes()) {
-      Status status = statuses.findLastStatus(node.toPeer()).orElse(null);
-      for (long memberId : node.voterIds()) {
-        if (removedIds.contains(memberId)) {
-          continue;
-        }
-        if (status == null) {
-          return Optional.empty();
-        }
-        voters.add(describeVoter(memberId, status));
-      }
-    }
-    return Optional.of(new CatchUpSources(voters));
-  }
-
-  private static CatchUpSources.Voter describeVoter(long memberId, Status status) {
-    return new CatchUpSources.Voter(memberId, status.entryEpoch(), status.epoch());
+  /** Returns the learners that have waited so long that a laggard is evicted for them. */
+  List<Long> listOverdueIds(Membership membership) {
+    return listReadyLearners(membership, Set.of()).stream()
+        .filter(learner -> getReadyNanos(learner) > TIMING.getProgressTimeoutNanos())
+        .map(learner -> learner.report().memberId())
+        .toList();
   }
 
   /** Returns the time since the first call for this learner. */

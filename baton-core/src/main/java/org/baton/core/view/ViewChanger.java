@@ -40,6 +40,7 @@ final class ViewChanger {
   private final Archives archives;
   private final ArchivePolicy policy;
   private final DiskQuorums disks;
+  private final LaggardPolicy laggardPolicy;
   private final RepeatedCommand viewCommand;
   private final RepeatedCommand nomination;
   private long durableEpoch;
@@ -48,7 +49,8 @@ final class ViewChanger {
   private long seenRevision;
   private long warnedEpoch;
 
-  ViewChanger(ModuleContext context) {
+  ViewChanger(ModuleContext context, LaggardPolicy laggardPolicy) {
+    this.laggardPolicy = laggardPolicy;
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.archives = context.require(Archives.SERVICE);
     this.policy = new ArchivePolicy(context);
@@ -104,7 +106,7 @@ final class ViewChanger {
             canAdmit(durability, required.epoch()) ? required.admitted() : List.of(),
             listPromotableIds(required, membership),
             required.removals());
-    change = separatePromotions(change, durability, membership);
+    change = preserveSources(separatePromotions(change, durability, membership), membership);
     List<Long> nomineeIds = selectNominees(change, durability, membership);
     submitNomination(nomineeIds, durability, membership);
     if (!durability.established()) {
@@ -129,6 +131,7 @@ final class ViewChanger {
               change,
               _ -> !awaitsSecondCopy,
               removal -> !removal.voluntary() || !currentIds.contains(removal.memberId()));
+      change = preserveSources(change, membership);
       archiveIds =
           policy.isDeliveryBlocked(durability, membership, change.listRemovedIds())
                   && !awaitsSecondCopy
@@ -213,6 +216,17 @@ final class ViewChanger {
         : restrict(change, _ -> false, _ -> true);
   }
 
+  /** A part of the required change may leave too few sources, but its evictions alone never do. */
+  private Command.ChangeView preserveSources(Command.ChangeView change, Membership membership) {
+    return keepsSources(change, membership)
+        ? change
+        : restrict(change, _ -> false, it -> !it.voluntary());
+  }
+
+  private boolean keepsSources(Command.ChangeView change, Membership membership) {
+    return laggardPolicy.keepsSources(membership, change.promoted(), change.listRemovedIds());
+  }
+
   /** Learners archive only if delivery would otherwise wait, and with it their state transfer. */
   private List<Long> selectNominees(
       Command.ChangeView change, Durability durability, Membership membership) {
@@ -288,7 +302,7 @@ final class ViewChanger {
               change, preparedIds::contains, removal -> !preparedIds.contains(removal.memberId()));
       if (listVotersAfter(preparedChange, membership).equals(preparedIds)
           && liveness.hasMajorityWithout(preparedChange.listRemovedIds())
-          && (disks.canRecord(preparedIds) || preparedChange.equals(change))) {
+          && ((disks.canRecord(preparedIds) && keepsSources(preparedChange, membership)) || preparedChange.equals(change))) {
         return planCommit(preparedChange, prepared, durability, membership);
       }
     }

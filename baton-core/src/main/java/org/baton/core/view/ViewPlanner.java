@@ -2,6 +2,7 @@ package org.baton.core.view;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.admission.PendingJoiners;
 import org.baton.core.archive.Archives;
+import org.baton.core.delivery.EpochStart;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.health.Statuses;
@@ -39,6 +41,7 @@ final class ViewPlanner {
   private final PendingJoiners joiners;
   private final OperatorEviction operatorEviction;
   private final EvictionPolicy evictionPolicy;
+  private final LaggardPolicy laggardPolicy;
   private final LearnerPolicy learnerPolicy;
   private final ViewChanger viewChanger;
   private final RepeatedCommand resignation;
@@ -62,12 +65,14 @@ final class ViewPlanner {
     this.joiners = joiners;
     this.operatorEviction = operatorEviction;
     this.evictionPolicy = new EvictionPolicy(context);
-    this.learnerPolicy = new LearnerPolicy(context);
-    this.viewChanger = new ViewChanger(context);
+    this.laggardPolicy = new LaggardPolicy(context);
+    this.learnerPolicy = new LearnerPolicy(context, laggardPolicy);
+    this.viewChanger = new ViewChanger(context, laggardPolicy);
     this.resignation = new RepeatedCommand(context);
   }
 
-  void recordEpochStart() {
+  void recordEpochStart(EpochStart start) {
+    laggardPolicy.recordEpochStart(start);
     epochStartNanos = clock.getNanos();
   }
 
@@ -83,7 +88,7 @@ final class ViewPlanner {
     Membership membership = state.membership();
     EvictionPolicy.Assessment assessment = evictionPolicy.assessMembers(membership, roster);
     List<Removal> leaves = listLeaveRequests(membership);
-    List<Removal> evictions = listEvictionRequests(membership, leaves);
+    List<Removal> evictions = listEvictionRequests(membership, assessment.removals(), leaves);
     removalGuard.setRequests(
         selectRemovalsOf(
             membership.voters(), Stream.concat(evictions.stream(), leaves.stream()).toList()));
@@ -91,10 +96,12 @@ final class ViewPlanner {
     selectRemovalsOf(membership.listMembers(), assessment.removals())
         .forEach(it -> removals.putIfAbsent(it.memberId(), it));
     removalGuard.addSafeRemovals(evictions, removals);
+    if (!laggardPolicy.keepsSources(membership, List.of(), removals.keySet())) {
+      resignIfFaulty(assessment, state.getEpoch(), roster);
+      return;
+    }
     if (removals.isEmpty()) {
-      if (assessment.isLeaderFaulty()) {
-        resign(state.getEpoch(), roster.getSelf().id());
-      }
+      resignIfFaulty(assessment, state.getEpoch(), roster);
       // Joins and leaves wait after a view change, so that they share the next one.
       long batchNanos = roster.getMembers().size() * liveness.getTiming().getBatchDelayNanos();
       if (clock.getNanos() - epochStartNanos < batchNanos) {
@@ -121,7 +128,7 @@ final class ViewPlanner {
   private void addLeaves(Membership membership, List<Removal> leaves, Map<Long, Removal> removals) {
     Map<Long, Removal> extended = new LinkedHashMap<>(removals);
     removalGuard.addSafeRemovals(leaves, extended);
-    if (!leaves.isEmpty() && !learnerPolicy.lacksSourcesWithout(membership, extended.keySet())) {
+    if (!leaves.isEmpty() && laggardPolicy.keepsSources(membership, List.of(), extended.keySet())) {
       removals.putAll(extended);
     }
   }
@@ -132,21 +139,25 @@ final class ViewPlanner {
   }
 
   /** A new leader first observes for itself, which also limits the rate of resignations. */
-  private void resign(long epoch, long selfId) {
-    if (clock.getNanos() - leaderSinceNanos >= liveness.getTiming().getMaxHealthySilenceNanos()) {
+  private void resignIfFaulty(EvictionPolicy.Assessment assessment, long epoch, Roster roster) {
+    long selfId = roster.getSelf().id();
+    if (assessment.isLeaderFaulty() && clock.getNanos() - leaderSinceNanos >= liveness.getTiming().getMaxHealthySilenceNanos()) {
       resignation.submit(new Command.ChangeRoles(epoch, selfId, List.of(selfId), List.of()));
     }
   }
 
   /** Returns the evictions of members that may be running. */
-  private List<Removal> listEvictionRequests(Membership membership, List<Removal> leaves) {
+  private List<Removal> listEvictionRequests(Membership membership, List<Removal> failures, List<Removal> leaves) {
     List<Removal> requests = new ArrayList<>(flow.listLagRemovals());
     requests.addAll(learnerPolicy.listRemovals(membership));
-    if (!leaves.isEmpty()) {
-      Set<Long> leaverIds = Set.copyOf(leaves.stream().map(Removal::memberId).toList());
-      requests.addAll(learnerPolicy.listLaggardRemovals(membership, leaverIds));
-    }
     operatorEviction.findRemoval().ifPresent(requests::add);
+    Set<Long> removedIds = new HashSet<>();
+    Stream.of(failures, requests).flatMap(List::stream).forEach(it -> removedIds.add(it.memberId()));
+    // The evictions need their sources even if the leaves or the promotions are delayed.
+    requests.addAll(laggardPolicy.listRemovals(membership, List.of(), removedIds));
+    leaves.forEach(it -> removedIds.add(it.memberId()));
+    requests.addAll(
+        laggardPolicy.listRemovals(membership, learnerPolicy.listOverdueIds(membership), removedIds));
     return selectRemovalsOf(membership.listMembers(), requests);
   }
 
