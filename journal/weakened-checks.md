@@ -52,7 +52,7 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | 1c8d1f3: the Python fault test | Kept. The test blocked its own SIGCONT |
 | Twelve test classes that were deleted with their mechanisms | Three exist again under their names. By the names of their cases, `LivenessTest`, `FailoverTest`, `FlowControlTest`, `HandlerTimeBudgetTest` and `NodeDirectoryTest` cover the successors of the others. Their assertions were not compared |
 | The checker exempts a forced restart and a crashed member's tail | Kept. The first may lose messages by definition, and the second is in no history |
-| `real_time_order` skips what a sender never delivered; a joiner can count twice in a restart's majority | Not examined |
+| `real_time_order` skips what a sender never delivered; a joiner can count twice in a restart's majority | Both were real, and are fixed. At least 8 members now record the indexes of each sender's messages, so a crashed sender's are checked too. A restart counts directories, not incarnations. `RealTimeCheckTest` and `RestartCheckTest` each have two histories that passed before |
 | `RandomSchedulesTest` was opt-in | One run on shared hosts is now the default |
 | `assumeTrue` in three classes | Kept. They test for the platform, and for what `bin/verify` installs |
 
@@ -68,6 +68,8 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction, which none of 80 runs reached. A script in `SeedTest` reaches it every time |
 | Regression seeds 6777, and 93, 4062 and 17028 | They still run, but missed their markers, and one search had not ended after 15 minutes. Seeds 29 and 42 were added. A model-run review found that both rows pass with their fix taken out. `RestartTest` catches the second bug, and no known test the first |
 | `MutatedStack` | Counts a member's own check of the next index as a detection, because it fails before the checker can see the gap. With that check disabled, the review still detected 25 of 27 bugs, and two had no result in time |
-| `MajorityCheck` | Has two new allowances, for [false alarms](late-view-false-alarm.md). The second is too wide: histories do not show whether a view of one has an archive |
+| `MajorityCheck` | Has two new allowances, for [false alarms](late-view-false-alarm.md). The second excused every view of one. It now needs an archive that may have several members, and a larger view since the last forced restart. `MembershipCheckTest` has two histories that it rejects |
+| `LongRoundTripTest` | Restored from 300 to 400 ms; see [its entry](O1-long-round-trips.md) |
+| `KnownFailureTest`, a pause that ends in a view change | The original timing is restored beside the changed one. It passes if the dead member shared its host, and is otherwise an [expected failure](O3-rejecting-firewall.md) |
 | `SlowConsumerHostTest` | Has faster links, because its result varied. The review did not see it fail without its fix |
 | `ScaledOverloadTest` | Weaker: its goodput beside a slow host is an expected failure. It changed sides with unrelated commits, and d65abc1 gave 71% and 59% against 70% |

@@ -131,12 +131,12 @@ final class MajorityCheck {
   }
 
   /**
-   * A group with an archive refuses sends in a view of one, until it has learned of the next view.
+   * A group that has had several archives refuses sends in a view of one, until it has learned of the next view.
    */
   private boolean mayLackSecondCopy(long timeNanos) {
     return Stream.of(timeNanos, timeNanos - MAX_BACKLOG_NANOS)
         .flatMap(nanos -> timeline.findViewAt(nanos).stream())
-        .anyMatch(view -> view.memberIds().size() == 1);
+        .anyMatch(view -> view.memberIds().size() == 1 && timeline.hasHadSeveralArchives(view));
   }
 
   private void checkView(GroupView previous, GroupView view) {

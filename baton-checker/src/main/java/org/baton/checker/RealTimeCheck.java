@@ -1,5 +1,6 @@
 package org.baton.checker;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -8,9 +9,8 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * Checks that a message which was accepted before another was sent has the lower index. Only a
- * message's sender records its index, so the check covers the messages that their senders
- * delivered.
+ * Checks that a message which was accepted before another was sent has the lower index.
+ * The indexes come from a message's sender, or else from the members that sampled that sender.
  */
 final class RealTimeCheck {
   private static final long SEND_TIME_RESOLUTION_NANOS = 1000;
@@ -22,11 +22,13 @@ final class RealTimeCheck {
 
   private final Timeline timeline;
   private final Findings findings;
+  private final Map<Long, Map<Long, Long>> sampledIndexes;
 
   /** By time, each acceptance whose index is higher than those of all earlier ones. */
   private final NavigableMap<Long, Acceptance> highestAcceptances = new TreeMap<>();
 
-  private RealTimeCheck(Timeline timeline, Findings findings) {
+  private RealTimeCheck(Timeline timeline, Findings findings, Map<Long, Map<Long, Long>> sampledIndexes) {
+    this.sampledIndexes = sampledIndexes;
     this.timeline = timeline;
     this.findings = findings;
   }
@@ -40,15 +42,35 @@ final class RealTimeCheck {
                         timeline
                             .getGenerations()
                             .findLastForcedGeneration(member.getGeneration())));
+    Map<Long, Map<Long, Long>> sampledIndexes = collectSampledIndexes(timeline);
     for (List<Incarnation> members : membersByOrigin.values()) {
-      RealTimeCheck check = new RealTimeCheck(timeline, findings);
+      RealTimeCheck check = new RealTimeCheck(timeline, findings, sampledIndexes);
       members.forEach(check::collectAcceptances);
       members.forEach(check::checkSends);
     }
   }
 
+  /** Returns, by sender id and sequence number, the indexes that their senders did not deliver. */
+  private static Map<Long, Map<Long, Long>> collectSampledIndexes(Timeline timeline) {
+    Map<Long, Long> ownSequences = new HashMap<>();
+    for (Incarnation member : timeline.getMembers()) {
+      ownSequences.put(member.getId(), member.getHistory().getDeliveries().getLastSequence(member.getId()));
+    }
+    Map<Long, Map<Long, Long>> indexes = new HashMap<>();
+    for (Incarnation member : timeline.getMembers()) {
+      member.getHistory().getDeliveries().forEachSampledRun(
+          senderId -> (firstSequence, firstIndex, count) -> {
+            long sequence = Math.max(firstSequence, ownSequences.getOrDefault(senderId, 0L) + 1);
+            for (; sequence < firstSequence + count; sequence++) {
+              indexes.computeIfAbsent(senderId, _ -> new HashMap<>()).put(sequence, firstIndex + sequence - firstSequence);
+            }
+          });
+    }
+    return indexes;
+  }
+
   private void collectAcceptances(Incarnation sender) {
-    LongUnaryOperator indexes = readOwnIndexes(sender);
+    LongUnaryOperator indexes = readIndexes(sender);
     sender
         .getHistory()
         .getSends()
@@ -70,7 +92,7 @@ final class RealTimeCheck {
   }
 
   private void checkSends(Incarnation sender) {
-    LongUnaryOperator indexes = readOwnIndexes(sender);
+    LongUnaryOperator indexes = readIndexes(sender);
     long toleranceNanos = timeline.getClockErrorNanos() + SEND_TIME_RESOLUTION_NANOS;
     sender
         .getHistory()
@@ -100,7 +122,8 @@ final class RealTimeCheck {
   }
 
   /** Returns a function from a sequence number to its index, or to {@link #UNKNOWN_INDEX}. */
-  private static LongUnaryOperator readOwnIndexes(Incarnation sender) {
+  private LongUnaryOperator readIndexes(Incarnation sender) {
+    Map<Long, Long> sampled = sampledIndexes.getOrDefault(sender.getId(), Map.of());
     NavigableMap<Long, OwnRun> runs = new TreeMap<>();
     sender
         .getHistory()
@@ -109,7 +132,7 @@ final class RealTimeCheck {
     return sequence -> {
       var run = runs.floorEntry(sequence);
       return run == null || sequence - run.getKey() >= run.getValue().count()
-          ? UNKNOWN_INDEX
+          ? sampled.getOrDefault(sequence, UNKNOWN_INDEX)
           : run.getValue().firstIndex() + sequence - run.getKey();
     };
   }

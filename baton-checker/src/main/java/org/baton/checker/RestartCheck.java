@@ -145,17 +145,21 @@ final class RestartCheck {
       Optional<View> successor,
       List<Incarnation> absentMembers) {
     Set<Long> voterIds = successor.map(RestartCheck::collectIds).orElse(view.memberIds());
-    int voterCount = voterIds.size();
     int absentCount = 0;
+    // Successive incarnations share a data directory, which answers for one voter.
+    Set<Integer> voterIndexes = new HashSet<>();
+    Set<Integer> joinerIndexes = new HashSet<>();
     for (Incarnation member : timeline.getMembers()) {
       boolean isAbsent = absentMembers.contains(member);
-      if (isAbsent && voterIds.contains(member.getId())) {
-        absentCount++;
+      if (voterIds.contains(member.getId())) {
+        voterIndexes.add(member.getMemberIndex());
+        absentCount += isAbsent ? 1 : 0;
       } else if (!isAbsent && successor.isEmpty() && isJoinerAfter(member, view)) {
-        voterCount++;
+        joinerIndexes.add(member.getMemberIndex());
       }
     }
-    if (2 * absentCount >= voterCount) {
+    joinerIndexes.removeAll(voterIndexes);
+    if (2 * absentCount >= voterIds.size() + joinerIndexes.size()) {
       majority.addViolation(
           "generation",
           restart.generation(),

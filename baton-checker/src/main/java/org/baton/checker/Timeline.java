@@ -35,6 +35,7 @@ public final class Timeline {
 
   private final FaultLog log;
   private final long clockErrorNanos;
+  private final boolean allowsSeveralArchives;
   private final Generations generations;
   private final List<Incarnation> members = new ArrayList<>();
   private final Map<Long, Incarnation> membersById = new HashMap<>();
@@ -49,13 +50,17 @@ public final class Timeline {
   private final Set<Incarnation> survivors = new LinkedHashSet<>();
   private final Set<Incarnation> minorityMembers = new HashSet<>();
 
-  /** Creates the timeline of a run on one clock. */
+  /** Creates the timeline of a memory-only run on one clock. */
   public Timeline(List<History> histories, FaultLog log) {
-    this(histories, log, 0);
+    this(histories, log, 0, false);
   }
 
-  /** {@code clockErrorNanos} bounds the difference between the clocks of any two histories. */
-  public Timeline(List<History> histories, FaultLog log, long clockErrorNanos) {
+  /**
+   * @param clockErrorNanos bounds the difference between the clocks of any two histories
+   * @param allowsSeveralArchives the group has an archive, and {@code archiveMembers} is not 1
+   */
+  public Timeline(List<History> histories, FaultLog log, long clockErrorNanos, boolean allowsSeveralArchives) {
+    this.allowsSeveralArchives = allowsSeveralArchives;
     this.log = log;
     this.clockErrorNanos = clockErrorNanos;
     generations = new Generations(histories);
@@ -139,6 +144,17 @@ public final class Timeline {
         && findRemoval(member).isEmpty()
         && !TimeSpan.anyContains(member.getPauses(), lastNanos)
         && !TimeSpan.anyContains(member.getSlowSpans(), lastNanos);
+  }
+
+  /**
+   * Tells whether the group has had several archives up to {@code view}, since its founding or its
+   * last forced restart.
+   */
+  boolean hasHadSeveralArchives(GroupView view) {
+    long firstGeneration = generations.findLastForcedGeneration(view.getGeneration());
+    return allowsSeveralArchives
+        && views.headMap(view.id(), true).values().stream()
+            .anyMatch(it -> it.getGeneration() >= firstGeneration && it.memberIds().size() > 1);
   }
 
   long getClockErrorNanos() {

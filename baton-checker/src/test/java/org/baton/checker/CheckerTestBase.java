@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class CheckerTestBase {
   ScriptedGroup group;
   long clockErrorNanos;
+  boolean allowsSeveralArchives;
   final Map<Long, FinalViews> finalViews = new HashMap<>();
   private final List<MemoryHistorySink> sinks = new ArrayList<>();
   private Map<Invariant, InvariantResult> results;
@@ -43,7 +44,7 @@ abstract class CheckerTestBase {
               new Timeline(
                   sinks.stream().map(MemoryHistorySink::readHistory).toList(),
                   faultLog,
-                  clockErrorNanos),
+                  clockErrorNanos, allowsSeveralArchives),
               finalViews);
     }
     return results;

@@ -263,6 +263,31 @@ class MembershipCheckTest extends CheckerTestBase {
 
   @Test
   void viewOfOneMayRefuseSendsAfterAnOutage() {
+    allowsSeveralArchives = true;
+    refuseSendsInAViewOfOne();
+    assertNoViolation();
+  }
+
+  @Test
+  void viewOfOneMustResumeWithoutARedundantArchive() {
+    refuseSendsInAViewOfOne();
+    assertOnlyViolation(MAJORITY_REQUIRED, "although it had had a majority");
+  }
+
+  @Test
+  void founderThatHasAlwaysBeenAloneMustResume() {
+    allowsSeveralArchives = true;
+    startGroup(1);
+    // A joiner may be an unannounced voter, so its partition counts as an outage.
+    group.restore(group.startMember(1), group.lastIndex);
+    group.partition(1);
+    group.advance(1000);
+    group.logFault(Fault.Kind.HEAL);
+    group.runStalled(6000, group.select(0), Refusal.NO_MAJORITY);
+    assertOnlyViolation(MAJORITY_REQUIRED, "although it had had a majority");
+  }
+
+  private void refuseSendsInAViewOfOne() {
     runEvenSplit(3000, 1000);
     for (int index = 3; index > 0; index--) {
       var _ = group.get(index).recorder.leave();
@@ -271,7 +296,6 @@ class MembershipCheckTest extends CheckerTestBase {
       group.kill(index);
     }
     group.runStalled(6000, group.select(0), Refusal.NO_MAJORITY);
-    assertNoViolation();
   }
 
   @Test

@@ -266,6 +266,33 @@ class RestartCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void memberThatJoinedTwiceCountsOnceTowardsTheRestartMajority() {
+    joinAndCrashTwice(5);
+    losePower();
+    group.startMember(5);
+    restartFromDisk(2, false);
+    assertViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
+  void voterThatJoinedAgainCountsOnceTowardsTheRestartMajority() {
+    group.kill(1);
+    joinAndCrashTwice(1);
+    losePower();
+    restartFromDisk(2, false);
+    assertViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  private void joinAndCrashTwice(int memberIndex) {
+    for (int count = 0; count < 2; count++) {
+      group.advance(1);
+      group.restore(group.startMember(memberIndex), group.lastIndex);
+      group.advance(1);
+      group.kill(memberIndex);
+    }
+  }
+
+  @Test
   void viewThatOnlyAbsentMembersCommittedConstrainsARestart() {
     prepareView(group.select(2, 3, 4), group.select(0, 1, 2, 3, 4));
     commitView(group.select(2, 3, 4), group.select(3, 4));

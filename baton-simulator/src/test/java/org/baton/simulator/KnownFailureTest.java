@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.baton.api.MemberStatus;
 import org.baton.api.Refusal;
 import org.baton.api.Termination;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kinds of failure that users of other group communication systems have reported. */
 @Tag("search")
@@ -63,6 +65,42 @@ final class KnownFailureTest {
           cluster.runFor(Duration.ofSeconds(1));
           assertThat(sender.getApplication().getView().members()).hasSize(4);
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(lastSequence);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O3: a killed member that is alone on its host is removed after 1.5 s, because a firewall's resets look the same",
+      withExceptions = AssertionError.class)
+  void pausedMemberResumesIntoTheRemovalOfAMemberThatHasJustDied() {
+    crashAtTheEndOfAPause(ClusterSettings.of(5), cluster -> Scripts.listOrdinary(cluster).getLast());
+  }
+
+  @Test
+  void pausedMemberResumesIntoTheRemovalOfAFollowerThatHasJustDied() {
+    crashAtTheEndOfAPause(
+        ClusterSettings.of(5).withHostCount(4),
+        cluster -> cluster.getMembers().getLast());
+  }
+
+  private static void crashAtTheEndOfAPause(ClusterSettings settings, Function<Cluster, SimulatedMember> selectVictim) {
+    Scripts.assertPasses(
+        1, settings,
+        cluster -> {
+          cluster.forbidEvictions();
+          SimulatedMember victim = selectVictim.apply(cluster);
+          SimulatedMember sender = Scripts.listOrdinary(cluster).stream().filter(it -> !it.equals(victim)).findFirst().orElseThrow();
+          SeededRandom random = cluster.getWorld().splitRandom();
+          long lastSequence = 0;
+          for (int count = 0; count < 200; count++) {
+            lastSequence = sender.send(random.nextBytes(2000));
+          }
+          cluster.getFaults().pause(sender, Duration.ofSeconds(1));
+          cluster.runFor(Duration.ofMillis(990));
+          cluster.getFaults().crash(victim, false);
+          cluster.runFor(Duration.ofSeconds(1));
+          assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(lastSequence);
+          assertThat(sender.getApplication().getView().members()).hasSize(4);
         });
   }
 

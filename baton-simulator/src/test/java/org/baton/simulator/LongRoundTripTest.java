@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,7 +8,6 @@ import java.util.function.Consumer;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,7 +25,7 @@ final class LongRoundTripTest {
 
   @Test
   void removesACrashedLeaderWithin5Seconds() {
-    runScript(300, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
+    runScript(400, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
   }
 
   @Test
@@ -82,18 +80,13 @@ final class LongRoundTripTest {
   }
 
   private static void runScript(int roundTripMillis, Consumer<Cluster> script) {
-    long delayNanos = MILLISECONDS.toNanos(roundTripMillis) / 2;
-    long bytesPerSecond = NetworkConditions.CLEAN.bytesPerSecond();
     Scripts.assertPasses(
         1,
         ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(5, 8 << 20)),
         cluster -> {
           cluster.forbidEvictions();
           RestartScripts.awaitFullArchive(cluster);
-          cluster
-              .getWorld()
-              .getNetwork()
-              .setConditions(new NetworkConditions(delayNanos, 0, bytesPerSecond, 0, 0, 0, true));
+          Scripts.setRoundTrip(cluster, Duration.ofMillis(roundTripMillis));
           cluster.runFor(Duration.ofSeconds(20));
           script.accept(cluster);
         });

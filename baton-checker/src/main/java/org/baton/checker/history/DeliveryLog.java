@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.LongFunction;
 
 /** The deliveries of one history. {@link DeliveryRecorder} describes what is retained. */
 public final class DeliveryLog {
@@ -98,11 +99,23 @@ public final class DeliveryLog {
   /** Visits the member's own messages that it delivered, in the order of delivery. */
   public void forEachOwnRun(RunVisitor visitor) {
     RecordStream.forEachRecord(
+        segments, RecordStream.Type.OWN_RUNS, (segment, offset, _) -> visitRun(segment, offset, visitor));
+  }
+
+  /** Visits the messages of the senders that this member sampled. {@code visitors} takes their ids. */
+  public void forEachSampledRun(LongFunction<RunVisitor> visitors) {
+    RecordStream.forEachRecord(
         segments,
-        RecordStream.Type.OWN_RUNS,
+        RecordStream.Type.SAMPLED_RUNS,
         (segment, offset, _) ->
-            visitor.visit(
-                segment.getLong(offset), segment.getLong(offset + 8), segment.getInt(offset + 16)));
+            visitRun(segment, offset, visitors.apply(segment.getLong(offset + RunRecorder.SENDER_OFFSET))));
+  }
+
+  private static void visitRun(ByteBuffer segment, int offset, RunVisitor visitor) {
+    visitor.visit(
+        segment.getLong(offset),
+        segment.getLong(offset + RunRecorder.INDEX_OFFSET),
+        segment.getInt(offset + RunRecorder.COUNT_OFFSET));
   }
 
   /** Returns the low 32 bits of the running hash at {@code index}, if this member retained them. */

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>the running hash at every index of a share of the chunks, so that some member has the
  *       reference value for the index at which another one crashed;
  *   <li>for each sender, the last sequence number and a digest of all its messages;
- *   <li>the indexes of the member's own messages.
+ *   <li>the indexes of the member's own messages;
+ *   <li>the indexes of the messages of a share of the senders, which may crash before they deliver them.
  * </ul>
  */
 final class DeliveryRecorder {
@@ -45,6 +46,7 @@ final class DeliveryRecorder {
     final int index;
     long sequence;
     int digest;
+    boolean isSampled;
 
     Sender(long id, RecordStream stream, LatencyRecorder latency) {
       this.id = id;
@@ -66,7 +68,8 @@ final class DeliveryRecorder {
   private final LatencyRecorder latency;
   private final RecordStream checkpoints;
   private final RecordStream senderCells;
-  private final RecordStream ownRuns;
+  private final RunRecorder ownRuns;
+  private final RunRecorder sampledRuns;
   private final ByteBuffer tail;
   private final PayloadHasher hasher = new PayloadHasher();
   private final Map<Peer, Sender> senders = new LinkedHashMap<>();
@@ -87,8 +90,6 @@ final class DeliveryRecorder {
 
   private int rank;
   private int anomalyCount;
-  private int ownRunCountOffset;
-  private long nextOwnIndex = -1;
 
   DeliveryRecorder(
       HistorySink sink,
@@ -100,7 +101,8 @@ final class DeliveryRecorder {
     this.latency = latency;
     checkpoints = new RecordStream(sink, RecordStream.Type.CHECKPOINTS);
     senderCells = new RecordStream(sink, RecordStream.Type.SENDERS);
-    ownRuns = new RecordStream(sink, RecordStream.Type.OWN_RUNS);
+    ownRuns = new RunRecorder(sink, RecordStream.Type.OWN_RUNS);
+    sampledRuns = new RunRecorder(sink, RecordStream.Type.SAMPLED_RUNS);
     RecordStream tailStream = new RecordStream(sink, RecordStream.Type.TAIL);
     int tailBytes = Long.BYTES + RING_BYTES;
     int offset = tailStream.reserve(tailBytes);
@@ -141,27 +143,16 @@ final class DeliveryRecorder {
     runningHash = Hashes.extendRunningHash(runningHash, index, sender.id, messageHash);
     sender.update(sequence, sender.digest + messageHash);
     storeLastIndex(index);
+    if (sender.isSampled) {
+      sampledRuns.recordDelivery(message);
+    }
     if (index % CHUNK_SIZE == 0) {
       recordCheckpoint();
     }
   }
 
-  /** Extends the last run of the member's own messages, or starts another. */
   void recordOwnDelivery(Message message) {
-    if (message.index() == nextOwnIndex) {
-      ByteBuffer segment = ownRuns.getSegment();
-      segment.putInt(ownRunCountOffset, segment.getInt(ownRunCountOffset) + 1);
-    } else {
-      int offset = ownRuns.reserve(20);
-      ownRunCountOffset = offset + 16;
-      ownRuns
-          .getSegment()
-          .putLong(offset, message.sequence())
-          .putLong(offset + 8, message.index())
-          .putInt(ownRunCountOffset, 1);
-      ownRuns.commit(20);
-    }
-    nextOwnIndex = message.index() + 1;
+    ownRuns.recordDelivery(message);
   }
 
   /** Records a callback that is part of the group's sequence. Snapshots carry their number. */
@@ -173,10 +164,11 @@ final class DeliveryRecorder {
     events.accept(callback);
   }
 
-  /** Spreads the chunks that are kept in full evenly over the members of a view. */
+  /** Spreads the chunks that are kept in full, and the sampled senders, evenly over the members of a view. */
   void assignChunks(int memberCount, int ownRank) {
     chunkStride = ownRank < 0 ? 1 : Math.max(1, memberCount / MIN_COPIES_PER_CHUNK);
     rank = ownRank;
+    senders.values().forEach(this::assignSender);
   }
 
   /** Returns the recorder's part of an application snapshot. */
@@ -229,10 +221,15 @@ final class DeliveryRecorder {
     Sender sender = senders.get(peer);
     if (sender == null) {
       sender = new Sender(peer.id(), senderCells, latency);
+      assignSender(sender);
       senders.put(peer, sender);
       senderArray = senders.values().toArray(Sender[]::new);
     }
     return sender;
+  }
+
+  private void assignSender(Sender sender) {
+    sender.isSampled = Math.floorMod(sender.id + rank, chunkStride) == 0;
   }
 
   private void storeLastIndex(long index) {

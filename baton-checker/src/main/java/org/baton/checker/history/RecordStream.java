@@ -22,7 +22,8 @@ final class RecordStream {
     INTERVALS,
     HISTOGRAMS,
     OUTLIERS,
-    OWN_RUNS
+    OWN_RUNS,
+    SAMPLED_RUNS
   }
 
   /** Receives the body of a record. */

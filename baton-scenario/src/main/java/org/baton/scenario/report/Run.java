@@ -83,7 +83,9 @@ final class Run {
         new Timeline(
             histories,
             MergedFaultLog.mergeRecords(scenario, records, steal),
-            (long) Math.ceil(clockErrorMs * MILLISECOND));
+            (long) Math.ceil(clockErrorMs * MILLISECOND),
+ // The command line may have overridden the scenario's value.
+records.stream().map(run -> run.metrics().get("archive_members")).allMatch(count -> count == null || count > 1));
     swaps = SwapTrace.collect(timeline);
     latencies =
         timeline.getMembers().parallelStream()

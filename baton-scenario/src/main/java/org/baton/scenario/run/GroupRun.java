@@ -239,6 +239,7 @@ final class GroupRun {
     double cpuSeconds = (double) (group.sumCpuNanos() - startCpuNanos) / 1e9;
     Map<String, Double> metrics = computeMetrics(finishHistories(group));
     metrics.putAll(deployment.finishRun());
+    scenario.archiveMembers().ifPresent(count -> metrics.put("archive_members", (double) count));
     directory.writeRunRecord(
         deployment.getMachineIndex(),
         new RunRecord(

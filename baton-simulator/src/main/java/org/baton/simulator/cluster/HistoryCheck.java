@@ -97,7 +97,9 @@ final class HistoryCheck {
   }
 
   private Timeline createTimeline(List<Fault> faults) {
-    return new Timeline(histories, new FaultLog(startNanos, endNanos, faults));
+    boolean allowsSeveralArchives =
+        cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent();
+    return new Timeline(histories, new FaultLog(startNanos, endNanos, faults), 0, allowsSeveralArchives);
   }
 
   private void report(Map<Invariant, InvariantResult> results) {
