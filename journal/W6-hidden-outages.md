@@ -5,6 +5,7 @@
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | `status` exited with 0 and said "memory only" while a restart waited for its first view | A provisional generation has a majority, releases its slots, and has no archive members | It is a stall with its own cause, from its start. `status` names the restart | `StallReportTest.restartWithoutAFirstViewIsAStall` |
+| Later, it said "has not joined a group" while the first snapshot was restored. A full run of the reproduction scripts found that | The command inferred the replay from the modules, and a founding snapshot has no final ones | The status names the restart that is being replayed | `StallReportTest.statusNamesTheRestartDuringTheRestoreOfTheFirstSnapshot` |
 | One joiner cleared `BatonGroupStalled` | A member measured no stall before its first durable slot, which is what the stall withholds | It measures from its admission, and takes the other members' waits in full | `StallReportTest.joinerReportsTheStallThatKeepsItOutOfTheView` |
 | `status` and `history` exited with 0 when their output was lost | `PrintWriter` swallows errors | Commands that only report exit with 2 | `AdminCommandsTest.reportsFailIfTheirOutputIsLost` |
 

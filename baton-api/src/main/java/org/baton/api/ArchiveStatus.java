@@ -9,7 +9,8 @@ import java.util.Optional;
  * @param generation 1 until the group restarts from disk; 0 until this member is admitted
  * @param members the archive members; empty in a memory-only group
  * @param durableIndex the messages up to this index are synced at a majority of {@code members}
- * @param restart how this generation began, unless it is the first
+ * @param restart how this generation began, unless it is the first; before this member's admission,
+ *     the restart for which it replays the archive
  * @param pendingRestart present while this member has started from disk and finds no running group
  * @param memberStates the state of each of {@code members}
  */

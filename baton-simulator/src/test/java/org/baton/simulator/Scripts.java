@@ -2,6 +2,7 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -96,6 +97,11 @@ public final class Scripts {
         .setConditions(
             new NetworkConditions(
                 clean.delayNanos(), clean.jitterNanos(), clean.bytesPerSecond(), 0, 0, 0, false));
+  }
+
+  /** Returns the value of {@code ChannelIds} that a frame between two nodes carries. */
+  public static int getChannelId(Frame frame) {
+    return -ByteBuffer.wrap(frame.header()).getShort(Long.BYTES);
   }
 
   /** Returns what an interceptor passes on in place of a lost {@code frame}. */

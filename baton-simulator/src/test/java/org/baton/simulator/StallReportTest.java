@@ -102,6 +102,26 @@ class StallReportTest {
         });
   }
 
+  /** The snapshot of a young group is that of its founding, which has no final state. */
+  @Test
+  void statusNamesTheRestartDuringTheRestoreOfTheFirstSnapshot() {
+    RestartScripts.runScript(
+        3,
+        cluster -> {
+          RestartScripts.losePower(cluster, cluster.listRunning());
+          List<SimulatedMember> members =
+              RestartScripts.restart(cluster, List.copyOf(cluster.getMembers()));
+          members.forEach(it -> cluster.getFaults().blockConsumer(it, Duration.ofSeconds(4)));
+          cluster.runFor(Duration.ofSeconds(3));
+
+          assertThat(members)
+              .extracting(it -> it.getStatus().archive())
+              .allMatch(it -> it.generation() == 0)
+              .filteredOn(it -> it.restart().isPresent())
+              .hasSize(1);
+        });
+  }
+
   private static List<Stall.Cause> listStallCauses(Cluster cluster) {
     return cluster.listActive().stream()
         .flatMap(member -> cluster.await(member.collectDiagnostics()).stall().stream())

@@ -109,7 +109,7 @@ public final class TakeoverScripts {
         .setInterceptor(
             frame -> {
               if (frame.source().equals(sender.getProcess())
-                  && channelFilter.test(-ByteBuffer.wrap(frame.header()).getShort(Long.BYTES))) {
+                  && channelFilter.test(Scripts.getChannelId(frame))) {
                 isSent.set(true);
               }
               return frame;

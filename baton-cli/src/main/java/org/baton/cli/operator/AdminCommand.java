@@ -83,9 +83,8 @@ public abstract class AdminCommand implements Callable<Integer> {
           "%s is waiting to restart the group from disk; %s. %s"
               .formatted(report.member(), consequence, describeRestartSteps(pending)));
     } else if (report.status().archive().generation() == 0) {
-      // Before its admission, a member knows modules only from the archive that it replays.
       String state =
-          report.status().modules().isEmpty()
+          report.status().archive().restart().isEmpty()
               ? "has not joined a group"
               : "is replaying the archive to restart the group";
       console.printError(report.member() + " " + state + "; " + consequence);

@@ -46,6 +46,7 @@ public final class Startup {
   private boolean awaitingGroup;
   private boolean readingDirectory;
   private boolean knowsOfGroup;
+  private Optional<Restart> replayedRestart = Optional.empty();
   private volatile @Nullable String abandonmentReason;
 
   public Startup(
@@ -112,6 +113,7 @@ public final class Startup {
   void restartGroup(ArchiveReplay replay, Restart restart, ViewRecord fenced) {
     LOG.info("{} restarts the group from its archive: {}", local.self(), restart);
     joinClient.stopApplying();
+    replayedRestart = Optional.of(restart);
     replay.setObserver(replayObserver);
     application.replay(
         target -> {
@@ -130,6 +132,11 @@ public final class Startup {
         () ->
             protocolExecutor.execute(
                 () -> storeJars(replay, () -> enterGeneration(replay, restart, fenced))));
+  }
+
+  /** Returns the restart for which this member has begun to replay the archive. */
+  Optional<Restart> getReplayedRestart() {
+    return replayedRestart;
   }
 
   /**

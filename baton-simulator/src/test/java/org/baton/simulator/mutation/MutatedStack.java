@@ -9,6 +9,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import javax.tools.ToolProvider;
 import org.baton.simulator.TakeoverScripts;
@@ -27,10 +28,10 @@ final class MutatedStack implements AutoCloseable {
     /** Returns nothing if a member failed an internal check, which would be a free detection. */
     @Override
     public List<String> apply(Long seed, String searchName) {
-      // A script's own check for evictions is neither an invariant nor a member's internal check.
+      // The harness's checks for evictions and leaks are neither invariants nor internal checks.
       List<Violation> violations =
           Search.valueOf(searchName).runSeed(seed).stream()
-              .filter(it -> !it.check().equals("no_false_eviction"))
+              .filter(it -> !Set.of("no_false_eviction", "resource_leak").contains(it.check()))
               .toList();
       // Only simulated memory notices the read of an overwritten entry. A file returns wrong bytes.
       boolean readsOverwrittenEntry =

@@ -38,6 +38,7 @@ enum PlantedBug {
       "member/Delegation",
       "if (!log.commit()) {",
       "current.node().flushFrames(); if (!log.commit()) {"),
+  SUCCESSOR_REWRITES_LANE("block/LaneWriter", "writtenPosition = position;", ""),
   COMMIT_IGNORES_TERM(
       "memory/Head",
       "return region.compareAndSetWord(Layout.HEAD, word, nextWord) ? next : null;",
@@ -110,6 +111,7 @@ enum PlantedBug {
       case SUCCESSOR_FORGETS_PROMISE -> Search.TAKEOVER_AFTER_PROMISE;
       case COMMIT_IGNORES_TERM -> Search.TAKEOVER_AT_EACH_STEP;
       case SEND_BEFORE_COMMIT,
+          SUCCESSOR_REWRITES_LANE,
           SUCCESSOR_FORGETS_UNDECIDED_SLOTS,
           SUCCESSOR_FORGETS_SENDER_SEQUENCES,
           SUCCESSOR_REUSES_SEGMENT,
