@@ -105,15 +105,15 @@ its gain.
 | It forgets the senders' sequences | Random seeds | `accepted_delivered` |
 | It takes waiting slots as durable | A script; archive seeds needed from 9 to 464 | `total_order` |
 | It appends to its predecessor's segment | Random seeds | A read of an overwritten entry; rarely `virtual_synchrony` alone |
+| It rewrites its lane | Random seeds | `total_order` |
 | It resumes module instances | A script that counts their starts | An instance starts twice |
 | It does not repeat its own runs | Random seeds | `no_deadlock` |
 | A node votes for members that have not acknowledged | Random seeds | `majority_required` |
 
 A forgotten promise splits the order only if the former leader decides a slot and is cut off again before it can say so.
 
-Three more are not in the suite. A successor that rewrites its lane broke `total_order`, but always tripped an internal
-check as well. Delivering the records of a failed commit showed in neither 400 seeds nor the sweep, probably because a
-shared node's vote needs acknowledgements that follow a commit. Adding up a node's repeated votes showed in none of the
+Two more are not in the suite. Delivering the records of a failed commit is harmless. In the sweep, 10 such commits held a slot with messages,
+and a trace showed one of them reach the backlog twice. It is a decided slot, and `SlotBacklog` drops the copy that the application has passed. Adding up a node's repeated votes showed in none of the
 few hundred seeds that I gave it.
 
 ## A seed that never ended

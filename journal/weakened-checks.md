@@ -43,7 +43,7 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | d855b5f: `VIEW_MAJORITY` counts leavers | Kept. A leaver votes for its own removal |
 | 8a27b34, a075431: regression seeds may vary their timing | Still weaker. Any change of timing moves a seed off its bug, and markers only approximate the situation |
 | fead7a4: a planted bug shows as a read of overwritten memory | Kept. Such a read is the bug itself |
-| Four planted bugs outside the suite | `ReplicaTest` checks stale votes directly, and `VoteTallyTest` repeated ones. The records of a failed commit and a rewritten lane are still missing |
+| Four planted bugs outside the suite | `ReplicaTest` checks stale votes directly, and `VoteTallyTest` repeated ones. The rewritten lane is in the suite. Delivering the records of a failed commit [breaks no invariant](takeover.md#planted-bugs) |
 | 9c918fa: `RoutesTest` | The property is restored. A run of all 397 ranks showed that the old bound of 8 links is wrong for the 16 top relays, which need 10 or 11 |
 | e0c7427: `RollingUpgradeTest` | Kept. The client has no earlier message to compare |
 | b273632, 8133e6c | Restored before 0.2.0 |
@@ -66,7 +66,7 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | Four runs of `model/check --large` | Still narrowed with `ALL_SNAPSHOTS`; two did not complete without it |
 | Regression seeds 50710 and 78864 | The search for a timing uses the settings of 78864. Those of 50710 draw no join: 0 of 100 timings reached the markers, on 0.2.0 too |
 | Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction, which none of 80 runs reached. A script in `SeedTest` reaches it every time |
-| Regression seeds 6777, and 93, 4062 and 17028 | They still run, but missed their markers, and one search had not ended after 15 minutes. Seeds 29 and 42 were added. A model-run review found that both rows pass with their fix taken out. `RestartTest` catches the second bug, and no known test the first |
+| Regression seeds 6777, and 93, 4062 and 17028 | They still run, but missed their markers, and one search had not ended after 15 minutes. Seeds 29 and 42 were added. A model-run review found that both rows pass with their fix taken out. `LaggingEpochTest` fails without the first fix, and `RestartTest` without the second |
 | `MutatedStack` | Counts a member's own check of the next index as a detection, because it fails before the checker can see the gap. With that check disabled, the review still detected 25 of 27 bugs, and two had no result in time |
 | `MajorityCheck` | Has two new allowances, for [false alarms](late-view-false-alarm.md). The second is too wide: histories do not show whether a view of one has an archive |
 | `SlowConsumerHostTest` | Has faster links, because its result varied. The review did not see it fail without its fix |
