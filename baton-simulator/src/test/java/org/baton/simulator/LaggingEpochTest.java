@@ -3,16 +3,14 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.Scripts.awaitCondition;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.baton.core.system.ChannelIds;
+import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.platform.Frame;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.simulator.cluster.ClusterSettings;
 
 /** A voter has missed the end of an epoch, and the next epoch's election needs its promise. */
 final class LaggingEpochTest {
@@ -40,7 +38,8 @@ final class LaggingEpochTest {
                     if (channelId == ChannelIds.ELECTION) {
                       hasElectionStarted.set(true);
                     }
-                    return !hasElectionStarted.get() && (channelId == ChannelIds.LOG || channelId == ChannelIds.RELAYED_LOG)
+                    return !hasElectionStarted.get()
+                            && (channelId == ChannelIds.LOG || channelId == ChannelIds.RELAYED_LOG)
                         ? Scripts.dropFrame(frame)
                         : frame;
                   });

@@ -169,7 +169,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         Optional.ofNullable(statuses)
             .filter(it -> it.findActive().isEmpty())
             .map(it -> createQuorum(it).summarize());
-    return new ArchiveStatus(entered ? 1 : 0, List.of(), 0, startup.getReplayedRestart(), pending, List.of());
+    return new ArchiveStatus(
+        entered ? 1 : 0, List.of(), 0, startup.getReplayedRestart(), pending, List.of());
   }
 
   @Override
