@@ -33,6 +33,26 @@ A lagging member cannot get foreign history: it asks for the running generation,
 **Cost.** The first restart after an upgrade reads the entries after each snapshot twice. A lone founder of an old release whose last
 joiner failed needs a second member, or a force, once.
 
-**What remains.** With 256 or more departures, a running group admits an old release's abandoned directory as an old copy, and `archive read` prints its files.
+## After 256 departures
 
-**Tests.** `LegacyHistoryTest`, `StatusTableTest`, and `ForeignHistoryTest.restartWaitsUntilTheAbandonedHistoryIsRemoved`.
+Once the record's list of departures was full, a running group admitted an abandoned directory as an old copy, and `archive read` printed its files.
+
+| The departures came | Fix |
+| --- | --- |
+| After the upgrade | The restart that upgrades copies all member ids into the lineage, where they do not expire. The directory is refused as before |
+| Before it | The directory joins, but its record notes that the group's record did not prove to descend from it. `archive read` then prints only archives whose senders the group knows |
+
+The second directory cannot be refused. An honest copy from before those departures names only members that the old release has forgotten, just as
+the abandoned one does, and it must join. Its own old history is hidden too, and can be read from a copy without the file `view`.
+
+Hiding every archive with unknown senders was rejected: each restart of 400 members is 400 departures, so an upgrade would hide the history of every large group.
+
+**What an old release has mixed itself.** If release 0.2.0 admitted the abandoned directory, it replaced the record. If 256 members also departed under that release,
+the directory has a current record and an old archive of unknown senders, exactly like every other archive member's. No reader can separate them.
+A restart does not restore such an archive.
+
+**Cost.** About 10 bytes of view record for each member of the old release, for 32 restarts.
+
+## Tests
+
+`LegacyHistoryTest`, `ExpiredDepartureTest`, `StatusTableTest`, and `ForeignHistoryTest.restartWaitsUntilTheAbandonedHistoryIsRemoved`.

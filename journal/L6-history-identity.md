@@ -27,7 +27,7 @@ the last forced generation, and histories diverge only if they agree on it.
 **Cost.** Archive format 4, and about 12 bytes of view record per restart, for 32 restarts. One unrestored directory
 now blocks a restart until it is emptied.
 
-**What remains.** History that is more than 32 restarts old is printed on request without the check.
+History that is more than 32 restarts old was printed without the check, until [W11](W11-abandoned-end-of-a-generation.md).
 Formats 2 and 3 needed [a second fix](L6-histories-without-founders.md).
 
 **Tests.** `LineageTest`, and `ForeignHistoryTest`, whose four tests fail if every founder id is 0.

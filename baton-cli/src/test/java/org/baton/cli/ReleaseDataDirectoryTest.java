@@ -75,7 +75,9 @@ class ReleaseDataDirectoryTest {
     "0.2.0/shut-down, c, 19, 27",
     "0.2.0/pending-swap, a b c, 1, 33",
     "d65abc1/active-jar, a b c, 1, 81",
-    "d65abc1/shut-down, a b, 19, 33"
+    "d65abc1/shut-down, a b, 19, 33",
+    "b3c22d47/active-jar, a b c, 1, 81",
+    "b3c22d47/shut-down, a b, 19, 33"
   })
   void archiveReadPrintsEveryMessage(String name, String members, int firstIndex, int lastIndex)
       throws IOException {
@@ -98,7 +100,9 @@ class ReleaseDataDirectoryTest {
     "0.2.0/shut-down,    a b c,     COMPLETED, sequencer{}",
     "0.2.0/pending-swap, a b c d e, ABORTED,   sequencer{}",
     "d65abc1/active-jar, a b c,     COMPLETED, chain{chain_length=2}",
-    "d65abc1/shut-down,  a b c,     COMPLETED, sequencer{}"
+    "d65abc1/shut-down,  a b c,     COMPLETED, sequencer{}",
+    "b3c22d47/active-jar, a b c,    COMPLETED, chain{chain_length=2}",
+    "b3c22d47/shut-down, a b c,     COMPLETED, sequencer{}"
   })
   void groupRestartsAndContinues(
       String name, String members, SwapRecord.State lastSwapState, String rollbackModule)

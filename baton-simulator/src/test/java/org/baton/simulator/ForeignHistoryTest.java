@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.HistoryTest.readHashes;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
@@ -29,7 +30,6 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data directories with the files of another group, or of an abandoned history of this one. */
 final class ForeignHistoryTest {
@@ -151,8 +151,9 @@ final class ForeignHistoryTest {
         });
   }
 
-  @Test
-  void directoryWithTheAbandonedEndOfTheRestoredGenerationDoesNotJoin() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryWithTheAbandonedEndOfTheRestoredGenerationDoesNotJoin(boolean restartsAgain) {
     List<String> details = new ArrayList<>();
     // The return to the backup loses accepted messages, so the checks of the history do not apply.
     new Simulation(1, THREE_MEMBERS, null)
@@ -161,6 +162,10 @@ final class ForeignHistoryTest {
                 cluster -> {
                   awaitFullArchive(cluster);
                   abandonEndOfGeneration(cluster, cluster.listRunning(), cluster.getFaults()::join);
+                  if (restartsAgain) {
+                    awaitFullArchive(cluster);
+                    restartRunningMembers(cluster);
+                  }
 
                   SimulatedMember joiner =
                       cluster.getFaults().restart(cluster.getMembers().getLast());
@@ -171,11 +176,9 @@ final class ForeignHistoryTest {
     assertThat(details).singleElement().asString().contains("diverges");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "W11: a lineage does not store the index at which a generation ended",
-      withExceptions = AssertionError.class)
-  void abandonedEndWithoutALaterViewIsNotRead() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedEndWithoutALaterViewIsNotRead(boolean restartsAgain) throws IOException {
     SimulatedDisk files = new SimulatedDisk();
     AtomicLong recoveredIndex = new AtomicLong();
     new Simulation(1, FIVE_ARCHIVES, null)
@@ -197,13 +200,46 @@ final class ForeignHistoryTest {
                           .restart()
                           .orElseThrow()
                           .recoveredIndex());
+                  if (restartsAgain) {
+                    restartAll(cluster);
+                  }
                   files.restore(cluster.getDirectories().getFiles(joiner));
                 }));
 
     List<Long> indexes = new ArrayList<>();
     ArchivedMessages.open(files, Optional.of(1L))
-        .read(recoveredIndex.get() + 1, Long.MAX_VALUE, it -> indexes.add(it.index()));
-    assertThat(indexes).as("abandoned indexes").isEmpty();
+        .read(recoveredIndex.get(), Long.MAX_VALUE, it -> indexes.add(it.index()));
+    assertThat(indexes).containsExactly(recoveredIndex.get());
+  }
+
+  @Test
+  void abandonedGenerationThatPrecedesTheLineageIsNotRead() {
+    SimulatedDisk abandoned = createAbandonedDirectory(1);
+    runScript(
+        FIVE_ARCHIVES,
+        cluster -> {
+          SimulatedMember absent = returnToBackup(cluster, abandoned);
+          cluster.getWorkload().stop();
+          for (int count = 0; count < 33; count++) {
+            restartRunningMembers(cluster);
+          }
+
+          SimulatedMember joiner = cluster.getFaults().restart(absent);
+          awaitCondition(cluster, joiner::isActive, TIMEOUT);
+
+          assertThatThrownBy(
+                  () ->
+                      ArchivedMessages.open(
+                          cluster.getDirectories().getFiles(joiner), Optional.of(2L)))
+              .isInstanceOf(IOException.class);
+        });
+  }
+
+  static void restartRunningMembers(Cluster cluster) {
+    List<SimulatedMember> members = cluster.listRunning();
+    losePower(cluster, members);
+    List<SimulatedMember> successors = restart(cluster, members);
+    awaitCondition(cluster, () -> cluster.listActive().equals(successors), TIMEOUT);
   }
 
   /** Backs up {@code members}, runs traffic and {@code step}, and restarts from the backups. */

@@ -1,5 +1,7 @@
 package org.baton.simulator;
 
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Cluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,6 +30,14 @@ final class LegacyDirectories {
 
   private LegacyDirectories() {}
 
+  static void stopAndConvertDirectories(Cluster cluster, boolean namesViewGenerations) {
+    RestartScripts.losePower(cluster, cluster.listRunning());
+    for (SimulatedMember member : cluster.getMembers()) {
+      SimulatedDisk files = cluster.getDirectories().getFiles(member);
+      files.restore(convertDirectory(files, namesViewGenerations));
+    }
+  }
+
   /** Keeps the files that a restart reads. Only 0.2.0 {@code namesViewGenerations}. */
   static SimulatedDisk convertDirectory(SimulatedDisk source, boolean namesViewGenerations) {
     SimulatedDisk target = new SimulatedDisk();
@@ -46,7 +56,7 @@ final class LegacyDirectories {
                   record.memberIds(),
                   record.promise(),
                   convertRecord(record.view(), namesViewGenerations),
-                  record.forcedRestart())));
+                  record.forcedRestart(), false)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

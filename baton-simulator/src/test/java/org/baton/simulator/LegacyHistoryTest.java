@@ -142,10 +142,6 @@ final class LegacyHistoryTest {
   }
 
   private void stopAndConvertDirectories(Cluster cluster) {
-    losePower(cluster, cluster.listRunning());
-    for (SimulatedMember member : cluster.getMembers()) {
-      SimulatedDisk files = cluster.getDirectories().getFiles(member);
-      files.restore(LegacyDirectories.convertDirectory(files, namesViewGenerations));
-    }
+    LegacyDirectories.stopAndConvertDirectories(cluster, namesViewGenerations);
   }
 }

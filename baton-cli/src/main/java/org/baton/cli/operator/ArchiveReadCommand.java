@@ -76,7 +76,12 @@ final class ArchiveReadCommand implements Callable<Integer> {
       }
       if (messages.isSuperseded()) {
         console.printError(
-            "the group has restarted since this archive ended, and may have replaced its last messages; read a current archive member's directory");
+            "the group has restarted since this archive ended, and "
+                + messages
+                    .findRecoveredIndex()
+                    .map(index -> "the messages after index " + index + " are in a later generation")
+                    .orElse("may have replaced its last messages")
+                + "; read a current archive member's directory");
       }
       if (!printRange(messages, lastIndex)) {
         return AdminCommand.EXIT_FAILED;

@@ -1,5 +1,6 @@
 package org.baton.core.archive;
 
+import org.baton.core.state.Lineage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,13 +24,16 @@ import org.baton.core.state.ViewRecord;
 /** Reads a range of messages from a data directory, which a member may be using. */
 public final class ArchivedMessages {
   private final Disk disk;
+  private final Optional<ViewRecord> record;
   private final Generation generation;
 
   /** In the order of their creation. Their ranges may overlap, and leave gaps. */
   private final List<Archive> archives;
 
-  private ArchivedMessages(Disk disk, Generation generation, List<Archive> candidates) {
+  private ArchivedMessages(
+      Disk disk, Optional<ViewRecord> record, Generation generation, List<Archive> candidates) {
     this.disk = disk;
+    this.record = record;
     this.generation = generation;
     this.archives =
         candidates.stream()
@@ -43,7 +47,9 @@ public final class ArchivedMessages {
    * directory. Ignores the files of any other history than that of the directory's view record.
    */
   public static ArchivedMessages open(Disk disk, Optional<Long> number) throws IOException {
-    List<Archive> archives = listOwnArchives(disk);
+    List<Archive> allArchives = new ArchiveCatalog(disk).listWithHistory();
+    Optional<MemberRecord> record = readRecord(disk);
+    List<Archive> archives = selectOwnArchives(disk, record, allArchives);
     List<Generation> generations =
         archives.stream().map(ArchiveCatalog::getGeneration).distinct().toList();
     List<Long> numbers = generations.stream().map(Generation::number).distinct().toList();
@@ -60,12 +66,10 @@ public final class ArchivedMessages {
           "data directory %s has %d different histories as generation %d, and no view record that selects one"
               .formatted(disk, selected.size(), selectedNumber));
     }
-    return new ArchivedMessages(disk, selected.getFirst(), archives);
+    return new ArchivedMessages(disk, record.map(MemberRecord::view), selected.getFirst(), archives);
   }
 
-  private static List<Archive> listOwnArchives(Disk disk) throws IOException {
-    List<Archive> archives = new ArchiveCatalog(disk).listWithHistory();
-    Optional<ViewRecord> record = readRecord(disk);
+  private static List<Archive> selectOwnArchives(Disk disk, Optional<MemberRecord> record, List<Archive> archives) throws IOException {
     List<Archive> ownArchives = new ArrayList<>();
     for (Archive archive : archives) {
       if (record.isEmpty() || mayBelongTo(record.get(), archive)) {
@@ -81,12 +85,14 @@ public final class ArchivedMessages {
   }
 
   /** Identifies an archive without a founder by its first senders. */
-  private static boolean mayBelongTo(ViewRecord record, Archive archive) {
+  private static boolean mayBelongTo(MemberRecord record, Archive archive) {
     Generation generation = ArchiveCatalog.getGeneration(archive);
-    return record.lineage().mayContain(generation)
+    ViewRecord view = record.view();
+    boolean mayHaveExpiredSenders = !view.listsAllLegacyVoters() && !record.hasUnverifiedFiles();
+    return view.lineage().contains(generation)
         && (generation.hasFounder()
-            || !record.listsAllDepartures()
-            || !sampleFirstSenders(archive).isDisjointFrom(record.listMemberIds()));
+            || mayHaveExpiredSenders
+            || !sampleFirstSenders(archive).isDisjointFrom(view.listMemberIds()));
   }
 
   private static MemberSample sampleFirstSenders(Archive archive) {
@@ -99,9 +105,9 @@ public final class ArchivedMessages {
     }
   }
 
-  private static Optional<ViewRecord> readRecord(Disk disk) throws IOException {
+  private static Optional<MemberRecord> readRecord(Disk disk) throws IOException {
     try {
-      return MemberRecord.read(disk).map(MemberRecord::view);
+      return MemberRecord.read(disk);
     } catch (CorruptFileException e) {
       if (e.hasUnknownVersion()) {
         throw e;
@@ -112,13 +118,15 @@ public final class ArchivedMessages {
 
   /**
    * Passes the archived messages from {@code firstIndex} to {@code lastIndex} to {@code consumer}.
-   * Each is valid only during its call. The last of them may not be accepted yet.
+   * Each is valid only during its call. The last of them may not be accepted yet. The range ends at
+   * {@link #findRecoveredIndex} at the latest.
    *
    * @throws IOException if no archive has an intact copy of the next message, although it is not
    *     beyond their end
    */
   public void read(long firstIndex, long lastIndex, Consumer<Message> consumer) throws IOException {
-    RangeReader range = new RangeReader(firstIndex, lastIndex, consumer);
+    long endIndex = Math.min(lastIndex, findRecoveredIndex().orElse(Long.MAX_VALUE));
+    RangeReader range = new RangeReader(firstIndex, endIndex, consumer);
     // Listed first, so that neither a new segment looks like a gap, nor a writer prolongs the read.
     long lastSegmentIndex = listFirstIndexes().last();
     Map<Archive, Long> endIndexes = new HashMap<>();
@@ -128,7 +136,7 @@ public final class ArchivedMessages {
       failure = null;
       startIndex = range.nextIndex;
       for (Archive archive : archives) {
-        if (range.nextIndex > lastIndex) {
+        if (range.nextIndex > endIndex) {
           return;
         }
         try {
@@ -174,10 +182,13 @@ public final class ArchivedMessages {
   /**
    * Tells whether the group has restarted since, and may have replaced the archive's last messages.
    */
-  public boolean isSuperseded() throws IOException {
-    return readRecord(disk)
-        .filter(it -> it.version().generation() > generation.number())
-        .isPresent();
+  public boolean isSuperseded() {
+    return record.filter(it -> it.version().generation() > generation.number()).isPresent();
+  }
+
+  /** See {@link Lineage#findRecoveredIndex}. */
+  public Optional<Long> findRecoveredIndex() {
+    return record.flatMap(it -> it.lineage().findRecoveredIndex(generation));
   }
 
   /** Passes each message of a range once, in order. */

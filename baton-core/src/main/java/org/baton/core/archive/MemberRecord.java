@@ -25,6 +25,8 @@ import org.baton.spi.codec.MalformedMessageException;
  * @param hasState whether the group's applications have state
  * @param memberIds the members that have used this directory, oldest first
  * @param promise the highest restart to which the earlier ones of them have agreed
+ * @param hasUnverifiedFiles a record that did not prove to descend from this directory's has
+ *     replaced it, so the earlier archives may be of an abandoned history
  */
 public record MemberRecord(
     String group,
@@ -32,7 +34,8 @@ public record MemberRecord(
     List<Long> memberIds,
     Ballot promise,
     ViewRecord view,
-    Optional<ForcedRestart> forcedRestart) {
+    Optional<ForcedRestart> forcedRestart,
+    boolean hasUnverifiedFiles) {
   private static final byte FORMAT_VERSION = 4;
   private static final String FILE_NAME = "view";
   private static final VersionedCodec<MemberRecord> CODEC =
@@ -64,7 +67,8 @@ public record MemberRecord(
         List.of(),
         new Ballot(0, 0),
         view,
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   public static Optional<MemberRecord> read(Disk disk) throws IOException {
@@ -122,27 +126,27 @@ public record MemberRecord(
             && forcedRestart.isEmpty()
             && hadSecondMember
         ? new MemberRecord(
-            group, hasState, memberIds, promise, view.requireSecondCopy(), forcedRestart)
+            group, hasState, memberIds, promise, view.requireSecondCopy(), forcedRestart, hasUnverifiedFiles)
         : this;
   }
 
   MemberRecord dropIdsUpTo(long memberId) {
     List<Long> laterIds = memberIds.subList(memberIds.indexOf(memberId) + 1, memberIds.size());
-    return new MemberRecord(group, hasState, List.copyOf(laterIds), promise, view, forcedRestart);
+    return new MemberRecord(group, hasState, List.copyOf(laterIds), promise, view, forcedRestart, hasUnverifiedFiles);
   }
 
   MemberRecord withPromise(Ballot ballot) {
-    return new MemberRecord(group, hasState, memberIds, ballot, view, forcedRestart);
+    return new MemberRecord(group, hasState, memberIds, ballot, view, forcedRestart, hasUnverifiedFiles);
   }
 
   MemberRecord beginForcedRestart(Restart restart) {
     ForcedRestart forced = new ForcedRestart(restart.generation(), restart.recoveredIndex(), view);
-    return new MemberRecord(group, hasState, memberIds, promise, view, Optional.of(forced));
+    return new MemberRecord(group, hasState, memberIds, promise, view, Optional.of(forced), hasUnverifiedFiles);
   }
 
   public MemberRecord revertForcedRestart() {
     ViewRecord replaced = forcedRestart.orElseThrow().replacedView();
-    return new MemberRecord(group, hasState, memberIds, promise, replaced, Optional.empty());
+    return new MemberRecord(group, hasState, memberIds, promise, replaced, Optional.empty(), hasUnverifiedFiles);
   }
 
   MemberRecord withView(List<Long> addedIds, ViewRecord next) {
@@ -158,6 +162,8 @@ public record MemberRecord(
     Optional<ForcedRestart> forced =
         forcedRestart.filter(
             it -> it.generation() == next.version().generation() && next.listVoters().size() == 1);
-    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next, forced);
+    boolean isUnverified =
+        hasUnverifiedFiles || !view.findCommittedHead().map(next::descendsFrom).orElse(true);
+    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next, forced, isUnverified);
   }
 }

@@ -60,7 +60,8 @@ final class V2Migration {
         old.memberIds(),
         new MemberRecord.Ballot(old.promise().generation(), old.promise().founderId()),
         toViewRecord(old.view()),
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   static SnapshotHeader decodeSnapshotHeader(byte[] bytes) {

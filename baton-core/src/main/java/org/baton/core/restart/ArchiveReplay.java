@@ -1,5 +1,6 @@
 package org.baton.core.restart;
 
+import org.baton.core.state.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FilterInputStream;
@@ -127,12 +128,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
             restart.forced() ? List.of() : fenced.views(),
             ViewRecord.selectDeparted(departures),
             fenced.formerArchiveMembers(),
-            fenced
-                .lineage()
-                .addGeneration(
-                    history.getGeneration(),
-                    new Generation(restart.generation(), founder.id()),
-                    restart.forced()),
+            extendLineage(founder, restart, fenced, departures),
             restart.forced() ? fenced.soleVoters().allowSingleCopy() : fenced.soleVoters());
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
@@ -141,6 +137,26 @@ final class ArchiveReplay implements RecoveryPort.Replay {
         Stream.concat(withheldSwaps.events().stream(), abortedSwaps.stream()).toList();
     return EpochStart.startGeneration(
         first, Optional.of(new EpochStart.RestartNotice(restart, swaps)));
+  }
+
+  private Lineage extendLineage(
+      Peer founder, Restart restart, ViewRecord fenced, List<Departure> departures) {
+    Generation parent = history.getGeneration();
+    Lineage lineage =
+        fenced
+            .lineage()
+            .addGeneration(
+                parent, new Generation(restart.generation(), founder.id()), restart.forced());
+    if (fenced.listsAllLegacyVoters()) {
+      Stream<Long> departedIds = departures.stream().map(it -> it.member().id());
+      lineage =
+          lineage.withLegacyMemberIds(
+              Stream.concat(fenced.listMemberIds().stream(), departedIds).distinct().toList());
+    }
+    // The messages that a forced restart gave up may have been delivered, so they stay readable.
+    return restart.forced()
+        ? lineage
+        : lineage.withRecoveredIndex(parent, restart.recoveredIndex());
   }
 
   private void restoreSnapshot(Inventory.Extent extent, Application application)

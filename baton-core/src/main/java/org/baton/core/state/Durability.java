@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,21 +66,19 @@ public record Durability(
   }
 
   /**
-   * Tells whether {@code other} is of another history. That includes the previous generation if it
+   * Tells whether {@code other} is of another history. That includes an earlier generation if it
    * made a message durable that the unforced restart did not recover.
    */
   public boolean divergesFrom(ViewRecord other) {
-    Optional<Generation> parent =
-        record.lineage().generations().reversed().stream().skip(1).findFirst();
-    long recoveredIndex =
-        restart.filter(it -> !it.forced()).map(Restart::recoveredIndex).orElse(Long.MAX_VALUE);
+    Lineage own = record.lineage();
+    Predicate<DurableView> exceedsRecoveredIndex =
+        view ->
+            own.findRecoveredIndex(other.lineage().getGeneration(view.generation()))
+                .filter(recoveredIndex -> view.minIndex() > recoveredIndex)
+                .isPresent();
     return other.divergesFrom(record)
-        || other.views().stream()
-            .anyMatch(
-                view ->
-                    view.minIndex() > recoveredIndex
-                        && parent.equals(
-                            Optional.of(other.lineage().getGeneration(view.generation()))));
+        || (own.lastForcedNumber() == other.lineage().lastForcedNumber()
+            && other.views().stream().anyMatch(exceedsRecoveredIndex));
   }
 
   public Optional<DurableView> getPreparedView() {

@@ -1,5 +1,8 @@
 package org.baton.core.state;
 
+import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,9 +12,17 @@ import java.util.List;
  * @param generations the latest of them, oldest first. Empty in a record from before archive format
  *     4
  * @param lastForcedNumber the last generation that a forced restart began, or 0
+ * @param recoveredIndexes by generation number, the last index that an unforced restart recovered
+ *     from it. An archive's later messages are not part of this history
+ * @param legacyMemberIds all voters of the generations without a founder, or empty if some are
+ *     unknown. The departures of a view record expire
  */
-public record Lineage(List<Generation> generations, long lastForcedNumber) {
-  public static final Lineage UNRECORDED = new Lineage(List.of(), 0);
+public record Lineage(
+    List<Generation> generations,
+    long lastForcedNumber,
+    Map<Long, Long> recoveredIndexes,
+    List<Long> legacyMemberIds) {
+  public static final Lineage UNRECORDED = new Lineage(List.of(), 0, Map.of(), List.of());
 
   private static final int MAX_GENERATION_COUNT = 32;
 
@@ -20,7 +31,7 @@ public record Lineage(List<Generation> generations, long lastForcedNumber) {
 
   /** Returns the lineage of a new group. */
   public static Lineage createFirst(long founderId) {
-    return new Lineage(List.of(new Generation(1, founderId)), 0);
+    return new Lineage(List.of(new Generation(1, founderId)), 0, Map.of(), List.of());
   }
 
   /** Returns the lineage of {@code child}, which has restored the history of {@code parent}. */
@@ -28,9 +39,48 @@ public record Lineage(List<Generation> generations, long lastForcedNumber) {
     List<Generation> next = new ArrayList<>(generations);
     next.removeIf(it -> it.number() >= parent.number());
     next.addAll(List.of(parent, child));
+    List<Generation> retained =
+        next.stream().skip(Math.max(next.size() - MAX_GENERATION_COUNT, 0)).toList();
+    Generation oldest = retained.getFirst();
     return new Lineage(
-        next.stream().skip(Math.max(next.size() - MAX_GENERATION_COUNT, 0)).toList(),
-        forced ? child.number() : lastForcedNumber);
+        retained,
+        forced ? child.number() : lastForcedNumber,
+        new TreeMap<>(new TreeMap<>(recoveredIndexes).subMap(oldest.number(), parent.number())),
+        oldest.hasFounder() ? List.of() : legacyMemberIds);
+  }
+
+  /** Records that the history continues after {@code recoveredIndex} of {@code parent}. */
+  public Lineage withRecoveredIndex(Generation parent, long recoveredIndex) {
+    Map<Long, Long> indexes = new TreeMap<>(recoveredIndexes);
+    indexes.put(parent.number(), recoveredIndex);
+    return new Lineage(generations, lastForcedNumber, indexes, legacyMemberIds);
+  }
+
+  /** {@code memberIds} must include every voter since the founding. */
+  public Lineage withLegacyMemberIds(List<Long> memberIds) {
+    return legacyMemberIds.isEmpty() && hasLegacyGenerations()
+        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, memberIds)
+        : this;
+  }
+
+  private boolean hasLegacyGenerations() {
+    return generations.isEmpty() || !generations.getFirst().hasFounder();
+  }
+
+  /** Returns the last index of {@code generation} that belongs to this history, if it is known. */
+  public Optional<Long> findRecoveredIndex(Generation generation) {
+    return Optional.ofNullable(recoveredIndexes.get(generation.number()))
+        .filter(_ -> generations.contains(generation));
+  }
+
+  /**
+   * Unlike {@link #mayContain}, returns false if {@code generation} has expired from the list. One
+   * without a founder must also be identified by its members.
+   */
+  public boolean contains(Generation generation) {
+    return generation.hasFounder()
+        ? generations.contains(generation)
+        : hasLegacyGenerations() && mayContain(generation);
   }
 
   /** The result has no founder if this lineage does not list {@code number}. */

@@ -121,7 +121,7 @@ public record ViewRecord(
   /** Compares with the record of {@code otherVersion}, which must not be after this one's. */
   public boolean divergesFrom(Version otherVersion, Lineage.Head otherHead) {
     return lineage.divergesFrom(otherHead)
-        || (listsAllDepartures() && isUnrelatedTo(otherVersion, otherHead));
+        || (listsAllLegacyVoters() && isUnrelatedTo(otherVersion, otherHead));
   }
 
   /**
@@ -136,18 +136,25 @@ public record ViewRecord(
         && otherHead.voters().isDisjointFrom(listMemberIds());
   }
 
-  /** Tells whether {@link #listMemberIds} has every voter since the founding. */
-  public boolean listsAllDepartures() {
-    return departed.size() < MAX_DEPARTED_COUNT;
+  /** Tells whether this record proves that its history continues that of {@code otherHead}. */
+  public boolean descendsFrom(Lineage.Head otherHead) {
+    return otherHead.generation().hasFounder()
+        ? lineage.contains(otherHead.generation())
+        : !otherHead.voters().isDisjointFrom(listMemberIds());
+  }
+
+  /** Tells whether {@link #listMemberIds} has every voter of the generations without a founder. */
+  public boolean listsAllLegacyVoters() {
+    return departed.size() < MAX_DEPARTED_COUNT || !lineage.legacyMemberIds().isEmpty();
   }
 
   /** Returns the ids of all current and former members that this record lists. */
   public List<Long> listMemberIds() {
-    return Stream.of(listVoters(), listArchiveMembers(), formerArchiveMembers, departed)
-        .flatMap(List::stream)
-        .map(Peer::id)
-        .distinct()
-        .toList();
+    Stream<Long> listedIds =
+        Stream.of(listVoters(), listArchiveMembers(), formerArchiveMembers, departed)
+            .flatMap(List::stream)
+            .map(Peer::id);
+    return Stream.concat(listedIds, lineage.legacyMemberIds().stream()).distinct().toList();
   }
 
   public List<Peer> listVoters() {
