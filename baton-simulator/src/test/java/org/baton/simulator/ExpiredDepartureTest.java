@@ -1,31 +1,26 @@
 package org.baton.simulator;
 
-import org.baton.simulator.cluster.Simulation;
-import org.baton.simulator.cluster.Outcome;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
-import static org.baton.simulator.RestartScripts.assertNoGroupForms;
 import static org.baton.simulator.RestartScripts.awaitFullArchive;
-import static org.baton.simulator.RestartScripts.getPendingRestart;
-import static org.baton.simulator.RestartScripts.losePower;
 import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.restartAll;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.archive.ArchivedMessages;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An abandoned directory of release 0.2.0 whose members no view record lists any more. */
 final class ExpiredDepartureTest {
@@ -76,8 +71,7 @@ final class ExpiredDepartureTest {
   }
 
   private static SimulatedDisk createAbandonedDirectory() {
-    return LegacyDirectories.convertDirectory(
-        ForeignHistoryTest.createAbandonedDirectory(1), true);
+    return LegacyDirectories.convertDirectory(ForeignHistoryTest.createAbandonedDirectory(1), true);
   }
 
   private static ArchivedMessages openSecondGeneration(Cluster cluster, SimulatedMember member)

@@ -1,7 +1,7 @@
 package org.baton.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.HistoryTest.readHashes;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.baton.simulator.RestartScripts.TIMEOUT;

@@ -1,7 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.cluster.Cluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +18,8 @@ import org.baton.core.state.Lineage;
 import org.baton.core.state.SoleVoters;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.VersionedCodec;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.spi.codec.Codec;
 
@@ -56,7 +56,8 @@ final class LegacyDirectories {
                   record.memberIds(),
                   record.promise(),
                   convertRecord(record.view(), namesViewGenerations),
-                  record.forcedRestart(), false)));
+                  record.forcedRestart(),
+                  false)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -79,7 +79,8 @@ final class ArchiveReadCommand implements Callable<Integer> {
             "the group has restarted since this archive ended, and "
                 + messages
                     .findRecoveredIndex()
-                    .map(index -> "the messages after index " + index + " are in a later generation")
+                    .map(
+                        index -> "the messages after index " + index + " are in a later generation")
                     .orElse("may have replaced its last messages")
                 + "; read a current archive member's directory");
       }

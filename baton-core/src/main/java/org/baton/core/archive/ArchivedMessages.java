@@ -1,6 +1,5 @@
 package org.baton.core.archive;
 
-import org.baton.core.state.Lineage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import org.baton.core.archive.storage.ArchiveReader;
 import org.baton.core.archive.storage.CorruptFileException;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
+import org.baton.core.state.Lineage;
 import org.baton.core.state.MemberSample;
 import org.baton.core.state.ViewRecord;
 
@@ -66,10 +66,12 @@ public final class ArchivedMessages {
           "data directory %s has %d different histories as generation %d, and no view record that selects one"
               .formatted(disk, selected.size(), selectedNumber));
     }
-    return new ArchivedMessages(disk, record.map(MemberRecord::view), selected.getFirst(), archives);
+    return new ArchivedMessages(
+        disk, record.map(MemberRecord::view), selected.getFirst(), archives);
   }
 
-  private static List<Archive> selectOwnArchives(Disk disk, Optional<MemberRecord> record, List<Archive> archives) throws IOException {
+  private static List<Archive> selectOwnArchives(
+      Disk disk, Optional<MemberRecord> record, List<Archive> archives) throws IOException {
     List<Archive> ownArchives = new ArrayList<>();
     for (Archive archive : archives) {
       if (record.isEmpty() || mayBelongTo(record.get(), archive)) {

@@ -126,27 +126,37 @@ public record MemberRecord(
             && forcedRestart.isEmpty()
             && hadSecondMember
         ? new MemberRecord(
-            group, hasState, memberIds, promise, view.requireSecondCopy(), forcedRestart, hasUnverifiedFiles)
+            group,
+            hasState,
+            memberIds,
+            promise,
+            view.requireSecondCopy(),
+            forcedRestart,
+            hasUnverifiedFiles)
         : this;
   }
 
   MemberRecord dropIdsUpTo(long memberId) {
     List<Long> laterIds = memberIds.subList(memberIds.indexOf(memberId) + 1, memberIds.size());
-    return new MemberRecord(group, hasState, List.copyOf(laterIds), promise, view, forcedRestart, hasUnverifiedFiles);
+    return new MemberRecord(
+        group, hasState, List.copyOf(laterIds), promise, view, forcedRestart, hasUnverifiedFiles);
   }
 
   MemberRecord withPromise(Ballot ballot) {
-    return new MemberRecord(group, hasState, memberIds, ballot, view, forcedRestart, hasUnverifiedFiles);
+    return new MemberRecord(
+        group, hasState, memberIds, ballot, view, forcedRestart, hasUnverifiedFiles);
   }
 
   MemberRecord beginForcedRestart(Restart restart) {
     ForcedRestart forced = new ForcedRestart(restart.generation(), restart.recoveredIndex(), view);
-    return new MemberRecord(group, hasState, memberIds, promise, view, Optional.of(forced), hasUnverifiedFiles);
+    return new MemberRecord(
+        group, hasState, memberIds, promise, view, Optional.of(forced), hasUnverifiedFiles);
   }
 
   public MemberRecord revertForcedRestart() {
     ViewRecord replaced = forcedRestart.orElseThrow().replacedView();
-    return new MemberRecord(group, hasState, memberIds, promise, replaced, Optional.empty(), hasUnverifiedFiles);
+    return new MemberRecord(
+        group, hasState, memberIds, promise, replaced, Optional.empty(), hasUnverifiedFiles);
   }
 
   MemberRecord withView(List<Long> addedIds, ViewRecord next) {

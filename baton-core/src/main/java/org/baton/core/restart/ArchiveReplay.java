@@ -1,6 +1,5 @@
 package org.baton.core.restart;
 
-import org.baton.core.state.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FilterInputStream;
@@ -33,6 +32,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Lineage;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.Transition;
 import org.baton.core.state.ViewRecord;

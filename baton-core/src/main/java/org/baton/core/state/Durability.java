@@ -1,9 +1,9 @@
 package org.baton.core.state;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Restart;

@@ -1,10 +1,10 @@
 package org.baton.core.state;
 
-import java.util.TreeMap;
-import java.util.Optional;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * A generation and the earlier ones whose history it continues.
