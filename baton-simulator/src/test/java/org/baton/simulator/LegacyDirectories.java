@@ -18,6 +18,8 @@ import org.baton.core.state.Lineage;
 import org.baton.core.state.SoleVoters;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.system.VersionedCodec;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.spi.codec.Codec;
 
@@ -27,6 +29,14 @@ final class LegacyDirectories {
       new VersionedCodec<>("member record", (byte) 4, Codec.of(MemberRecord.class));
 
   private LegacyDirectories() {}
+
+  static void stopAndConvertDirectories(Cluster cluster, boolean namesViewGenerations) {
+    RestartScripts.losePower(cluster, cluster.listRunning());
+    for (SimulatedMember member : cluster.getMembers()) {
+      SimulatedDisk files = cluster.getDirectories().getFiles(member);
+      files.restore(convertDirectory(files, namesViewGenerations));
+    }
+  }
 
   /** Keeps the files that a restart reads. Only 0.2.0 {@code namesViewGenerations}. */
   static SimulatedDisk convertDirectory(SimulatedDisk source, boolean namesViewGenerations) {
@@ -46,7 +56,8 @@ final class LegacyDirectories {
                   record.memberIds(),
                   record.promise(),
                   convertRecord(record.view(), namesViewGenerations),
-                  record.forcedRestart())));
+                  record.forcedRestart(),
+                  false)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
