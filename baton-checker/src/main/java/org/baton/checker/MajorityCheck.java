@@ -131,7 +131,8 @@ final class MajorityCheck {
   }
 
   /**
-   * A group that has had several archives refuses sends in a view of one, until it has learned of the next view.
+   * A group that has had several archives refuses sends in a view of one, until it has learned of
+   * the next view.
    */
   private boolean mayLackSecondCopy(long timeNanos) {
     return Stream.of(timeNanos, timeNanos - MAX_BACKLOG_NANOS)

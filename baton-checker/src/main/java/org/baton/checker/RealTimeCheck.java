@@ -9,8 +9,8 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * Checks that a message which was accepted before another was sent has the lower index.
- * The indexes come from a message's sender, or else from the members that sampled that sender.
+ * Checks that a message which was accepted before another was sent has the lower index. The indexes
+ * come from a message's sender, or else from the members that sampled that sender.
  */
 final class RealTimeCheck {
   private static final long SEND_TIME_RESOLUTION_NANOS = 1000;
@@ -27,7 +27,8 @@ final class RealTimeCheck {
   /** By time, each acceptance whose index is higher than those of all earlier ones. */
   private final NavigableMap<Long, Acceptance> highestAcceptances = new TreeMap<>();
 
-  private RealTimeCheck(Timeline timeline, Findings findings, Map<Long, Map<Long, Long>> sampledIndexes) {
+  private RealTimeCheck(
+      Timeline timeline, Findings findings, Map<Long, Map<Long, Long>> sampledIndexes) {
     this.sampledIndexes = sampledIndexes;
     this.timeline = timeline;
     this.findings = findings;
@@ -54,17 +55,25 @@ final class RealTimeCheck {
   private static Map<Long, Map<Long, Long>> collectSampledIndexes(Timeline timeline) {
     Map<Long, Long> ownSequences = new HashMap<>();
     for (Incarnation member : timeline.getMembers()) {
-      ownSequences.put(member.getId(), member.getHistory().getDeliveries().getLastSequence(member.getId()));
+      ownSequences.put(
+          member.getId(), member.getHistory().getDeliveries().getLastSequence(member.getId()));
     }
     Map<Long, Map<Long, Long>> indexes = new HashMap<>();
     for (Incarnation member : timeline.getMembers()) {
-      member.getHistory().getDeliveries().forEachSampledRun(
-          senderId -> (firstSequence, firstIndex, count) -> {
-            long sequence = Math.max(firstSequence, ownSequences.getOrDefault(senderId, 0L) + 1);
-            for (; sequence < firstSequence + count; sequence++) {
-              indexes.computeIfAbsent(senderId, _ -> new HashMap<>()).put(sequence, firstIndex + sequence - firstSequence);
-            }
-          });
+      member
+          .getHistory()
+          .getDeliveries()
+          .forEachSampledRun(
+              senderId ->
+                  (firstSequence, firstIndex, count) -> {
+                    long sequence =
+                        Math.max(firstSequence, ownSequences.getOrDefault(senderId, 0L) + 1);
+                    for (; sequence < firstSequence + count; sequence++) {
+                      indexes
+                          .computeIfAbsent(senderId, _ -> new HashMap<>())
+                          .put(sequence, firstIndex + sequence - firstSequence);
+                    }
+                  });
     }
     return indexes;
   }

@@ -59,7 +59,8 @@ public final class Timeline {
    * @param clockErrorNanos bounds the difference between the clocks of any two histories
    * @param allowsSeveralArchives the group has an archive, and {@code archiveMembers} is not 1
    */
-  public Timeline(List<History> histories, FaultLog log, long clockErrorNanos, boolean allowsSeveralArchives) {
+  public Timeline(
+      List<History> histories, FaultLog log, long clockErrorNanos, boolean allowsSeveralArchives) {
     this.allowsSeveralArchives = allowsSeveralArchives;
     this.log = log;
     this.clockErrorNanos = clockErrorNanos;

@@ -44,7 +44,8 @@ abstract class CheckerTestBase {
               new Timeline(
                   sinks.stream().map(MemoryHistorySink::readHistory).toList(),
                   faultLog,
-                  clockErrorNanos, allowsSeveralArchives),
+                  clockErrorNanos,
+                  allowsSeveralArchives),
               finalViews);
     }
     return results;

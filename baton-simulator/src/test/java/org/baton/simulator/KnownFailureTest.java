@@ -70,26 +70,33 @@ final class KnownFailureTest {
 
   @Test
   @ExpectedToFail(
-      value = "O3: a killed member that is alone on its host is removed after 1.5 s, because a firewall's resets look the same",
+      value =
+          "O3: a killed member that is alone on its host is removed after 1.5 s, because a firewall's resets look the same",
       withExceptions = AssertionError.class)
   void pausedMemberResumesIntoTheRemovalOfAMemberThatHasJustDied() {
-    crashAtTheEndOfAPause(ClusterSettings.of(5), cluster -> Scripts.listOrdinary(cluster).getLast());
+    crashAtTheEndOfAPause(
+        ClusterSettings.of(5), cluster -> Scripts.listOrdinary(cluster).getLast());
   }
 
   @Test
   void pausedMemberResumesIntoTheRemovalOfAFollowerThatHasJustDied() {
     crashAtTheEndOfAPause(
-        ClusterSettings.of(5).withHostCount(4),
-        cluster -> cluster.getMembers().getLast());
+        ClusterSettings.of(5).withHostCount(4), cluster -> cluster.getMembers().getLast());
   }
 
-  private static void crashAtTheEndOfAPause(ClusterSettings settings, Function<Cluster, SimulatedMember> selectVictim) {
+  private static void crashAtTheEndOfAPause(
+      ClusterSettings settings, Function<Cluster, SimulatedMember> selectVictim) {
     Scripts.assertPasses(
-        1, settings,
+        1,
+        settings,
         cluster -> {
           cluster.forbidEvictions();
           SimulatedMember victim = selectVictim.apply(cluster);
-          SimulatedMember sender = Scripts.listOrdinary(cluster).stream().filter(it -> !it.equals(victim)).findFirst().orElseThrow();
+          SimulatedMember sender =
+              Scripts.listOrdinary(cluster).stream()
+                  .filter(it -> !it.equals(victim))
+                  .findFirst()
+                  .orElseThrow();
           SeededRandom random = cluster.getWorld().splitRandom();
           long lastSequence = 0;
           for (int count = 0; count < 200; count++) {

@@ -125,7 +125,9 @@ class LaggingNodeTest {
             cluster.runEvents(1, Duration.ofMillis(1));
           }
           int voterCount = 6 - observer.listExecutedDepartures().size();
-          sources.subList(0, (voterCount - 1) / 2).forEach(it -> cluster.getFaults().crash(it, true));
+          sources
+              .subList(0, (voterCount - 1) / 2)
+              .forEach(it -> cluster.getFaults().crash(it, true));
           endDelay(cluster, laggard);
 
           long sequence = observer.send(new byte[100]);

@@ -99,16 +99,23 @@ public final class DeliveryLog {
   /** Visits the member's own messages that it delivered, in the order of delivery. */
   public void forEachOwnRun(RunVisitor visitor) {
     RecordStream.forEachRecord(
-        segments, RecordStream.Type.OWN_RUNS, (segment, offset, _) -> visitRun(segment, offset, visitor));
+        segments,
+        RecordStream.Type.OWN_RUNS,
+        (segment, offset, _) -> visitRun(segment, offset, visitor));
   }
 
-  /** Visits the messages of the senders that this member sampled. {@code visitors} takes their ids. */
+  /**
+   * Visits the messages of the senders that this member sampled. {@code visitors} takes their ids.
+   */
   public void forEachSampledRun(LongFunction<RunVisitor> visitors) {
     RecordStream.forEachRecord(
         segments,
         RecordStream.Type.SAMPLED_RUNS,
         (segment, offset, _) ->
-            visitRun(segment, offset, visitors.apply(segment.getLong(offset + RunRecorder.SENDER_OFFSET))));
+            visitRun(
+                segment,
+                offset,
+                visitors.apply(segment.getLong(offset + RunRecorder.SENDER_OFFSET))));
   }
 
   private static void visitRun(ByteBuffer segment, int offset, RunVisitor visitor) {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *       reference value for the index at which another one crashed;
  *   <li>for each sender, the last sequence number and a digest of all its messages;
  *   <li>the indexes of the member's own messages;
- *   <li>the indexes of the messages of a share of the senders, which may crash before they deliver them.
+ *   <li>the indexes of the messages of a share of the senders, which may crash before they deliver
+ *       them.
  * </ul>
  */
 final class DeliveryRecorder {
@@ -164,7 +165,10 @@ final class DeliveryRecorder {
     events.accept(callback);
   }
 
-  /** Spreads the chunks that are kept in full, and the sampled senders, evenly over the members of a view. */
+  /**
+   * Spreads the chunks that are kept in full, and the sampled senders, evenly over the members of a
+   * view.
+   */
   void assignChunks(int memberCount, int ownRank) {
     chunkStride = ownRank < 0 ? 1 : Math.max(1, memberCount / MIN_COPIES_PER_CHUNK);
     rank = ownRank;

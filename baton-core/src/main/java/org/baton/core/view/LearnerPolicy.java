@@ -56,14 +56,17 @@ final class LearnerPolicy {
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
     List<ObservedMember> learners = listReadyLearners(membership, removedIds);
     CatchUpSources sources =
-        learners.isEmpty() ? null : laggardPolicy.findSources(membership, List.of(), removedIds).orElse(null);
+        learners.isEmpty()
+            ? null
+            : laggardPolicy.findSources(membership, List.of(), removedIds).orElse(null);
     if (sources == null) {
       return List.of();
     }
     List<Long> promotedIds = new ArrayList<>();
     for (ObservedMember learner : learners) {
       CatchUpSources next =
-          sources.withVoter(CatchUpSources.Voter.of(learner.report().memberId(), learner.nodeStatus()));
+          sources.withVoter(
+              CatchUpSources.Voter.of(learner.report().memberId(), learner.nodeStatus()));
       if (next.listLaggards().isEmpty()
           || (getReadyNanos(learner) > TIMING.getProbationNanos()
               && next.hasSourceInEveryMajority())) {

@@ -302,7 +302,8 @@ final class ViewChanger {
               change, preparedIds::contains, removal -> !preparedIds.contains(removal.memberId()));
       if (listVotersAfter(preparedChange, membership).equals(preparedIds)
           && liveness.hasMajorityWithout(preparedChange.listRemovedIds())
-          && ((disks.canRecord(preparedIds) && keepsSources(preparedChange, membership)) || preparedChange.equals(change))) {
+          && ((disks.canRecord(preparedIds) && keepsSources(preparedChange, membership))
+              || preparedChange.equals(change))) {
         return planCommit(preparedChange, prepared, durability, membership);
       }
     }

@@ -141,23 +141,29 @@ final class ViewPlanner {
   /** A new leader first observes for itself, which also limits the rate of resignations. */
   private void resignIfFaulty(EvictionPolicy.Assessment assessment, long epoch, Roster roster) {
     long selfId = roster.getSelf().id();
-    if (assessment.isLeaderFaulty() && clock.getNanos() - leaderSinceNanos >= liveness.getTiming().getMaxHealthySilenceNanos()) {
+    if (assessment.isLeaderFaulty()
+        && clock.getNanos() - leaderSinceNanos
+            >= liveness.getTiming().getMaxHealthySilenceNanos()) {
       resignation.submit(new Command.ChangeRoles(epoch, selfId, List.of(selfId), List.of()));
     }
   }
 
   /** Returns the evictions of members that may be running. */
-  private List<Removal> listEvictionRequests(Membership membership, List<Removal> failures, List<Removal> leaves) {
+  private List<Removal> listEvictionRequests(
+      Membership membership, List<Removal> failures, List<Removal> leaves) {
     List<Removal> requests = new ArrayList<>(flow.listLagRemovals());
     requests.addAll(learnerPolicy.listRemovals(membership));
     operatorEviction.findRemoval().ifPresent(requests::add);
     Set<Long> removedIds = new HashSet<>();
-    Stream.of(failures, requests).flatMap(List::stream).forEach(it -> removedIds.add(it.memberId()));
+    Stream.of(failures, requests)
+        .flatMap(List::stream)
+        .forEach(it -> removedIds.add(it.memberId()));
     // The evictions need their sources even if the leaves or the promotions are delayed.
     requests.addAll(laggardPolicy.listRemovals(membership, List.of(), removedIds));
     leaves.forEach(it -> removedIds.add(it.memberId()));
     requests.addAll(
-        laggardPolicy.listRemovals(membership, learnerPolicy.listOverdueIds(membership), removedIds));
+        laggardPolicy.listRemovals(
+            membership, learnerPolicy.listOverdueIds(membership), removedIds));
     return selectRemovalsOf(membership.listMembers(), requests);
   }
 

@@ -84,8 +84,10 @@ final class Run {
             histories,
             MergedFaultLog.mergeRecords(scenario, records, steal),
             (long) Math.ceil(clockErrorMs * MILLISECOND),
- // The command line may have overridden the scenario's value.
-records.stream().map(run -> run.metrics().get("archive_members")).allMatch(count -> count == null || count > 1));
+            // The command line may have overridden the scenario's value.
+            records.stream()
+                .map(run -> run.metrics().get("archive_members"))
+                .allMatch(count -> count == null || count > 1));
     swaps = SwapTrace.collect(timeline);
     latencies =
         timeline.getMembers().parallelStream()

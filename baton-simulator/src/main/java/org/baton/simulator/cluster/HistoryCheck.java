@@ -99,7 +99,8 @@ final class HistoryCheck {
   private Timeline createTimeline(List<Fault> faults) {
     boolean allowsSeveralArchives =
         cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent();
-    return new Timeline(histories, new FaultLog(startNanos, endNanos, faults), 0, allowsSeveralArchives);
+    return new Timeline(
+        histories, new FaultLog(startNanos, endNanos, faults), 0, allowsSeveralArchives);
   }
 
   private void report(Map<Invariant, InvariantResult> results) {
