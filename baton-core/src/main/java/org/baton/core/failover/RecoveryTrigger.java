@@ -63,6 +63,11 @@ final class RecoveryTrigger {
   /** The last ordered message when this node last tried to open a round. */
   private long recoveryIndex = -1;
 
+  /** The highest executed slot in any status, and when it was first seen. */
+  private long reportedSlot;
+
+  private long reportedNanos;
+
   RecoveryTrigger(ModuleContext context) {
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
@@ -154,7 +159,7 @@ final class RecoveryTrigger {
       return;
     }
     majoritySinceNanos = Math.min(majoritySinceNanos, nowNanos);
-    long activityNanos = Math.max(progress.lastProgressNanos(), progress.lastRecoveryNanos());
+    long activityNanos = Math.max(findProgressNanos(progress), progress.lastRecoveryNanos());
     long stallNanos = nowNanos - Math.max(activityNanos, majoritySinceNanos);
     long sealedTerm = findSealedTerm(progress.decidedRound());
     sealedSinceNanos = sealedTerm > 0 ? Math.min(sealedSinceNanos, nowNanos) : NEVER;
@@ -164,6 +169,25 @@ final class RecoveryTrigger {
       recoveryIndex = group.getOrderedIndex();
       log.recover(new Command.Recover(getRoster().getSelf().id(), listDemotions()), sealedTerm);
     }
+  }
+
+  /**
+   * Returns when this node last learned of a new decision. A failed leader's last decisions may
+   * arrive much later by repair, although the statuses of other nodes have already shown them.
+   */
+  private long findProgressNanos(GroupLog.Progress progress) {
+    if (liveness.getUnansweredNanos(getRoster().getLeader()) < SUSPICION_NANOS) {
+      return progress.lastProgressNanos();
+    }
+    for (Status status : statuses.getFreshStatuses().values()) {
+      if (status.executedSlot() > reportedSlot) {
+        reportedSlot = status.executedSlot();
+        reportedNanos = clock.getNanos();
+      }
+    }
+    return log.getDecidedIndex() <= reportedSlot && isOverdue(getRoster().getLeader())
+        ? Math.min(progress.lastProgressNanos(), reportedNanos)
+        : progress.lastProgressNanos();
   }
 
   /** Each round that fails to open doubles the timeout, because a recovery adds load. */
@@ -176,7 +200,7 @@ final class RecoveryTrigger {
     long delayNanos = predecessorCount * timing.getStallTimeoutNanos();
     Peer responsible = getRoster().findMember(progress.responsibleId());
     if (responsible == null || verifyFailure(responsible, timing)) {
-      return Math.max(delayNanos, timing.getResponseTimeoutNanos());
+      return Math.max(delayNanos, getGapTimeoutNanos());
     }
     long pendingTermCount = progress.promisedRound().term() - progress.decidedRound().term();
     if (pendingTermCount == 0
@@ -197,7 +221,7 @@ final class RecoveryTrigger {
    * answered a later one. Sends those probes if the periodic ones would come later.
    */
   private boolean verifyFailure(Peer responsible, TimingConfig timing) {
-    boolean isOverdue = liveness.isOverdue(responsible);
+    boolean isOverdue = isOverdue(responsible);
     if (liveness.isDown(responsible) || (isOverdue && liveness.getSilenceNanos(responsible) > 0)) {
       return true;
     }
@@ -224,7 +248,15 @@ final class RecoveryTrigger {
   }
 
   private boolean isAnswering(Peer node) {
-    return liveness.isResponsive(node) && !liveness.isOverdue(node);
+    return liveness.isResponsive(node) && !isOverdue(node);
+  }
+
+  private boolean isOverdue(Peer node) {
+    return liveness.isDown(node) || liveness.getUnansweredNanos(node) > getGapTimeoutNanos();
+  }
+
+  private long getGapTimeoutNanos() {
+    return liveness.getTiming().getGapTimeoutNanos(liveness.getMinRoundTripNanos());
   }
 
   /**

@@ -65,6 +65,17 @@ public record TimingConfig(
     return 2 * getHeartbeatIntervalNanos() + getResponseTimeoutNanos();
   }
 
+  /**
+   * Returns the time after which a periodic response is overdue. The round trip without queues,
+   * {@code minRoundTripNanos}, does not vary, so it counts once: for a retransmission.
+   */
+  public long getGapTimeoutNanos(long minRoundTripNanos) {
+    long queueNanos = Math.max(roundTripNanos - minRoundTripNanos, 0);
+    return Math.min(
+        getResponseTimeoutNanos(),
+        minRoundTripNanos + withRoundTrip(queueNanos).getStallTimeoutNanos());
+  }
+
   /** Returns the time for a new connection, or for a busy process to be scheduled: 500 ms. */
   public long getGracePeriodNanos() {
     return toleratedPauseNanos / 2;
