@@ -141,6 +141,13 @@ final class EvictionPolicy {
             .toList();
   }
 
+  /** Tells whether the silence of {@code node} needs a prepared view, and could not yet be confirmed. */
+  boolean isEvictionImminent(Peer node) {
+    long gapNanos = liveness.getUnansweredNanos(node);
+    return gapNanos >= getEvictionTiming().getPreparationGapNanos()
+        && gapNanos < liveness.getTiming().getMaxHealthySilenceNanos() + liveness.getMinRoundTripNanos();
+  }
+
   /**
    * A cold JVM can be silent for seconds. A node without voters is in no view, so no deadline
    * applies to it, as long as the others can easily retain its backlog.

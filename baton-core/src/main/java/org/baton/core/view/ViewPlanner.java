@@ -20,6 +20,7 @@ import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.state.Command;
+import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Joiner;
@@ -110,6 +111,9 @@ final class ViewPlanner {
     } else if (!liveness.hasMajorityWithout(List.copyOf(removals.keySet()))) {
       return;
     }
+    if (!removals.isEmpty() && awaitsPreparedRemoval(state, roster, removals.keySet())) {
+      return;
+    }
     addLeaves(membership, leaves, removals);
     var change =
         new Command.ChangeView(
@@ -122,6 +126,21 @@ final class ViewPlanner {
             evictionPolicy.listImpendingRemovals(membership, roster), state)) {
       viewChanger.run(change, state);
     }
+  }
+
+  /**
+   * Tells whether the prepared view also omits a node that is about to be evicted. Waiting for that
+   * is shorter than preparing a view with the node, and then another without it.
+   */
+  private boolean awaitsPreparedRemoval(GroupState state, Roster roster, Set<Long> removedIds) {
+    return state.durability().flatMap(Durability::getPreparedView).stream()
+        .map(view -> DurableView.collectIds(view.voters()))
+        .anyMatch(
+            preparedIds ->
+                roster.getVoters().stream()
+                    .filter(evictionPolicy::isEvictionImminent)
+                    .flatMap(node -> state.membership().findNode(node.id()).orElseThrow().voterIds().stream())
+                    .anyMatch(id -> !preparedIds.contains(id) && !removedIds.contains(id)));
   }
 
   /** A laggard's sources stay until it has caught up, or is evicted. */
