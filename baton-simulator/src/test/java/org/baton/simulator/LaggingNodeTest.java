@@ -266,6 +266,39 @@ class LaggingNodeTest {
         });
   }
 
+  /** The sources leave either with the laggard, or in turn after it. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void lastSourceOfALaggingLeaverStaysBesideNewerNodes(boolean hasArchive, boolean leavesAtOnce) {
+    ClusterSettings settings = ClusterSettings.of(3);
+    DepartureTest.assertNoViolations(
+        1,
+        hasArchive ? settings.withArchive(new ClusterSettings.Archive(3, 8 << 20)) : settings,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listCoordinators();
+          SimulatedMember leaver = members.getLast();
+          useSingleSender(cluster);
+          delayBlocks(cluster, leaver);
+          dropBlocks(cluster, leaver);
+          Scripts.awaitCondition(
+              cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(9));
+
+          cluster.getFaults().leave(leaver);
+          endDelay(cluster, leaver);
+          for (SimulatedMember source : members.subList(0, 2)) {
+            if (!leavesAtOnce) {
+              Scripts.awaitCondition(
+                  cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(5));
+            }
+            cluster.getFaults().leave(source);
+          }
+
+          members.reversed().forEach(member -> assertLeaves(cluster, member));
+          // A group with an archive needs a second member to take sends.
+          Scripts.awaitCondition(cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(5));
+        });
+  }
+
   @Test
   void takeoverOnTheLeadingHostRestoresNoLaggingNode() {
     Scripts.assertPasses(

@@ -44,6 +44,44 @@ final class LongRoundTripTest {
     removesACrashWithin5Seconds(740);
   }
 
+  /** In these runs, the leader's last decision reaches the standbys only by repair. */
+  @ParameterizedTest
+  @ValueSource(longs = {4, 5, 9, 15})
+  void removesACrashedLeaderWhoseLastDecisionArrivesLate(long seed) {
+    runScript(
+        seed,
+        400,
+        cluster -> {
+          cluster.runFor(Duration.ofMillis(37 * (seed - 1)));
+          assertRemovedInTime(cluster, Scripts.getLeader(cluster));
+        });
+  }
+
+  @Test
+  void removesTwoSuccessiveCrashesInOneView() {
+    runScript(
+        500,
+        cluster -> crashTwoMembers(cluster, Duration.ofMillis(300), Scripts.listOrdinary(cluster).getLast()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O1: the first removal waits for the silence of the second member",
+      withExceptions = AssertionError.class)
+  void removesTwoSuccessiveCrashesWithin5SecondsAtALongerRoundTrip() {
+    runScript(
+        600,
+        cluster -> crashTwoMembers(cluster, Duration.ofMillis(900), Scripts.listOrdinary(cluster).getLast()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O1: an election interrupts the removal, and takes a second and three round trips",
+      withExceptions = AssertionError.class)
+  void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
+    runScript(300, cluster -> crashTwoMembers(cluster, Duration.ofMillis(1500), Scripts.getLeader(cluster)));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {500, 740})
   void pausesOfOneSecondEvictNobody(int roundTripMillis) {
@@ -79,9 +117,20 @@ final class LongRoundTripTest {
         cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofSeconds(5));
   }
 
+  /** The checker applies the deadline to the first crash. */
+  private static void crashTwoMembers(Cluster cluster, Duration interval, SimulatedMember second) {
+    cluster.getFaults().crash(Scripts.listOrdinary(cluster).getFirst(), true);
+    cluster.runFor(interval);
+    assertRemovedInTime(cluster, second);
+  }
+
   private static void runScript(int roundTripMillis, Consumer<Cluster> script) {
+    runScript(1, roundTripMillis, script);
+  }
+
+  private static void runScript(long seed, int roundTripMillis, Consumer<Cluster> script) {
     Scripts.assertPasses(
-        1,
+        seed,
         ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(5, 8 << 20)),
         cluster -> {
           cluster.forbidEvictions();

@@ -98,7 +98,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
       checkpointPeriodIndex = periodIndex;
       submitCheckpoint(roster);
     }
-    planner.changeView(state, roster);
+    planner.changeView(state, roster, departures.hasLeavingNodes());
   }
 
   private void submitCheckpoint(Roster roster) {

@@ -82,13 +82,14 @@ final class ViewPlanner {
     removalGuard.setRequests(List.of());
   }
 
-  void changeView(GroupState state, Roster roster) {
+  /** {@code hasLeavingNodes} tells whether a node that has left may still need the log. */
+  void changeView(GroupState state, Roster roster, boolean hasLeavingNodes) {
     if (!liveness.hasMajority()) {
       return;
     }
     Membership membership = state.membership();
     EvictionPolicy.Assessment assessment = evictionPolicy.assessMembers(membership, roster);
-    List<Removal> leaves = listLeaveRequests(membership);
+    List<Removal> leaves = listLeaveRequests(membership, hasLeavingNodes);
     List<Removal> evictions = listEvictionRequests(membership, assessment.removals(), leaves);
     removalGuard.setRequests(
         selectRemovalsOf(
@@ -199,21 +200,23 @@ final class ViewPlanner {
    * If all leave, one stays as the only voter. It has a complete archive, because a leaver's
    * application may be unable to take a snapshot. If possible, it is the leader's delegate.
    */
-  private List<Removal> listLeaveRequests(Membership membership) {
+  private List<Removal> listLeaveRequests(Membership membership, boolean hasLeavingNodes) {
     long delegateId = ownMembers.getDelegateId();
     Set<Long> syncedIds = archives.listMemberIds(ArchiveMember.State.SYNCED::equals);
     List<ObservedMember> voters =
         membership.voters().stream()
             .flatMap(it -> statuses.findFreshReport(it.id()).stream())
             .toList();
-    return voters.stream()
+    List<ObservedMember> leavers = voters.stream()
         .filter(ObservedMember::isLeaving)
-        .map(it -> it.report().memberId())
         .sorted(
-            Comparator.<Long, Boolean>comparing(syncedIds::contains)
-                .thenComparing(id -> id == delegateId))
+            Comparator.comparing((ObservedMember it) -> it.report().memberId(),
+              Comparator.<Long, Boolean>comparing(syncedIds::contains)
+                .thenComparing(id -> id == delegateId)))
         .limit(Math.max(voters.size() - 1, 0))
-        .map(id -> new Removal(id, true, "it left"))
+        .toList();
+    return LeaverSources.selectLeaves(leavers, voters, hasLeavingNodes).stream()
+        .map(it -> new Removal(it.report().memberId(), true, "it left"))
         .toList();
   }
 }

@@ -1,0 +1,52 @@
+package org.baton.core.view;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.baton.core.health.ObservedMember;
+
+/**
+ * Keeps a voter from which the leavers can get their backlog. A newer node holds no slot from
+ * before its admission. See model/leave.pml.
+ */
+final class LeaverSources {
+  private LeaverSources() {}
+
+  /**
+   * Returns {@code leavers} without one that must stay as the last source.
+   *
+   * @param voters the responsive voters, which include {@code leavers}
+   * @param hasEarlierLeavers a node that has left may still need any retained slot
+   */
+  static List<ObservedMember> selectLeaves(
+      List<ObservedMember> leavers, List<ObservedMember> voters, boolean hasEarlierLeavers) {
+    if (leavers.isEmpty()) {
+      return leavers;
+    }
+    long firstSlot =
+        leavers.stream()
+            .mapToLong(it -> hasEarlierLeavers ? getStableSlot(it) : getExecutedSlot(it))
+            .min()
+            .orElseThrow();
+    long lastSlot = voters.stream().mapToLong(LeaverSources::getStableSlot).max().orElseThrow();
+    Predicate<ObservedMember> isSource =
+        it -> getStableSlot(it) <= firstSlot && getExecutedSlot(it) >= lastSlot;
+    Set<Long> leaverIds = Set.copyOf(leavers.stream().map(it -> it.report().memberId()).toList());
+    if (voters.stream().filter(isSource).anyMatch(it -> !leaverIds.contains(it.report().memberId()))) {
+      return leavers;
+    }
+    List<ObservedMember> selected = new ArrayList<>(leavers);
+    leavers.reversed().stream().filter(isSource).findFirst().ifPresent(selected::remove);
+    return selected;
+  }
+
+  /** The member's node holds the slots after this one. */
+  private static long getStableSlot(ObservedMember member) {
+    return member.nodeStatus().retention().stableSlot();
+  }
+
+  private static long getExecutedSlot(ObservedMember member) {
+    return member.nodeStatus().executedSlot();
+  }
+}
