@@ -175,6 +175,15 @@ final class DepartureTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void evictedMemberIsToldByMembersAtNewAddresses(boolean hasArchive) {
+    assertEvictedMemberIsTold(hasArchive, Duration.ZERO);
+  }
+
+  @Test
+  void evictedMemberIsToldPromptlyAfterALongIsolation() {
+    assertEvictedMemberIsTold(false, Duration.ofSeconds(150));
+  }
+
+  private static void assertEvictedMemberIsTold(boolean hasArchive, Duration isolation) {
     assertNoViolations(
         1,
         createSettings(3, hasArchive).withHostCount(5),
@@ -194,6 +203,7 @@ final class DepartureTest {
             cluster.getFaults().leave(member);
             awaitTermination(cluster, member);
           }
+          cluster.runFor(isolation);
           cluster.getFaults().liftAll();
           cluster.getWorld().getNetwork().unblock(links);
 

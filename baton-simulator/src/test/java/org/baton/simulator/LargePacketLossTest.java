@@ -3,14 +3,15 @@ package org.baton.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One host's large frames are lost, as with a wrong MTU, while its heartbeats pass. */
 final class LargePacketLossTest {
@@ -52,9 +53,6 @@ final class LargePacketLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "O10: only the messages of others show that the fault is the sender's",
-      withExceptions = AssertionError.class)
   void onlySenderOfAnIdleGroupGetsAResult() {
     Scripts.assertPasses(
         4,
@@ -65,6 +63,22 @@ final class LargePacketLossTest {
           sendDuringLoss(cluster, sender, Duration.ofSeconds(40));
 
           assertThat(sender.isRunning()).isFalse();
+        });
+  }
+
+  @Test
+  void leaderThatReceivesNoLargeFramesCostsNoSenderItsMembership() {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          cluster.getWorkload().stop();
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          SimulatedMember sender = Scripts.listOrdinary(cluster).getFirst();
+
+          long sequence = sendDuringLoss(cluster, sender, Duration.ofSeconds(40), frame -> frame.destination().equals(leader.getSelf()));
+
+          assertThat(sender.isActive()).isTrue();
+          assertThat(sender.getAcceptedSequence()).isEqualTo(sequence);
         });
   }
 
@@ -86,10 +100,14 @@ final class LargePacketLossTest {
   }
 
   private static long sendDuringLoss(Cluster cluster, SimulatedMember sender, Duration duration) {
+    return sendDuringLoss(cluster, sender, duration, frame -> frame.source().equals(sender.getProcess()));
+  }
+
+  private static long sendDuringLoss(Cluster cluster, SimulatedMember sender, Duration duration, Predicate<Frame> isAffected) {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
     network.setInterceptor(
         frame ->
-            frame.source().equals(sender.getProcess()) && frame.getByteCount() > MAX_FRAME_BYTES
+            isAffected.test(frame) && frame.getByteCount() > MAX_FRAME_BYTES
                 ? Scripts.dropFrame(frame)
                 : frame);
     long sequence = sender.send(cluster.getWorld().splitRandom().nextBytes(2 * MAX_FRAME_BYTES));

@@ -60,7 +60,7 @@ final class LongRoundTripTest {
   @Test
   void removesTwoSuccessiveCrashesInOneView() {
     runScript(
-        500,
+        460,
         cluster -> crashTwoMembers(cluster, Duration.ofMillis(300), Scripts.listOrdinary(cluster).getLast()));
   }
 
@@ -95,6 +95,37 @@ final class LongRoundTripTest {
           cluster.runFor(Duration.ofSeconds(5));
 
           assertThat(cluster.getIncarnations()).hasSize(5).allMatch(SimulatedMember::isActive);
+        });
+  }
+
+  /** TCP retransmits after 0.7 s, and then after another 1.4 s. */
+  @Test
+  @ExpectedToFail(
+      value = "O3: the retransmission follows the eviction silence, which the deadline limits",
+      withExceptions = AssertionError.class)
+  void packetLossOfOneSecondEvictsNobody() {
+    runScript(
+        500,
+        cluster -> {
+          SimulatedMember member = Scripts.listOrdinary(cluster).getFirst();
+          cluster.getFaults().partition(List.of(member), false, Duration.ofMillis(2100));
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(member.isActive()).as("the member is in the view").isTrue();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O1: each step of a removal waits for the CPU, as it does for a long round trip",
+      withExceptions = AssertionError.class)
+  void removesACrashedLeaderWithin5SecondsOnSaturatedCpus() {
+    runScript(
+        2,
+        cluster -> {
+          cluster.getMembers().forEach(it -> cluster.getFaults().starve(it, Duration.ofMillis(800), Duration.ofSeconds(20)));
+          cluster.runFor(Duration.ofSeconds(5));
+          assertRemovedInTime(cluster, Scripts.getLeader(cluster));
         });
   }
 

@@ -10,7 +10,7 @@ public interface Outbox {
   /** Tells whether the latest runs were ordered only after they bypassed the multicast module. */
   boolean dependsOnBypass();
 
-  /** Returns how long the log has ordered other messages since the oldest batch began to wait. */
+  /** Returns how long the log has advanced since the oldest batch began to wait. */
   long getStallNanos();
 
   /** A fault of the network explains the bypasses so far. */

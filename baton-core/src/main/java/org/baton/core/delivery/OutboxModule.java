@@ -84,7 +84,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   private int consecutiveBypassCount;
   private int resendCount;
-  private long lastMessageNanos;
+  private long lastSlotNanos;
 
   public OutboxModule(ModuleContext context, LocalMember local, SendPort ownSends) {
     this.self = local.self();
@@ -171,7 +171,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   @Override
   public void onExecuted(ExecutedSlot slot) {
-    recordStall(slot);
+    recordStall();
     removeOrderedBatches();
     for (Command command : slot.getCommands()) {
       if (command instanceof Command.RecordDelegate takeover && takeover.nodeId() != self.id()) {
@@ -190,16 +190,13 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
-  /** A log that orders nothing, or is short of memory, says nothing about this node. */
-  private void recordStall(ExecutedSlot slot) {
-    if (slot.getMessageCount() > 0) {
-      if (!unorderedBatches.isEmpty() && !group.isMemoryLimited()) {
-        unorderedBatches.element().stallNanos +=
-            Math.min(
-                clock.getNanos() - lastMessageNanos, TimingConfig.DEFAULT.toleratedPauseNanos());
-      }
-      lastMessageNanos = clock.getNanos();
+  /** A log that is stalled, or short of memory, says nothing about this node. */
+  private void recordStall() {
+    if (!unorderedBatches.isEmpty() && !group.isMemoryLimited()) {
+      unorderedBatches.element().stallNanos +=
+          Math.min(clock.getNanos() - lastSlotNanos, TimingConfig.DEFAULT.toleratedPauseNanos());
     }
+    lastSlotNanos = clock.getNanos();
   }
 
   private void removeOrderedBatches() {

@@ -15,7 +15,7 @@ import org.baton.spi.service.Round;
  * @param writtenPosition the last block of the node's own lane
  * @param orderableBytes its shared memory for blocks after {@code executedSlot}, or Long.MAX_VALUE
  * @param multicastFailing the node's blocks or runs have lately moved by repair alone
- * @param orderingStallNanos how long the log has ordered other messages, but not its oldest one
+ * @param orderingStallNanos how long the log has advanced without its oldest message
  * @param suspectIds the nodes that its failure detector suspects
  * @param silenceNanos by node id, the silences that it observes and that no tolerated pause
  *     explains
