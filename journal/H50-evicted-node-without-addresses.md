@@ -9,8 +9,10 @@
 **Fix.** The leader's delegate polls the evicted members among the retained departures, which every member has, whenever it joined (`EvictedMembers`). A poll
 triggers the usual question, so the conditions for a notice are unchanged. Polls end with a refused connection, or when a member uses the address.
 
-**Cost.** A host that is gone never refuses, so the interval grows: a quarter of the time since the first poll, and at most four polls each second. A member
-that knows no current address therefore learns of its eviction up to a quarter of its isolation late. A rejecting firewall ends the polls until the leader changes.
+**Cost.** A host that is gone never refuses, so the interval grows: a quarter of the time since the first poll, up to 5 s, and at most four polls each second.
+A rejecting firewall ends the polls until the leader changes. Beyond 20 evicted members that do not refuse, the polls take turns, and are further apart.
+
+The interval first had no bound. After 3 minutes of isolation, `evictedMemberIsToldPromptlyAfterALongIsolation` showed a member that was not told within the checker's 10 s.
 
 **Test.** `DepartureTest.evictedMemberIsToldByMembersAtNewAddresses`.
 
@@ -21,4 +23,4 @@ nothing for the 15 s observed. The laggard's eviction was requested only once a 
 second leave, first.
 
 The eviction is now computed for the view without the leavers, and a leave waits while that view would lack sources. That wait ends when the laggard
-catches up, or lags by 3 s. The test is `LaggingNodeTest.leaveOfAllSourcesEvictsTheLaggingNodeFirst`.
+catches up, or is evicted. The test is `LaggingNodeTest.leaveOfAllSourcesEvictsTheLaggingNodeFirst`.

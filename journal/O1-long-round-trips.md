@@ -42,18 +42,46 @@ Seconds until the last survivor has the view, in the simulator, for three seeds:
 
 **Cost.** Above 200 ms, a pause can cause a prepared view and its cancellation. If the paused member archives, another may replace it, at the cost of a snapshot.
 The shorter silence also leaves less time for TCP to retransmit. In a model-run test of the fix at 500 ms, 1 s of dropped packets evicted a healthy member in one of three runs.
-The deadline leaves at most 0.8 s more at that round trip, and 0.2 s at 600 ms.
+The deadline leaves at most 0.8 s more at that round trip, and 0.2 s at 600 ms. TCP's second retransmission comes after 2.1 s, which would use all of that.
+`packetLossOfOneSecondEvictsNobody` is an expected failure.
 
 **Test.** `LongRoundTripTest`.
 
+## The leader, and a second crash
+
+A test of the leader at 400 ms had failed once, and was lowered to 300 ms. It is restored. A sweep then showed 5 s or more in 6 of 16 seeds.
+
+| Cause | Fix |
+| --- | --- |
+| The standby waited four round trips, up to 1 s, for an answer that is due every 100 ms | The part of the round trip without queues counts once (`TimingConfig.getGapTimeoutNanos`) |
+| The crashed leader's last decision reached the standbys by repair, 0.9 s late, and restarted their timeout | A decision counts from the first status that showed it |
+| With two crashes, the leader prepared a view without both, then one without the first, and then the former again | The first eviction waits while the prepared view also omits a node that is about to be evicted |
+
+**Wrong guesses.** We had blamed a standby whose log was not the highest, and then the rule that a lagging node opens no round. Changing that rule changed no run.
+
+Seconds until the last survivor has the view without the first crash:
+
+| Case | Seeds | Before | After |
+| --- | --- | --- | --- |
+| The leader, 400 ms | 16 | 4.7 to 5.6 | 4.3 to 4.8 |
+| The leader, 450 ms | 16 | | 4.8 to 5.7 |
+| Two members 0.5 s apart, 500 ms | 3 | 6.1 to 6.3 | 4.8 to 5.0 |
+| Two members 0.9 s apart, 600 ms | 3 | 7.0 | 5.5 to 5.7 |
+| Two members 0.7 s apart, 420 ms | 4 | 4.0 to 5.8 | 4.0 to 5.4 |
+| A member, and the leader 1.5 s later, 300 ms | 3 | 5.3 to 5.5 | 5.5 |
+| A member, and the leader 2.3 s later, 200 ms | 3 | | 4.6 to 4.7 |
+
+**Cost.** Between round trips of 70 and 760 ms, a standby takes over sooner, so two successive losses of one packet can replace a healthy leader.
+
+**Tests.** `removesACrashedLeaderWhoseLastDecisionArrivesLate` and `removesTwoSuccessiveCrashesInOneView` failed without the fixes. The first draft of the latter used 500 ms, and took 5.1 s with them. It uses 460 ms.
+
 ## Still open
 
-The leader's crash takes about 1 s + 9 R, because nobody can prepare a view before the election. It misses the deadline above about 420 ms, and another
-member's crash above about 630 ms. Our first test of the leader used 400 ms, and failed once other commits had shifted its timing: the standby's log was not the highest,
-which cost another round trip. A shorter timeout for overdue probes did not help that run, and was dropped. The test now uses 300 ms. A second crash during a view change waits for that change. None of this is impossible to fix. Options, all on paper:
+The leader's crash takes about 0.3 s + 10 R, because nobody can prepare a view before the election. `LongRoundTripTest` has an expected failure for each limit in
+[the manual](../docs/failures.md#long-round-trips), and for saturated CPUs. No protocol bounds a series of crashed leaders, or members without CPU time, but these limits are ours. Options, all on paper:
 
 | Option | Saves | Why not |
 | --- | --- | --- |
-| Fail over after a gap of R instead of 1 s, and prepare the view in the opening slot | About 1 s at 600 ms | Still over 5 s, and one lost packet would replace the leader |
+| Prepare the view in the opening slot | R | Still over 5 s at 600 ms, and a standby that only lacks a link to the leader would prepare views |
 | Count sync reports before they are ordered | R | A deposed leader could release a slot that the next archive members lack |
 | Announce the view with `CommitView` | R | The group could still depend on members that have left |

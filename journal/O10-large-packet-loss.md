@@ -5,13 +5,14 @@
 | The member | What showed | Cause | Fix |
 | --- | --- | --- | --- |
 | Leads | In a group of four, the leader opened over 60 rounds in 40 s. Groups of three and five recovered after 2.9 s | Each round decided only its opening slot, and then cut the lost block again. That decision restarted the standbys' timeouts | A leader whose last round ordered no message waits longer than its standbys |
-| Any | Its send had no result after 40 s, and it stayed in the view | Only silence and lag evicted, and it had neither | A node is evicted if the log has ordered other messages for 30 s, but not its oldest one |
+| Any | Its send had no result after 40 s, and it stayed in the view | Only silence and lag evicted, and it had neither | A node is evicted if the log has advanced for 30 s without its oldest message |
 
 The 30 s are measured in the node's outbox. The leader already knew each member's time without an acceptance, but that also counts waits for credit and for disks.
 A node is spared if it lags, if shared memory limits the ordering, or if half of the voters report the same.
 
 **Cost.** A status has one more field. A host whose link needs over 30 s for one message is evicted.
 
-**Limit.** If no other member sends, nothing shows that the fault is the sender's, and its send stays pending. The fault was not run on real sockets.
+**An idle group.** The first fix counted only slots with messages, so a lone sender stayed pending. We had feared to blame it for a leader that receives no large frames. A test shows that
+its message is accepted in that case, so checkpoints now count too. The fault was not run on real sockets.
 
-**Test.** `LargePacketLossTest`. Both cases of the eviction failed without the fixes.
+**Test.** `LargePacketLossTest`. Both cases of the eviction, and `onlySenderOfAnIdleGroupGetsAResult`, failed without the fixes.

@@ -19,3 +19,6 @@ A joiner or a removed node ends only after every voter has refused it for 1.5 s.
 now count as simultaneous. A follower's exit is proven by its host, and still removes it at once.
 
 **Test.** `RejectingFirewallTest`, with the simulator's new fault `rejectConnections`. All eight cases failed without the fix.
+
+**A test that this fix broke.** `KnownFailureTest` demanded a view without a killed member after 1 s, and its timing was changed. The original is restored as an expected failure,
+and passes for a member that shares its host. By the first row above, no system passes it and also tolerates resets for 1 s. The guarantees promise 1.5 s.
