@@ -30,9 +30,18 @@ so the outbox now repeats only the runs that it has sent to another leaf.
 The first fix probed only for blocks of 16 KiB or more. `ResendTest.smallBlockIsNotRepairedAgainWhileItsCopyIsQueued` counted up to 25 copies of one block of 10 kB on one link of 200 kB/s.
 A small block is now repeated once without a probe, so that a single loss costs no further attempt, and after that only when a probe has been answered. The test allows two copies.
 
-## Small runs (open)
+## Small runs, and resets
 
-In the same test, the outboxes repeated 361 runs that were still queued. Two attempts failed, in single runs. Requiring a probe from the third repetition on gave 442, because
-the first two already repeat every batch. Requiring one for a backlog that is larger than a full run and older than 1 s gave 1,571, which was not traced.
-Since a leader whose round orders nothing yields to a standby, `smallRunsAreRepeatedAtMostOnceWhileTheyAreQueued` passes. The outbox is unchanged, and
-`smallRunsAreNotRepeatedWhileTheyAreQueued` is marked as expected to fail.
+In the same test, the outboxes repeated up to 1,000 runs that were still queued. Two attempts failed, in single runs. Requiring a probe from the third repetition on gave 442, because
+the first two already repeat every batch. Requiring one for a backlog that is larger than a full run and older than 1 s gave 1,571.
+
+Both asked only about the oldest batch, and then repeated all. So did a replaced connection, although the transport keeps its queue: 20 resets repeated 196 of 200 runs.
+
+**Fix.** A timeout, a reset or dropped runs only mark batches as possibly lost. Each is repeated once a probe shows that its own copy is no longer under way. That replaces the tenfold timeout and
+the watch on the writer's lane. For small runs a writer is unreachable after one resend timeout without a pong, so a paused one is still left soon. Up to 16 KiB are repeated at once after a reset,
+which `runsThatWereLostWithAConnectionAreRepeatedAtOnce` demands.
+
+**Tests.** `smallRunsAreNotRepeatedWhileTheyAreQueued` (1,000 repetitions without the fix, none with it), `smallRunsOfAnyMemberAreNotRepeatedWhileTheyAreQueued` and
+`ReplacedConnectionTest.queuedRunsAreNotRepeatedAfterResets`. The last two allow a few repetitions, because the runs for a new leaf go to another writer on purpose.
+
+**Cost.** A lost small run waits for a probe's round trip, and one for a silent writer waits two timeouts in place of one.

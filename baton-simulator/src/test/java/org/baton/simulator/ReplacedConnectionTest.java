@@ -14,7 +14,11 @@ import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.SimulatedNetwork;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacedConnectionTest {
   /** The whole script takes less virtual time than the outbox's shortest timeout. */
@@ -54,6 +58,41 @@ class ReplacedConnectionTest {
                               it ->
                                   Arrays.equals(it.header(), lost.header())
                                       && Arrays.equals(it.body(), lost.body())));
+        });
+  }
+
+  /** A reset loses the frames in the socket, and the queue before it continues. */
+  @ParameterizedTest(name = "{0} bytes")
+  @ValueSource(ints = {20_000, 1_000_000})
+  void queuedRunsAreNotRepeatedAfterResets(int payloadBytes) {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setConditions(new NetworkConditions(1_000_000, 0, 2_000_000, 0, 0, 0, false));
+          SimulatedMember sender = cluster.getMembers().getLast();
+          var random = cluster.getWorld().splitRandom();
+          int messageCount = 4_000_000 / payloadBytes;
+          long sequence = sender.getAcceptedSequence() + messageCount;
+          for (int index = 0; index < messageCount; index++) {
+            sender.send(random.nextBytes(payloadBytes));
+          }
+
+          for (int reset = 0; reset < 20; reset++) {
+            cluster.runFor(Duration.ofMillis(100));
+            cluster.getMembers().stream()
+                .filter(it -> !it.equals(sender))
+                .forEach(it -> sender.getProcess().reportBulkFramesLost(it.getSelf()));
+          }
+          Scripts.awaitCondition(
+              cluster, () -> sender.getAcceptedSequence() == sequence, Duration.ofSeconds(30));
+
+          // The few runs for a writer that becomes a leaf go to another one.
+          assertThat(cluster.sumCounter("runs_resent")).isLessThanOrEqualTo(messageCount / 20);
         });
   }
 }

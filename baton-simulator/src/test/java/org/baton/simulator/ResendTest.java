@@ -23,7 +23,6 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ResendTest {
   private static final int PAYLOAD_BYTES = 30_000;
@@ -136,9 +135,6 @@ final class ResendTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H15: a timeout repeats small runs that are still queued",
-      withExceptions = AssertionError.class)
   void smallRunsAreNotRepeatedWhileTheyAreQueued() {
     Scripts.assertPasses(
         4,
@@ -149,12 +145,28 @@ final class ResendTest {
         });
   }
 
+  @ParameterizedTest(name = "member {0}")
+  @ValueSource(ints = {1, 2, 3})
+  void smallRunsOfAnyMemberAreNotRepeatedWhileTheyAreQueued(int senderIndex) {
+    Scripts.assertPasses(
+        4,
+        cluster -> {
+          sendOverSlowLinks(cluster, cluster.getMembers().get(senderIndex));
+
+          // The few runs for a writer that becomes a leaf go to another one.
+          assertThat(cluster.sumCounter("runs_resent")).isLessThanOrEqualTo(6);
+        });
+  }
+
   private static void sendOverSlowLinks(Cluster cluster) {
+    sendOverSlowLinks(cluster, Scripts.getLeader(cluster));
+  }
+
+  private static void sendOverSlowLinks(Cluster cluster, SimulatedMember sender) {
     cluster
         .getWorld()
         .getNetwork()
         .setConditions(new NetworkConditions(1_000_000, 0, 200_000, 0, 0, 0, false));
-    SimulatedMember sender = Scripts.getLeader(cluster);
     var random = cluster.getWorld().splitRandom();
     for (int index = 0; index < 60; index++) {
       sender.send(random.nextBytes(10_000));

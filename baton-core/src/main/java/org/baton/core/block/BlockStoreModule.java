@@ -370,12 +370,12 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
   }
 
   @Override
-  public boolean pollRunsInTransit(Peer writerPeer, long sentNanos) {
+  public boolean pollRunsInTransit(Peer writerPeer, long sentNanos, long pingTimeoutNanos) {
     Lane lane = lanes.get(writerPeer.id());
     return lane != null
         && transit.pollWrittenPosition(writerPeer, sentNanos).orElse(Long.MAX_VALUE)
             > lane.getOrderedPosition()
-        && !transit.isUnreachable(writerPeer);
+        && !transit.isUnreachable(writerPeer, pingTimeoutNanos);
   }
 
   /** Returns the shared size of the written blocks that are not ordered yet. */

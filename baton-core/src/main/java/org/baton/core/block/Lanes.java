@@ -76,9 +76,9 @@ public interface Lanes {
   /**
    * Tells whether runs that were sent to {@code writer} at {@code sentNanos} may still be queued on
    * the way to it, or in its unordered blocks. Each call may send a probe, whose answer a later
-   * call uses.
+   * call uses. A writer that answers no ping for {@code pingTimeoutNanos} has lost them.
    */
-  boolean pollRunsInTransit(Peer writer, long sentNanos);
+  boolean pollRunsInTransit(Peer writer, long sentNanos, long pingTimeoutNanos);
 
   /**
    * Totals since this member started.

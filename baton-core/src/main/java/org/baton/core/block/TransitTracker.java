@@ -20,7 +20,6 @@ import org.baton.spi.service.Clock;
  */
 final class TransitTracker {
   private static final long PROBE_INTERVAL_NANOS = TimingConfig.DEFAULT.getResponseTimeoutNanos();
-  private static final long PING_TIMEOUT_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final byte[] NO_BODY = {};
 
@@ -79,11 +78,11 @@ final class TransitTracker {
         : OptionalLong.empty();
   }
 
-  /** Tells whether {@code node} ignores the pings of {@link #pollWrittenPosition}. */
-  boolean isUnreachable(Peer node) {
+  /** Tells whether {@code node} has ignored the pings of {@link #pollWrittenPosition} for {@code timeoutNanos}. */
+  boolean isUnreachable(Peer node, long timeoutNanos) {
     Destination destination = destinations.get(node);
     return destination != null
-        && destination.unansweredSinceNanos < clock.getNanos() - PING_TIMEOUT_NANOS;
+        && destination.unansweredSinceNanos < clock.getNanos() - timeoutNanos;
   }
 
   void answerProbe(Peer source, BlockFrame.Probe probe, long writtenPosition) {

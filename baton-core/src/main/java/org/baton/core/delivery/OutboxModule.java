@@ -1,5 +1,8 @@
 package org.baton.core.delivery;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.baton.core.timing.Backoff;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +40,11 @@ import org.jspecify.annotations.Nullable;
  * they are ordered. The delivery filter removes the duplicates.
  */
 public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
+  /** Copies of this size cost less than the round trip of a probe. */
+  private static final int MAX_UNPROBED_BYTES = 16 << 10;
+
+  private static final long MIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
   private static final class SentBatch {
     final RunBatch batch;
     final long sequence;
@@ -49,6 +57,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
     /** See {@link Outbox#getStallNanos}. */
     long stallNanos;
+
+    /** Set if the batch may be lost. It repeats the batch once no copy is in transit. */
+    @Nullable Consumer<Run> pendingRoute;
 
     SentBatch(RunBatch batch, long sequence, long sentNanos) {
       this.batch = batch;
@@ -69,6 +80,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   private final Group group;
   private final NodeMembers members;
   private final Timer timer;
+  private final Timer pollTimer;
+  private final Backoff pollBackoff = new Backoff(TimingConfig.DEFAULT.getTickIntervalNanos());
   private final long batchIntervalNanos;
   private final Counters.Counter resentRuns;
   private final BatchPacer pacer = new BatchPacer();
@@ -98,6 +111,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     this.group = context.require(Group.SERVICE);
     this.members = context.require(NodeMembers.SERVICE);
     this.timer = new Timer(context, this::sendRuns);
+    this.pollTimer = new Timer(context, this::resendLostBatches);
     this.resentRuns = local.counters().register("runs_resent");
     context.subscribe(Group.SERVICE, this);
     context.subscribe(Leaves.SERVICE, (_, newLeaves) -> resendAroundLeaves(newLeaves));
@@ -131,9 +145,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
   }
 
-  /** Repeats the unordered batches that were sent to {@code writer}. */
+  /** Repeats the batches that were lost with a connection to {@code writer}. */
   public void resendToWriter(Peer writer) {
-    resend(writer::equals, multicast::multicast);
+    resendAfterLoss(writer::equals);
   }
 
   /** Releases the followers' runs. */
@@ -166,7 +180,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   @Override
   public void onRunsDropped() {
-    resend(_ -> true, multicast::multicast);
+    resendAfterLoss(_ -> true);
   }
 
   @Override
@@ -176,7 +190,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     for (Command command : slot.getCommands()) {
       if (command instanceof Command.RecordDelegate takeover && takeover.nodeId() != self.id()) {
         // The predecessor may have stopped before it wrote these batches.
-        resend(writer -> writer != null && writer.id() == takeover.nodeId(), multicast::multicast);
+        resend(writer -> writer != null && writer.id() == takeover.nodeId());
       }
     }
     if (batchIntervalNanos > 0 && timer.isScheduled()) {
@@ -184,8 +198,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       timer.schedule(0);
     }
     if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())
-        && !((group.isMemoryLimited() || hasLargeBatch())
-            && pollInTransit(unorderedBatches.element()))) {
+        && (isOvertaken(unorderedBatches.element()) || !pollInTransit(unorderedBatches.element(), getPingTimeoutNanos()))) {
       resendOverdueBatches(unorderedBatches.element());
     }
   }
@@ -229,32 +242,25 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   private ResendTimeout.@Nullable OldestRun describeOldestBatch() {
     SentBatch oldest = unorderedBatches.peek();
-    if (oldest == null) {
-      return null;
-    }
-    Peer writer = oldest.batch.getWriter();
-    return new ResendTimeout.OldestRun(
-        oldest.sequence,
-        oldest.sentNanos,
-        writer == null ? 0 : lanes.getOrderedPosition(writer.id()),
-        () -> isOvertaken(oldest) || !pollInTransit(oldest));
+    return oldest == null ? null : new ResendTimeout.OldestRun(oldest.sequence, oldest.sentNanos);
   }
 
-  /**
-   * On a slow link, a large message takes longer than any timeout, and so does whatever is queued
-   * behind it.
-   */
-  private boolean hasLargeBatch() {
-    return unorderedBatches.stream().anyMatch(OutboxModule::isLarge);
+  private boolean pollInTransit(SentBatch sent, long pingTimeoutNanos) {
+    Peer writer = sent.batch.getWriter();
+    return writer != null
+        && lanes.pollRunsInTransit(writer, sent.lastSentNanos, pingTimeoutNanos);
+  }
+
+  /** A writer that pauses is left at once, unless further copies would be costly. */
+  private long getPingTimeoutNanos() {
+    long maxNanos = TimingConfig.DEFAULT.toleratedPauseNanos();
+    return group.isMemoryLimited() || unorderedBatches.stream().anyMatch(OutboxModule::isLarge)
+        ? maxNanos
+        : Math.min(timeout.getBaseNanos(), maxNanos);
   }
 
   private static boolean isLarge(SentBatch sent) {
     return sent.batch.getByteCount() > SealedRun.MAX_BYTES;
-  }
-
-  private boolean pollInTransit(SentBatch sent) {
-    Peer writer = sent.batch.getWriter();
-    return writer != null && lanes.pollRunsInTransit(writer, sent.lastSentNanos);
   }
 
   /** Tells whether a run is in the log that went to the same writer after {@code oldest}. */
@@ -270,23 +276,30 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   /** The runs in this node's own lane would only queue behind their first copies on its uplink. */
   private void resendAroundLeaves(List<Peer> newLeaves) {
-    resend(
-        writer -> writer != null && !writer.equals(self) && newLeaves.contains(writer),
-        multicast::multicast);
+    resend(writer -> writer != null && !writer.equals(self) && newLeaves.contains(writer));
   }
 
   private void resendOverdueBatches(SentBatch oldest) {
     boolean toAllWriters = timeout.precedesOutage(oldest.sequence);
     timeout.backOff();
+    Peer overdueWriter = oldest.batch.getWriter();
+    Consumer<Run> route = multicast::multicast;
     if (resendCount++ % 2 == 0) {
-      Peer overdueWriter = oldest.batch.getWriter();
       oldest.batch.markOverdue();
-      resend(writer -> toAllWriters || Objects.equals(writer, overdueWriter), multicast::multicast);
     } else {
       // After a second loss, use this node's own lane, which needs no multicast module.
       lastBypassedSequence = lastSequence;
-      resend(_ -> true, batch -> store.append(batch, self));
+      route = batch -> store.append(batch, self);
+      toAllWriters = true;
     }
+    for (SentBatch sent : unorderedBatches) {
+      if (toAllWriters || Objects.equals(sent.batch.getWriter(), overdueWriter)) {
+        sent.pendingRoute = route;
+      }
+    }
+    resendBatch(oldest, route);
+    pollBackoff.reset();
+    resendLostBatches();
   }
 
   private void sendRuns() {
@@ -330,16 +343,52 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     }
   }
 
-  /** Repeats the batches whose last writer matches. */
-  private void resend(Predicate<@Nullable Peer> writerFilter, Consumer<Run> route) {
+  /** Repeats the batches whose last writer matches, even if they are in transit. */
+  private void resend(Predicate<@Nullable Peer> writerFilter) {
+    listBatches(writerFilter).forEach(sent -> resendBatch(sent, multicast::multicast));
+  }
+
+  /** Some of the batches whose last writer matches are lost, and the others may be queued. */
+  private void resendAfterLoss(Predicate<@Nullable Peer> writerFilter) {
+    List<SentBatch> batches = listBatches(writerFilter);
+    if (batches.stream().mapToLong(sent -> sent.batch.getByteCount()).sum() <= MAX_UNPROBED_BYTES) {
+      resend(writerFilter);
+    } else {
+      batches.forEach(sent -> sent.pendingRoute = multicast::multicast);
+      pollBackoff.reset();
+      resendLostBatches();
+    }
+  }
+
+  private List<SentBatch> listBatches(Predicate<@Nullable Peer> writerFilter) {
+    return unorderedBatches.stream().filter(sent -> writerFilter.test(sent.batch.getWriter())).toList();
+  }
+
+  private void resendLostBatches() {
+    boolean isAnyInTransit = false;
+    long pingTimeoutNanos = getPingTimeoutNanos();
     for (SentBatch sent : unorderedBatches) {
-      if (writerFilter.test(sent.batch.getWriter())) {
-        timeout.restart();
-        sent.precedingSequence = lastSequence;
-        sent.lastSentNanos = clock.getNanos();
-        resentRuns.add(sent.batch.getRuns().size());
-        route.accept(sent.batch);
+      Consumer<Run> route = sent.pendingRoute;
+      if (route == null || sent.batch.getRuns().stream().allMatch(this::isResolved)) {
+        continue;
+      }
+      if (pollInTransit(sent, pingTimeoutNanos)) {
+        isAnyInTransit = true;
+      } else {
+        resendBatch(sent, route);
       }
     }
+    if (isAnyInTransit) {
+      pollTimer.schedule(pollBackoff.recordAttempt(MIN_POLL_INTERVAL_NANOS));
+    }
+  }
+
+  private void resendBatch(SentBatch sent, Consumer<Run> route) {
+    timeout.restart();
+    sent.pendingRoute = null;
+    sent.precedingSequence = lastSequence;
+    sent.lastSentNanos = clock.getNanos();
+    resentRuns.add(sent.batch.getRuns().size());
+    route.accept(sent.batch);
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.BooleanSupplier;
 import org.baton.core.system.BatchPacer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,27 +18,15 @@ final class ResendTimeout {
   private static final int MAX_BACKOFF_SHIFT = 3;
   private static final long MAX_NANOS = SECONDS.toNanos(1);
 
-  /**
-   * While its writer's lane advances, a run is almost always queued and not lost, and a repetition
-   * would only lengthen the queue. The timeout then runs this many times slower.
-   */
-  private static final int QUEUED_FACTOR = 10;
-
   /** After this long without a slot, connections may have been reset, and their runs lost. */
   private static final long OUTAGE_NANOS = SECONDS.toNanos(2);
 
-  /**
-   * @param lanePosition the ordered position of the lane of its writer
-   * @param isLost tells whether the run is known not to be queued
-   */
-  record OldestRun(long lastSequence, long sentNanos, long lanePosition, BooleanSupplier isLost) {}
+  record OldestRun(long lastSequence, long sentNanos) {}
 
   private final BatchPacer pacer;
   private long minNanos;
   private long lastExecutionNanos;
   private long waitedNanos;
-  private long laneStalledNanos;
-  private long lanePosition;
   private long lastLatencyNanos;
   private long lastSentSequence;
   private long lastOutageSequence;
@@ -78,23 +65,18 @@ final class ResendTimeout {
     if (nowNanos - previousNanos > OUTAGE_NANOS) {
       lastOutageSequence = lastSentSequence;
     }
-    long latencyNanos = Math.max(pacer.getLatencyNanos(), lastLatencyNanos);
-    long timeoutNanos = Math.max(minNanos, LATENCY_FACTOR * latencyNanos);
-    long elapsedNanos =
-        Math.min(nowNanos - Math.max(previousNanos, oldest.sentNanos()), timeoutNanos / 2);
-    waitedNanos += elapsedNanos;
-    laneStalledNanos = oldest.lanePosition() == lanePosition ? laneStalledNanos + elapsedNanos : 0;
-    lanePosition = oldest.lanePosition();
+    waitedNanos +=
+        Math.min(nowNanos - Math.max(previousNanos, oldest.sentNanos()), getBaseNanos() / 2);
+    long maxNanos =
+        precedesOutage(oldest.lastSequence())
+            ? MAX_NANOS
+            : Math.max(MAX_NANOS, pacer.getLatencyNanos());
+    return waitedNanos > Math.min(getBaseNanos() << backoffShift, maxNanos);
+  }
 
-    boolean precedesOutage = precedesOutage(oldest.lastSequence());
-    long maxNanos = precedesOutage ? MAX_NANOS : Math.max(MAX_NANOS, pacer.getLatencyNanos());
-    long limitNanos = Math.min(timeoutNanos << backoffShift, maxNanos);
-    if (waitedNanos <= limitNanos) {
-      return false;
-    }
-    return precedesOutage
-        || Math.max(laneStalledNanos, waitedNanos / QUEUED_FACTOR) > limitNanos
-        || oldest.isLost().getAsBoolean();
+  /** Returns the timeout without its backoff. */
+  long getBaseNanos() {
+    return Math.max(minNanos, LATENCY_FACTOR * Math.max(pacer.getLatencyNanos(), lastLatencyNanos));
   }
 
   /** Tells whether a run may have been lost in an outage, whichever its writer. */
@@ -110,6 +92,5 @@ final class ResendTimeout {
 
   void restart() {
     waitedNanos = 0;
-    laneStalledNanos = 0;
   }
 }
