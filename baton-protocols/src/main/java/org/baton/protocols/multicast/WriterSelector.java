@@ -17,6 +17,9 @@ final class WriterSelector {
   /** What all members of a fully connected group together send to their preferred writers. */
   private static final double UNBALANCED_BYTES_PER_SECOND = 20e6;
 
+  /** A leaf or a demoted node adds its runs to a writer that has its own share already. */
+  private static final double INELIGIBLE_BYTES_PER_SECOND = 130e3;
+
   /** In a larger group each further writer costs a link, so a member fills one after the other. */
   private static final double BYTES_PER_SECOND_PER_LINK = 2.6e6;
 
@@ -42,12 +45,7 @@ final class WriterSelector {
   private long lastLeakNanos;
 
   WriterSelector(Roster roster, List<Peer> writers) {
-    this(
-        roster,
-        writers,
-        roster.isFullyConnected()
-            ? UNBALANCED_BYTES_PER_SECOND / roster.getVoters().size()
-            : BYTES_PER_SECOND_PER_LINK);
+    this(roster, writers, computeBytesPerSecond(roster));
   }
 
   private WriterSelector(Roster roster, List<Peer> writers, double bytesPerSecond) {
@@ -59,6 +57,15 @@ final class WriterSelector {
 
   static WriterSelector withoutBalancing(Roster roster, List<Peer> writers) {
     return new WriterSelector(roster, writers, Float.MAX_VALUE);
+  }
+
+  private static double computeBytesPerSecond(Roster roster) {
+    if (!roster.isFullyConnected()) {
+      return BYTES_PER_SECOND_PER_LINK;
+    }
+    return roster.isEligible(roster.getSelf())
+        ? UNBALANCED_BYTES_PER_SECOND / roster.getVoters().size()
+        : INELIGIBLE_BYTES_PER_SECOND;
   }
 
   /** Returns this member's preferred writer, and the members that prefer this member. */

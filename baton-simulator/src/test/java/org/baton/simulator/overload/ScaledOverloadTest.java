@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.simulator.cluster.Violation;
@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class ScaledOverloadTest {
   private static final int MEMBERS_PER_HOST = 3;
   private static final int MESSAGES_PER_SECOND = 30_000;
+  private static final int SLOW_HOST_SEED_COUNT = 9;
   private static final Incident BURST = new Incident.Burst(2000, 3000, 200_000);
 
   private static List<Violation> listViolations(int hostCount, Incident... incidents) {
@@ -52,11 +53,20 @@ final class ScaledOverloadTest {
         .isSubsetOf("quiet_sender_latency", "goodput");
   }
 
+  /** The goodput of one seed varies by 3 points with the timing, so the median must reach 70%. */
+  @Test
+  @Tag("search")
+  void burstBesideASlowHostKeepsItsGoodput() {
+    assertThat(listSlowHostViolations())
+        .filteredOn(it -> it.check().equals("goodput"))
+        .hasSizeLessThanOrEqualTo(SLOW_HOST_SEED_COUNT / 2);
+  }
+
   @Test
   @Tag("search")
   @ExpectedToFail(
       value =
-          "O10: the goodput falls below 70% while the host catches up, and the quiet p99 exceeds 200 ms",
+          "O10: some seeds fall below 70% while the host catches up, or exceed a quiet p99 of 200 ms",
       withExceptions = AssertionError.class)
   void burstBesideASlowHostMeetsItsSpeedTargets() {
     assertThat(listSlowHostViolations()).isEmpty();
@@ -65,7 +75,7 @@ final class ScaledOverloadTest {
   private static List<Violation> listSlowHostViolations() {
     OverloadSettings settings =
         createSettings(6, BURST, new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1));
-    return Stream.of(1, 2, 3)
+    return IntStream.rangeClosed(1, SLOW_HOST_SEED_COUNT).boxed()
         .flatMap(seed -> OverloadResults.listViolations(seed, settings).stream())
         .toList();
   }
