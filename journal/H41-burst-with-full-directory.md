@@ -44,10 +44,19 @@ the 20 members of such a host were evicted for their lag.
 
 The first tests of this section passed without the new grant rule, because a node with a majority of its own simply grants to itself. With exactly half of the voters on the full node,
 `recoveryDropsTheSlotsThatTheMajorityCannotHold` fails without it. Looking for that case found the last row, without which `minorityCatchesUpWithSlotsThatExceedItsMemory` fails.
-No test fails without the successor's 2 MiB.
+Without the successor's 2 MiB, `successorOfTheLeaderOrdersLittleUntilAFullNodeReports` counts 18 MiB of new messages in place of 2.
 
-One case has no fix here: a directory fills, and a node that the majority then lacks crashes, both before the next report. The slots may be decided, so the full node must hold them.
-`groupSurvivesACrashBeforeAFullNodeHasReported` shows that, and is marked as expected to fail.
+## A crash before the report
+
+A directory fills, and a node that the majority then lacks crashes, both before the next report. The slots are decided, so the full node must hold them. It executed those that fitted,
+but retained their blocks for the crashed node, whose eviction needed its vote.
+
+**Fix.** The log's copy of an executed block serves only a successor: readers pin what they need, and the delegate's store has its own. After five truncations without memory for the next slot,
+`NodeLog.unloadBlocks` gives up the oldest 20 MiB of such records.
+
+**Tests.** `groupSurvivesACrashBeforeAFullNodeHasReported` was an expected failure. `pausedNodeCatchesUpAfterATakeoverOnTheFullNode` adds a successor that lacks the blocks.
+
+**Cost.** After a takeover, that node cannot repair those blocks. If every other holder has crashed too, a node that lacks them cannot catch up. So this is the last resort, and not the reaction to any shortage.
 
 ## Held-back runs
 

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -18,7 +19,6 @@ import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shared memory runs out on the first of three hosts, which has three of the five members. */
 class SharedMemoryDeadlockTest {
@@ -88,26 +88,46 @@ class SharedMemoryDeadlockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H41: the full node must retain decided slots for the crashed one",
-      withExceptions = AssertionError.class)
   void groupSurvivesACrashBeforeAFullNodeHasReported() {
     runAsDirectoryFills(
         54,
         5,
         cluster -> {
           List<SimulatedMember> survivors = new ArrayList<>(sendLargeMessages(cluster));
-          long index = Scripts.getLeader(cluster).getApplication().getLastIndex();
-          SimulatedMember leader = Scripts.getLeader(cluster);
-          Scripts.awaitCondition(
-              cluster, () -> leader.getApplication().getLastIndex() >= index + 28, TIMEOUT);
-          // This member is a node by itself.
-          SimulatedMember victim = cluster.getMembers().get(13);
+          SimulatedMember victim = awaitSlotsBeyondTheFullNode(cluster);
           survivors.remove(victim);
           cluster.getFaults().crash(victim, true);
 
           awaitAcceptance(cluster, survivors, 1);
         });
+  }
+
+  /** The full node's successor lacks the blocks that its predecessor has unloaded. */
+  @ParameterizedTest(name = "takeover after {0} ms")
+  @ValueSource(ints = {500, 700, 900})
+  void pausedNodeCatchesUpAfterATakeoverOnTheFullNode(int delayMillis) {
+    runAsDirectoryFills(
+        54,
+        5,
+        cluster -> {
+          List<SimulatedMember> senders = sendLargeMessages(cluster);
+          cluster.forbidEvictions();
+          cluster.getFaults().pause(awaitSlotsBeyondTheFullNode(cluster), Duration.ofSeconds(1));
+          cluster.runFor(Duration.ofMillis(delayMillis));
+
+          cluster.getFaults().pause(cluster.getMembers().get(1), Duration.ofMillis(300));
+
+          awaitAcceptance(cluster, senders, 1);
+        });
+  }
+
+  /** Returns a member that is a node by itself. */
+  private static SimulatedMember awaitSlotsBeyondTheFullNode(Cluster cluster) {
+    SimulatedMember leader = Scripts.getLeader(cluster);
+    long index = leader.getApplication().getLastIndex();
+    Scripts.awaitCondition(
+        cluster, () -> leader.getApplication().getLastIndex() >= index + 28, TIMEOUT);
+    return cluster.getMembers().get(13);
   }
 
   /** Each large message is ordered first, and is held back until its lost predecessor follows. */
@@ -152,6 +172,31 @@ class SharedMemoryDeadlockTest {
 
           awaitAcceptance(cluster, survivors, 1);
           assertThat(survivors).allMatch(SimulatedMember::isActive);
+        });
+  }
+
+  @Test
+  void successorOfTheLeaderOrdersLittleUntilAFullNodeReports() {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(42).withHostCount(3),
+        cluster -> {
+          SimulatedMember observer = cluster.getMembers().get(1);
+          SimulatedMember fullDelegate = cluster.getMembers().get(2);
+          fillDirectories(cluster, 1);
+          cluster.runFor(Duration.ofMillis(500));
+          cluster.getFaults().pause(cluster.getMembers().get(38), Duration.ofSeconds(1));
+          List<SimulatedMember> senders = sendLargeMessages(cluster);
+          cluster.runFor(Duration.ofMillis(500));
+          long index = observer.getApplication().getLastIndex();
+
+          cluster.getWorld().getNetwork().setExtraDelay(fullDelegate.getIndex(), 300_000_000);
+          cluster.getFaults().pause(Scripts.getLeader(cluster), Duration.ofMillis(300));
+          cluster.runFor(Duration.ofMillis(300));
+
+          assertThat(observer.getApplication().getLastIndex() - index).isLessThanOrEqualTo(3);
+          cluster.getWorld().getNetwork().setExtraDelay(fullDelegate.getIndex(), 0);
+          awaitAcceptance(cluster, senders, 1);
         });
   }
 

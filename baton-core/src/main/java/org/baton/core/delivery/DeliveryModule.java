@@ -1,5 +1,6 @@
 package org.baton.core.delivery;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -422,5 +423,13 @@ public final class DeliveryModule implements ProtocolModule, Group {
       lanes.markStable(block.id(), block.slotIndex());
     }
     lanes.releaseStableBlocks(members.getReleasedSlot());
+  }
+
+  /** Returns the retained blocks to which no future record of the node's stream refers. */
+  public Set<BlockId> collectPublishedBlockIds() {
+    return resolvedBlocks.stream()
+        .takeWhile(block -> block.slotIndex() <= publishedSlot)
+        .map(ResolvedBlock::id)
+        .collect(Collectors.toSet());
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.node;
 
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -38,6 +39,12 @@ public final class NodeLog implements BlockLog {
   /** How long the log is retained for a silent reader that is not one of the node's members. */
   private static final long MAX_READER_SILENCE_NANOS = TimingConfig.DEFAULT.removalDeadlineNanos();
 
+  /** Truncations in a shortage are 100 ms apart. A checkpoint usually frees memory sooner. */
+  private static final int MAX_TRUNCATIONS_WITH_REFUSED_SLOT = 5;
+
+  /** Exceeds the largest slot. */
+  private static final long MAX_UNLOADED_BYTES = 20 << 20;
+
   private final NodeMemory memory;
   private final LogWriter writer;
   private final long delegateId;
@@ -64,6 +71,10 @@ public final class NodeLog implements BlockLog {
   /** Memory was short between the last two truncations. */
   private boolean hadShortage;
 
+  /** The blocks of a slot were refused since the last truncation. */
+  private boolean hasRefusedSlot;
+
+  private int truncationsWithRefusedSlot;
   private boolean isDiscardDue;
   private boolean isCompactionDue;
 
@@ -136,9 +147,15 @@ public final class NodeLog implements BlockLog {
     }
     if (enabled && byteCount > 0 && byteCount > estimateSpace(byteCount).getHoldableBytes()) {
       hasRefusedBlock = true;
+      hasRefusedSlot = true;
       return false;
     }
-    return blocks.stream().allMatch(this::tryAddBlock);
+    if (!blocks.stream().allMatch(this::tryAddBlock)) {
+      hasRefusedSlot = true;
+      return false;
+    }
+    truncationsWithRefusedSlot = byteCount > 0 ? 0 : truncationsWithRefusedSlot;
+    return true;
   }
 
   @Override
@@ -215,6 +232,28 @@ public final class NodeLog implements BlockLog {
   /** Gives up the records of some blocks. The store adds those again before a slot needs them. */
   void discardBlocks(Predicate<BlockId> filter) {
     blockPositions.keySet().removeIf(filter);
+  }
+
+  /** Tells whether the next slot has lacked memory for so long that no checkpoint will free any. */
+  boolean isSlotBlocked() {
+    return truncationsWithRefusedSlot >= MAX_TRUNCATIONS_WITH_REFUSED_SLOT;
+  }
+
+  /**
+   * Gives up the oldest records of {@code executedIds}, which the node retains only for other
+   * nodes. The store keeps those blocks, but a successor will lack them.
+   */
+  void unloadBlocks(Set<BlockId> executedIds, BlockStoreModule store) {
+    long byteCount = 0;
+    Iterator<BlockId> ids = blockPositions.keySet().iterator();
+    while (ids.hasNext() && byteCount < MAX_UNLOADED_BYTES) {
+      BlockId id = ids.next();
+      if (executedIds.contains(id)) {
+        byteCount += requireNonNull(store.detachBlock(id)).getSharedByteCount();
+        ids.remove();
+      }
+    }
+    truncationsWithRefusedSlot = 0;
   }
 
   void setMemberIds(List<Long> memberIds) {
@@ -300,6 +339,8 @@ public final class NodeLog implements BlockLog {
     hadShortage = isShort;
     isDiscardDue = isShort;
     hasRefusedBlock = false;
+    truncationsWithRefusedSlot = hasRefusedSlot ? truncationsWithRefusedSlot + 1 : 0;
+    hasRefusedSlot = false;
   }
 
   private LogSpace measureSpace() {

@@ -147,6 +147,10 @@ public final class NodeStack {
         discardUncutBlocks();
         // A node that lags may need this memory to reach the checkpoint that frees it.
         delivery.releaseBlocks(replicatedLog.findPendingStableSlot());
+        if (log.isSlotBlocked()) {
+          // The group may need this node's vote to evict the node for which it retains blocks.
+          log.unloadBlocks(delivery.collectPublishedBlockIds(), store);
+        }
       }
       recovery.saveChanges();
     } else {
