@@ -7,4 +7,14 @@
 **Fix.** `LogSpaceMonitor` also sums the time in which a node lags by over 500 ms, less half of the other time, and stops waiting at 3 s. In one run of the script, the host was evicted
 after 11 s, and the others returned to the full rate.
 
-**No test.** A simulated host that got blocks for 100 ms in each second was evicted without the fix too, so that test was not kept.
+**Test.** `SlowFullHostTest`. Without the sum, its first case delivers 39 of 150 messages/s. A first attempt gave a host blocks for 100 ms in each second, and that host was evicted
+without the fix too. The free memory must last for less than 3 s on the link, which needs messages that compress well.
+
+## A small directory that is not full
+
+With 128 MiB, the limit made the lag a sawtooth between 0 and 1.2 s. Half of it was below 500 ms, so the others waited for 11 s. A node is now late from one stall timeout, 240 ms,
+and they wait for 4 s. The test's second case fails with 500 ms.
+
+**Wrong guess.** That flow control waited for the node's retention. Summing that time in `LagPolicy` changed nothing, and was dropped.
+
+**Not fixed.** If the link is slow before the load starts, the group stayed at that link's rate with 4 GiB of memory too. The node lagged by only 80 ms. Probably it stays a writer, and its lane holds the window.

@@ -96,11 +96,12 @@ final class LogSpaceMonitor {
   }
 
   /** A pause counts for no more than one stall timeout. */
-  private static long computeLateNanos(Report previous, long lagNanos, long nowNanos) {
+  private long computeLateNanos(Report previous, long lagNanos, long nowNanos) {
     TimingConfig timing = TimingConfig.DEFAULT;
     long elapsedNanos =
         Math.min(nowNanos - previous.receivedNanos(), timing.getStallTimeoutNanos());
-    long changeNanos = lagNanos > timing.getGracePeriodNanos() ? elapsedNanos : -elapsedNanos / 2;
+    long maxLagNanos = Math.min(liveness.getTiming().getStallTimeoutNanos(), timing.getGracePeriodNanos());
+    long changeNanos = lagNanos > maxLagNanos ? elapsedNanos : -elapsedNanos / 2;
     return Math.clamp(previous.lateNanos() + changeNanos, 0, MAX_WAIT_NANOS);
   }
 
