@@ -46,3 +46,7 @@ of them did not reach that.
 
 It keeps its backlog pinned, because a member that has left is promised those messages. The range is bounded, and no longer counts as capacity. `RetainedMemoryTest.hungLeaversDelayNobody` passed
 without a change. By reading, the delegate also retained all later records until such a process had been silent for 1.5 s or 5 s. It now ignores a former member that has closed its reader.
+
+## Positions beyond 32 bits
+
+A model-run test suspected them, and we found no fault. `NodeDirectoryTest.logContinuesBeyondPositionsOf32Bits` passes 5 GiB through a mapped file, with takeovers. One run that retained all of it passed too.

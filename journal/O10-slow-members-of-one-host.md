@@ -22,6 +22,10 @@ zeros, but `CompressionPolicy` skips blocks after an incompressible one.
 
 **Tests.** That case, and `membersAtDifferentPositionsCatchUpWhileTheirProxyPauses`. The first version of the latter flipped with unrelated changes. All its links had 2.7 MB/s, which
 congested the healthy hosts too. With only the laggards' link at that rate, two of six seeds still missed its 30 s: one copy filled 93% of it. That link now has 3.6 MB/s. The test then passed without the proxy, so the applications are slow for 5 s longer.
+It passes on six seeds, and fails on all six without the proxy.
+
+The first version varied because the load and one fetched copy left 0.2 MB/s, with which its backlog needs about 27 of the 30 s. In six seeds, the archives' full uplinks also caused 27 to 42 leaves and 1,200 to 1,800
+duplicate blocks, about 0.14 MB/s for each host. One seed caught up in time. That version runs as the expected failure `membersAtDifferentPositionsCatchUpOnNearlyFullLinks`.
 
 **Rejected on paper.** Spilling the backlog to a file needs no link. But every laggard would write the full load to a temporary directory, which may be memory or an archive's disk.
 

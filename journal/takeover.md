@@ -119,4 +119,4 @@ few hundred seeds that I gave it.
 ## A seed that never ended
 
 One of 3,000 archive seeds spun in `NodeMemory.tryTakeOver` for half an hour. The probable cause: a simulated crash at a step closes the memory
-on the calling thread, after which no publication succeeds. A real `close` waits for the lock. The loop now tests that flag.
+on the calling thread, after which no publication succeeds. A real `close` waits for the lock. The loop now tests that flag. Without that, `NodeMemoryTest.takeoverEndsIfItsMemoryClosesDuringALostRace` spins.

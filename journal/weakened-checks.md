@@ -62,12 +62,12 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | --- | --- |
 | `PersistentFaultCheck`, `ModuleMistakeTest`, `DiagnosticsTest` | Restored |
 | `DepartureTest` | Restored. It found that the member meant to leave last could be removed first |
-| `LagPolicyTest` | Still covers only a node's retention |
+| `LagPolicyTest` | Restored. Each case runs for a lagging node and for a lagging application |
 | Four runs of `model/check --large` | Still narrowed with `ALL_SNAPSHOTS`; two did not complete without it |
 | Regression seeds 50710 and 78864 | The search for a timing uses the settings of 78864. Those of 50710 draw no join: 0 of 100 timings reached the markers, on 0.2.0 too |
 | Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction, which none of 80 runs reached. A script in `SeedTest` reaches it every time |
 | Regression seeds 6777, and 93, 4062 and 17028 | They still run, but missed their markers, and one search had not ended after 15 minutes. Seeds 29 and 42 were added. A model-run review found that both rows pass with their fix taken out. `RestartTest` catches the second bug, and no known test the first |
 | `MutatedStack` | Counts a member's own check of the next index as a detection, because it fails before the checker can see the gap. With that check disabled, the review still detected 25 of 27 bugs, and two had no result in time |
 | `MajorityCheck` | Has two new allowances, for [false alarms](late-view-false-alarm.md). The second is too wide: histories do not show whether a view of one has an archive |
-| `SlowConsumerHostTest` | Has faster links, because its result varied. The review did not see it fail without its fix |
-| `ScaledOverloadTest` | Weaker: its goodput beside a slow host is an expected failure. It changed sides with unrelated commits, and d65abc1 gave 71% and 59% against 70% |
+| `SlowConsumerHostTest` | Its first version [filled 93% of a link](O10-slow-members-of-one-host.md), and is back as an expected failure. The one with a faster link runs six seeds, which all fail without the fix |
+| `ScaledOverloadTest` | Demands 70% again, of the median of nine seeds. Release 0.2.0 passed by its seed, and [a cause is fixed](O30-leaf-overloads-one-writer.md) |

@@ -1,5 +1,8 @@
 package org.baton.simulator;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
  */
 class SlowConsumerHostTest {
   private static final int HOST_COUNT = 5;
+  private static final double LINK_BYTES_PER_SECOND = 13.5e6;
   private static final int MESSAGES_PER_SECOND = 300;
   private static final Workload.Settings LOAD =
       new Workload.Settings(MESSAGES_PER_SECOND, 1, 1, 50_000, 0, 0);
@@ -42,39 +46,59 @@ class SlowConsumerHostTest {
   }
 
   /** The laggards' link carries 3.6 MB/s. The load takes 1.5, and each fetched copy 1. */
-  @Test
-  void membersAtDifferentPositionsCatchUpWhileTheirProxyPauses() {
-    assertPasses(
-        5,
-        (cluster, hardware) -> {
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void membersAtDifferentPositionsCatchUpWhileTheirProxyPauses(long seed) {
+    assertPasses(seed, 5, LINK_BYTES_PER_SECOND, (cluster, hardware) -> {
           RestartScripts.awaitFullArchive(cluster);
-          cluster.forbidEvictions();
-          cluster.getWorkload().start(new Workload.Settings(100, 1, 1, 30_000, 0, 0));
-          List<SimulatedMember> laggards = RestartScripts.listOnNonArchiveHost(cluster);
-          hardware.getHost(laggards.getFirst().getIndex()).setLinkFraction(0.27);
-          for (int index = 0; index < laggards.size(); index++) {
-            Duration duration = Duration.ofSeconds(17 - 3 * index);
-            cluster
-                .getFaults()
-                .slowConsumer(laggards.reversed().get(index), Duration.ofMillis(150), duration);
-            cluster.runFor(Duration.ofSeconds(3));
-          }
-          cluster.runFor(Duration.ofSeconds(8));
-          cluster.getFaults().pause(laggards.getFirst(), Duration.ofMillis(800));
-
-          Scripts.awaitCondition(
-              cluster,
-              () -> countMissingMessages(cluster, laggards.subList(1, 3)) < 100,
-              Duration.ofSeconds(30));
+          hardware
+              .getHost(RestartScripts.listOnNonArchiveHost(cluster).getFirst().getIndex())
+              .setLinkFraction(0.27);
+          runScatteredLaggards(cluster, 17);
         });
   }
 
-  private static void assertCatchesUp(Duration duration, Duration catchUpTime) {
-    assertPasses(1, (cluster, _) -> runSlowPeriod(cluster, duration, catchUpTime));
+  /** Every link carries 2.7 MB/s, of which the load and one fetched copy leave 0.2. */
+  @Test
+  @ExpectedToFail(
+      value = "O10: the blocks that are rerouted around leaves take most of the spare bandwidth",
+      withExceptions = AssertionError.class)
+  void membersAtDifferentPositionsCatchUpOnNearlyFullLinks() {
+    for (long seed = 1; seed <= 4; seed++) {
+      assertPasses(seed, 5, LINK_BYTES_PER_SECOND / 5, (cluster, _) -> {
+            RestartScripts.awaitFullArchive(cluster);
+            runScatteredLaggards(cluster, 12);
+          });
+    }
   }
 
-  private static void assertPasses(int sizeDivisor, BiConsumer<Cluster, Hardware> script) {
-    var host = new Host.Capacity(8, 1, 13.5e6, 300e6);
+  /** The applications become slow 3 s apart, and recover together after {@code slowSeconds}. */
+  private static void runScatteredLaggards(Cluster cluster, int slowSeconds) {
+    cluster.forbidEvictions();
+    cluster.getWorkload().start(new Workload.Settings(100, 1, 1, 30_000, 0, 0));
+    List<SimulatedMember> laggards = RestartScripts.listOnNonArchiveHost(cluster);
+    for (int index = 0; index < laggards.size(); index++) {
+      Duration duration = Duration.ofSeconds(slowSeconds - 3L * index);
+      cluster
+          .getFaults()
+          .slowConsumer(laggards.reversed().get(index), Duration.ofMillis(150), duration);
+      cluster.runFor(Duration.ofSeconds(3));
+    }
+    cluster.runFor(Duration.ofSeconds(slowSeconds - 3L * laggards.size()));
+    cluster.getFaults().pause(laggards.getFirst(), Duration.ofMillis(800));
+
+    Scripts.awaitCondition(
+        cluster,
+        () -> countMissingMessages(cluster, laggards.subList(1, 3)) < 100,
+        Duration.ofSeconds(30));
+  }
+
+  private static void assertCatchesUp(Duration duration, Duration catchUpTime) {
+    assertPasses(1, 1, LINK_BYTES_PER_SECOND, (cluster, _) -> runSlowPeriod(cluster, duration, catchUpTime));
+  }
+
+  private static void assertPasses(long seed, int sizeDivisor, double linkBytesPerSecond, BiConsumer<Cluster, Hardware> script) {
+    var host = new Host.Capacity(8, 1, linkBytesPerSecond, 300e6);
     var hardware = new AtomicReference<Hardware>();
     ClusterSettings settings =
         ClusterSettings.of(3 * HOST_COUNT)
@@ -82,7 +106,7 @@ class SlowConsumerHostTest {
             .withBuffers(Math.max((8 << 20) / sizeDivisor, 2 << 20), (48 << 20) / sizeDivisor)
             .withArchive(new ClusterSettings.Archive(3, 8 << 20));
     Outcome outcome =
-        new Simulation(1, settings, null)
+        new Simulation(seed, settings, null)
             .run(
                 cluster -> {
                   hardware.set(

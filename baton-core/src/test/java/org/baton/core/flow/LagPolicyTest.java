@@ -9,16 +9,33 @@ import java.util.stream.LongStream;
 import org.baton.api.Peer;
 import org.baton.core.node.BacklogUsage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Ten voters get a slot of 100 messages and 1,000 bytes every 100 ms. */
+@ParameterizedClass
+@EnumSource(LagPolicyTest.Laggard.class)
 class LagPolicyTest {
+  enum Laggard {
+    /** All nodes retain the slots that it has not executed. */
+    NODE,
+    /** Its node executes every slot, and only its own member retains them. */
+    APPLICATION
+  }
+
   private static final int VOTER_COUNT = 10;
 
   private final LagPolicy policy = new LagPolicy();
+  private final Laggard laggard;
   private long lastVoterRetentionBytes = Long.MAX_VALUE;
+  private long firstVoterRetentionBytes = Long.MAX_VALUE;
   private boolean isOverloaded;
+
+  LagPolicyTest(Laggard laggard) {
+    this.laggard = laggard;
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -45,9 +62,34 @@ class LagPolicyTest {
 
   @Test
   void pauseThatFillsTheSmallestRetentionDelaysSendersAndEvictsNobody() {
-    lastVoterRetentionBytes = 5000;
+    limitRetentionForLaggard(5000);
 
     assertThat(assessAfter(1, 0, 1)).isEqualTo(new LagPolicy.Assessment(List.of(), Set.of(1L)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14, 0", "16, 1"})
+  void evictsAtThreeQuartersOfTheRetentionBeforeSendersWait(int seconds, int expectedCount) {
+    limitRetentionForLaggard(100_000);
+
+    LagPolicy.Assessment assessment = assessAfter(1, 50, seconds);
+
+    assertThat(assessment.removals()).hasSize(expectedCount);
+    assertThat(assessment.awaitedIds()).isEmpty();
+  }
+
+  @Test
+  void retentionOfAnotherVoterLimitsOnlyALaggingNode() {
+    lastVoterRetentionBytes = 5000;
+
+    assertThat(assessAfter(1, 50, 20).removals()).hasSize(laggard == Laggard.NODE ? 1 : 0);
+  }
+
+  private void limitRetentionForLaggard(long byteCount) {
+    switch (laggard) {
+      case NODE -> lastVoterRetentionBytes = byteCount;
+      case APPLICATION -> firstVoterRetentionBytes = byteCount;
+    }
   }
 
   private LagPolicy.Assessment assessAfter(int slowCount, int ratePercent, int seconds) {
@@ -61,27 +103,32 @@ class LagPolicyTest {
       long nowNanos = MILLISECONDS.toNanos(100 * slot);
       policy.recordCheckpoint(slot, 1000 * slot, nowNanos);
       for (long id = 1; id <= VOTER_COUNT; id++) {
-        long index = slot * (id <= slowCount ? ratePercent : 100);
-        long retentionBytes = id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
-        long stableSlot = slot * ratePercent / 100;
-        var retention =
-            new Retention(
-                stableSlot, 1000.0 * (slot - stableSlot) / retentionBytes, retentionBytes);
         policy.recordProgress(
-            id,
-            new VoterProgress(
-                index / 100,
-                index,
-                0,
-                BacklogUsage.NONE,
-                index / 100,
-                1000 * (slot - stableSlot),
-                retention),
-            1000 * slot,
-            nowNanos);
+            id, createProgress(id, slot, id <= slowCount, ratePercent), 1000 * slot, nowNanos);
       }
       assessment = policy.assessVoters(isOverloaded, nowNanos);
     }
     return assessment;
+  }
+
+  private VoterProgress createProgress(long id, long slot, boolean isSlow, int ratePercent) {
+    long index = slot * (isSlow ? ratePercent : 100);
+    long consumedSlot = index / 100;
+    long executedSlot = laggard == Laggard.NODE ? consumedSlot : slot;
+    long stableSlot = laggard == Laggard.NODE ? slot * ratePercent / 100 : slot;
+    long limitBytes =
+        id == 1
+            ? firstVoterRetentionBytes
+            : id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
+    long backlogCount = executedSlot - consumedSlot;
+    return new VoterProgress(
+        consumedSlot,
+        index,
+        0,
+        new BacklogUsage(
+            1000.0 * backlogCount / limitBytes, MILLISECONDS.toNanos(100 * backlogCount)),
+        executedSlot,
+        1000 * (slot - stableSlot),
+        new Retention(stableSlot, 1000.0 * (slot - stableSlot) / limitBytes, limitBytes));
   }
 }

@@ -1,5 +1,7 @@
 package org.baton.core.memory;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Timeout;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,6 +63,32 @@ class NodeMemoryTest {
     reader.close();
     appendAndTruncate(successor, 1000);
     assertThat(readTypes(writer)).containsExactly(1, 2, 4);
+  }
+
+  /** The simulator ends a process at a step, which closes its memory on the calling thread. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void takeoverEndsIfItsMemoryClosesDuringALostRace() {
+    var action = new AtomicReference<Runnable>(() -> {});
+    NodeMemory third =
+        node.attach(
+            1,
+            3,
+            new InProcessNode.NodeThread() {
+              @Override
+              public void onStep() {
+                action.getAndSet(() -> {}).run();
+              }
+            });
+    action.set(
+        () -> {
+          appendRecord(writer, 1, 100);
+          writer.commit();
+          third.close();
+        });
+
+    assertThat(third.tryTakeOver(1)).isNull();
+    assertThat(writer.isDeposed()).isFalse();
   }
 
   @Test

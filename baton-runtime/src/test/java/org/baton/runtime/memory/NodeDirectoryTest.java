@@ -50,6 +50,33 @@ class NodeDirectoryTest {
   }
 
   @Test
+  void logContinuesBeyondPositionsOf32Bits() {
+    NodeMemory first = addMember().createNode();
+    NodeMemory second = addMember().attachToNode(1).orElseThrow();
+    LogWriter writer = requireNonNull(first.tryTakeOver(0));
+    LogReader reader = requireNonNull(second.openReader(0));
+    int byteCount = 1_500_000;
+
+    for (int term = 1; writer.getEnd() < 5L << 30; term++) {
+      for (int count = 0; count < 500; count++) {
+        long end = writer.getEnd();
+        long position =
+            writer.append(1, byteCount, body -> body.putLong(byteCount - Long.BYTES, end));
+        writer.truncate(position);
+        assertThat(writer.commit()).isTrue();
+        assertThat(reader.refresh()).isTrue();
+        assertThat(reader.read(position).getLong(byteCount - Long.BYTES)).isEqualTo(end);
+        reader.release(position);
+      }
+      writer.close();
+      writer = requireNonNull((term % 2 == 0 ? first : second).tryTakeOver(term));
+    }
+
+    writer.close();
+    reader.close();
+  }
+
+  @Test
   void writerWakesEveryFollower() throws InterruptedException {
     LogWriter writer = requireNonNull(addMember().createNode().tryTakeOver(0));
     List<CountDownLatch> readRecords = new ArrayList<>();
