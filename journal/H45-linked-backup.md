@@ -18,4 +18,8 @@ The file `end` of an only archive had the same flaw.
 **Test.** `LinkedBackupTest`, which also deletes the original's last segment.
 
 **Cost.** One `stat` for each segment and each end mark. A segment that is still linked when it fills is copied once, and the archive
-syncs nothing meanwhile. With less than twice its size free, the live archive takes priority, and the backup gets the `END`.
+syncs nothing meanwhile.
+
+**Without space for the copy.** With less than twice its size free, the first fix still wrote `END` to the shared file, and damaged the backup. The segment now gets no `END`,
+as after a crash between the two segments, which every reader handles. If its successor is then deleted while it is the last segment, that looks like a truncation,
+which a restart tolerates in one directory, and which the end mark exposes in an only archive. A certain fault in every backup was the worse choice.

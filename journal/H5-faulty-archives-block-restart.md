@@ -29,12 +29,22 @@ enters no group, until the read ends. Progress is one entry or 16 KiB of a snaps
 **Cost.** The hung disk is then the one fault that a restart tolerates. If a second archive is an old copy and the third one lagged,
 the restart loses messages, where it used to wait. The remedy for that wait, an empty directory, had the same risk.
 
+## A hang in opening or locking the directory
+
+`join` blocked there, before the member had a network, so it was silent. `FileDisk.open` now works on a thread of its own, and returns after 5 s. Every call
+waits for the lock, so the member looks like one whose reads hang, and answers after 30 s. It needs no lock for that, because it claims no identity of the directory.
+A late failure is unchecked and ends the member: a directory that another member has locked must not count as damaged.
+`FileDiskTest.openReturnsWhileTheLockHangsAndCallsWaitForIt` makes the lock file a FIFO.
+
 ## What remains
 
 - **A view of two with one unwritable disk.** If A restarted without a record on B's disk, admitted C and was then emptied, B's repaired
   disk and the empty A would restart from the old history, and reuse indexes. A alone could accept no send either.
 - **A majority of the view without room.** No other disk is left, and the new generation could sync no message.
-- **A hang in opening or locking the directory.** That member has no network yet, and is the same as one that is down.
+- **An unwritable second-last leaver.** Suppose that the last leaver A restarted with a new member C, without a record on B's disk. A backup of A from the shutdown
+  and B's repaired disk would equal the directories just after that shutdown, and restart without C's messages. Only one directory is faulty at any time.
+
+A force ends each of these waits. `FaultyMemberRestartTest` and `LastLeaverTest` have an expected failure for the view of two and for the leaver.
 
 ## Tests
 

@@ -9,6 +9,8 @@
 
 Counting the predecessor as answered was rejected: for a cloned directory, that is the loss of L1.
 
-**What remains.** A record of release 0.3.0 that already lists both identities needs a forced restart.
+**What remains.** A record of an earlier build of 0.3.0 that already lists both identities needs a forced restart. Take archives A, B and B', and a directory with the identities
+B and B'. In the first run, B crashed and came back as B'. In the second, B' started from a copy of B's directory, B and A accepted more, and A is an old copy. The answering disks are
+the same, and a restart without B loses messages in the second run. `recordThatListsOneDirectoryAsTwoArchivesRestarts` is expected to fail.
 
 **Tests.** `RestartAfterDiskFaultTest`.

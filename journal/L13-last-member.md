@@ -45,9 +45,22 @@ is copied at index 100, it accepts up to 200, and the copy is restored, end mark
 This remains for a lone founder, for `archiveMembers` of 1, after a force, and for the last member's queued sends if the
 leaver's disk had stopped.
 
+**A copy of a view of one that later admitted new members.** B has left a view of A and B. In the first run, A loses power. In the second, its directory
+is copied at that moment, A admits C, they accept messages and lose power, the copy is restored, and C is late. B was down throughout. A and B have the same disks in both runs, and hear
+nobody else. The first run has no faulty directory and must restart, so the second does. The only other choices are a force after every crash of a shrunk group, or B's consent to each
+joiner, which a retired B never gives. A running group's announcement, or C's answer, exposes the copy. `LastLeaverTest` has this case as an expected failure.
+
+An inode number or a birth time in the record would expose a copy by `cp`, but not the snapshot of a volume or a machine, so each pair remains. It would also make every moved directory need a force.
+
 **Two faulty archives of three.** In the first run, all lose power at index 100. In the second, C's disk stalls at 100, A and B accept
 up to 200, and both are restored to 100. Only a sync on all three for each message would differ, and then one stalled disk stops the group.
 Two *truncated* archives could be told apart by end marks on all archives. That would double the syncs of every group, for a fault beyond the promised one.
+
+## The promises of release 0.2.0
+
+Its manual promised that one old copy loses nothing, and excluded a view of one, `archiveMembers` of 1, and a copy without a seed on another host. The code keeps that promise in
+more cases than it did then, and the first two exclusions have shrunk to the pairs above. One case was promised and never held: a copy of a view of one whose seed is the member that had left.
+It is the third pair. The manual also let the last leaver restart alone, which [loses messages](L22-cold-backup-of-last-leaver.md) if its directory is a backup, so that restart now waits for the second-last one.
 
 ## Tests
 

@@ -14,7 +14,8 @@ The copy's record has a view of one, and knows no other address. The running gro
 The view record keeps the addresses of sole voters, across restarts (`SoleVoters`). Each coordinator sends an
 `Announcement` to those that are not in the view, once a second. A view of one waits 2 s before it restarts, so the copy
 hears of the group, and joins it. The list of departures would not do, because it expires. For a group from release 0.2.0,
-it is all that there is, and gives the founder's address.
+it is all that there is, so the restart that upgrades the group copies the founder's address from it. The first version only read it there, and
+lost it after 256 departures (`LegacyHistoryTest.oldCopyOfAFounderWithoutSeedsJoinsTheUpgradedGroup`). A copy that runs the old release cannot hear the announcement.
 
 The announcement has no answer. An inquiry would bring back the record of a second group with a higher generation, and a
 coordinator that later lost its majority for a moment would terminate in its favour.

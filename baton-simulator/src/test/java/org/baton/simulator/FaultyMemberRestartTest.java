@@ -1,5 +1,7 @@
 package org.baton.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.Supplier;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.losePower;
@@ -162,6 +164,45 @@ final class FaultyMemberRestartTest {
           cluster.getFaults().join();
           awaitAcceptedSend(cluster, TIMEOUT);
           files.failAfter(Long.MAX_VALUE);
+        });
+  }
+
+  @Test
+  void forceEndsARestartThatTooFewDisksCanStore() {
+    runScript(
+        ClusterSettings.of(2).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          SimulatedDisk files = cluster.getDirectories().getFiles(members.getLast());
+          files.failAfter(0);
+          List<SimulatedMember> waiting = restart(cluster, members);
+          RestartScripts.assertNoGroupForms(cluster, waiting);
+
+          awaitCondition(cluster, RestartScripts.forceRestart(cluster, waiting)::isActive, TIMEOUT);
+
+          files.failAfter(Long.MAX_VALUE);
+        });
+  }
+
+  @Test
+  void joinersOutlastAPauseOfTheFounderAfterTheirAdmission() {
+    runScript(
+        3,
+        cluster -> {
+          losePower(cluster, cluster.listRunning());
+          List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
+          Supplier<List<SimulatedMember>> listEntered =
+              () ->
+                  members.stream().filter(it -> it.getStatus().archive().generation() > 1).toList();
+          awaitCondition(cluster, () -> !listEntered.get().isEmpty(), TIMEOUT);
+          SimulatedMember founder = listEntered.get().getFirst();
+          awaitCondition(cluster, () -> listEntered.get().size() > 1, TIMEOUT);
+
+          cluster.getFaults().pause(founder, Duration.ofMillis(2200));
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          assertThat(cluster.listActive()).isEqualTo(members);
         });
   }
 

@@ -109,6 +109,25 @@ final class LastLeaverTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "H5: only the second-last leaver's record exposes a backup of the last one",
+      withExceptions = AssertionError.class)
+  void groupRestartsAlthoughTheSecondLastLeaverCannotWrite() {
+    runScript(
+        3,
+        cluster -> {
+          shutDownGroup(cluster);
+          SimulatedDisk files = cluster.getDirectories().getFiles(cluster.getMembers().getLast());
+          files.failAfter(0);
+
+          List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
+
+          awaitCondition(cluster, members.getFirst()::isActive, TIMEOUT);
+          files.failAfter(Long.MAX_VALUE);
+        });
+  }
+
+  @Test
   void emptyDirectoryAnswersForTheSecondLastLeaver() {
     runScript(
         3,

@@ -1,5 +1,7 @@
 package org.baton.simulator;
 
+import org.baton.api.Peer;
+import java.util.Optional;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,7 +25,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.spi.codec.Codec;
 
-/** Removes from a data directory what releases 0.1.0 and 0.2.0 did not store. */
+/** Turns a data directory into one that an earlier release would have stored. */
 final class LegacyDirectories {
   private static final VersionedCodec<MemberRecord> RECORD_CODEC =
       new VersionedCodec<>("member record", (byte) 4, Codec.of(MemberRecord.class));
@@ -38,7 +40,7 @@ final class LegacyDirectories {
     }
   }
 
-  /** Keeps the files that a restart reads. Only 0.2.0 {@code namesViewGenerations}. */
+  /** Keeps the files that a restart reads. Only 0.2.0 {@code namesViewGenerations}, and stores a forced restart. */
   static SimulatedDisk convertDirectory(SimulatedDisk source, boolean namesViewGenerations) {
     SimulatedDisk target = new SimulatedDisk();
     try {
@@ -46,22 +48,50 @@ final class LegacyDirectories {
         copyArchive(archive, target);
       }
       MemberRecord record = MemberRecord.read(source).orElseThrow();
-      RecordFiles.write(
+      writeRecord(
           target,
-          "view",
-          RECORD_CODEC.encode(
-              new MemberRecord(
-                  record.group(),
-                  record.hasState(),
-                  record.memberIds(),
-                  record.promise(),
-                  convertRecord(record.view(), namesViewGenerations),
-                  record.forcedRestart(),
-                  false)));
+          record,
+          convertRecord(record.view(), namesViewGenerations),
+          record.forcedRestart().filter(_ -> namesViewGenerations));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return target;
+  }
+
+  /** Makes the committed view in the record of {@code disk} list {@code archiveMembers}. */
+  static void replaceArchiveMembers(SimulatedDisk disk, List<Peer> archiveMembers) {
+    try {
+      MemberRecord record = MemberRecord.read(disk).orElseThrow();
+      ViewRecord old = record.view();
+      DurableView view = old.views().getFirst();
+      writeRecord(
+          disk,
+          record,
+          new ViewRecord(
+              old.groupId(),
+              old.version(),
+              old.epoch(),
+              List.of(new DurableView(view.voters(), archiveMembers, view.generation(), 0, 0, Map.of())),
+              old.departed(),
+              old.formerArchiveMembers(),
+              old.lineage(),
+              old.soleVoters()),
+          record.forcedRestart());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void writeRecord(
+      SimulatedDisk disk, MemberRecord record, ViewRecord view, Optional<MemberRecord.ForcedRestart> forcedRestart)
+      throws IOException {
+    RecordFiles.write(
+        disk,
+        "view",
+        RECORD_CODEC.encode(
+            new MemberRecord(
+                record.group(), record.hasState(), record.memberIds(), record.promise(), view, forcedRestart, false)));
   }
 
   private static ViewRecord convertRecord(ViewRecord record, boolean namesViewGenerations) {

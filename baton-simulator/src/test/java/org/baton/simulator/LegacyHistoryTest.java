@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
@@ -139,6 +140,70 @@ final class LegacyHistoryTest {
             awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
           }
         });
+  }
+
+  @Test
+  void memberThatWasForcedToRunAloneRestartsAlone() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember forced = forceLoneRestart(cluster);
+          stopAndConvertDirectories(cluster);
+
+          awaitCondition(
+              cluster, cluster.getFaults().restartAsFounder(forced, List.of())::isActive, TIMEOUT);
+        });
+  }
+
+  @Test
+  void forcedMemberThatHadASecondMemberSinceWaitsForIt() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember forced = forceLoneRestart(cluster);
+          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+          SoleVoterTest.shrinkToOneMember(cluster);
+          stopAndConvertDirectories(cluster);
+
+          assertNoGroupForms(
+              cluster, List.of(cluster.getFaults().restartAsFounder(forced, List.of())));
+          cluster.getFaults().restartAsFounder(cluster.getMembers().getLast(), List.of(forced));
+          awaitCondition(cluster, () -> cluster.listActive().size() == 2, TIMEOUT);
+        });
+  }
+
+  @Test
+  void oldCopyOfAFounderWithoutSeedsJoinsTheUpgradedGroup() {
+    Scripts.assertPasses(
+        1,
+        RestartScripts.createSettings(1),
+        cluster -> {
+          SimulatedMember founder = SoleVoterTest.replaceAndRestoreFounder(cluster);
+          List<SimulatedMember> others = cluster.listRunning();
+          stopAndConvertDirectories(cluster);
+          SimulatedMember upgraded = restart(cluster, others).getFirst();
+          awaitCondition(cluster, () -> cluster.listActive().size() == 2, TIMEOUT);
+          // Unlike the founder's departure, this address does not expire.
+          assertThat(RestartScripts.readRecord(cluster, upgraded).view().soleVoters().addresses())
+              .contains(founder.getSelf().address());
+
+          SimulatedMember restored = cluster.getFaults().restartAsFounder(founder, List.of());
+
+          awaitCondition(cluster, restored::isActive, TIMEOUT);
+          assertThat(restored.getApplication().getView().members()).hasSize(3);
+        });
+  }
+
+  private static SimulatedMember forceLoneRestart(Cluster cluster) {
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofSeconds(1));
+    losePower(cluster, cluster.listRunning());
+    SimulatedMember forced =
+        RestartScripts.forceRestart(
+            cluster, restart(cluster, List.of(cluster.getMembers().getFirst())));
+    awaitCondition(cluster, forced::isActive, TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(1));
+    return forced;
   }
 
   private void stopAndConvertDirectories(Cluster cluster) {

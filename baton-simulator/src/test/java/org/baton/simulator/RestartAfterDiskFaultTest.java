@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.losePower;
@@ -40,6 +41,31 @@ final class RestartAfterDiskFaultTest {
 
           losePower(cluster, cluster.listRunning());
           cluster.getFaults().liftAll();
+          restartAll(cluster);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H52: the directory may be a copy of the one that archives under its first identity",
+      withExceptions = AssertionError.class)
+  void recordThatListsOneDirectoryAsTwoArchivesRestarts() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember predecessor = cluster.getMembers().getLast();
+          SoleVoterTest.leave(cluster, predecessor);
+          SimulatedMember successor = cluster.getFaults().restart(predecessor);
+          RestartScripts.awaitFullArchive(cluster);
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          List<Peer> archiveMembers =
+              List.of(members.getFirst().getSelf(), predecessor.getSelf(), successor.getSelf());
+          for (SimulatedMember member : members) {
+            LegacyDirectories.replaceArchiveMembers(
+                cluster.getDirectories().getFiles(member), archiveMembers);
+          }
+
           restartAll(cluster);
         });
   }

@@ -282,7 +282,7 @@ final class SoleVoterTest {
   }
 
   /** Restores the founder's directory to the time when it was alone. */
-  private static SimulatedMember replaceAndRestoreFounder(Cluster cluster) {
+  static SimulatedMember replaceAndRestoreFounder(Cluster cluster) {
     SimulatedMember founder = cluster.getMembers().getFirst();
     SimulatedDisk backup = cluster.getDirectories().copyDirectory(founder);
     cluster.getFaults().join();

@@ -1,5 +1,8 @@
 package org.baton.core.archive;
 
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Durability;
+import org.baton.api.Departure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -115,14 +118,16 @@ public record MemberRecord(
    * Derives {@link SoleVoters#needsSecondCopy} for a record of release 0.2.0 or earlier, which
    * lacks it. A member that has restarted alone, or with a force, keeps its single copy.
    *
-   * @param archiveSize the group's {@code archiveMembers} setting
+   * @param state that of the directory's last snapshot
    */
-  public MemberRecord inferSecondCopy(int archiveSize) {
+  public MemberRecord inferSecondCopy(GroupState state) {
+    Stream<Peer> lastDeparted =
+        view.departed().reversed().stream().limit(1).filter(it -> !wasRemovedByForce(it, state));
     boolean hadSecondMember =
-        Stream.concat(view.listVoters().stream(), view.departed().reversed().stream().limit(1))
+        Stream.concat(view.listVoters().stream(), lastDeparted)
             .anyMatch(it -> !memberIds.contains(it.id()));
     return view.lineage().equals(Lineage.UNRECORDED)
-            && archiveSize != 1
+            && state.durability().orElseThrow().archiveSize() != 1
             && forcedRestart.isEmpty()
             && hadSecondMember
         ? new MemberRecord(
@@ -134,6 +139,16 @@ public record MemberRecord(
             forcedRestart,
             hasUnverifiedFiles)
         : this;
+  }
+
+  /** A record of release 0.1.0 stores no forced restart, but the departures name it. */
+  private static boolean wasRemovedByForce(Peer member, GroupState state) {
+    String reason = state.membership().findDeparture(member.id()).map(Departure::reason).orElse("");
+    return state
+        .durability()
+        .flatMap(Durability::restart)
+        .filter(it -> it.forced() && reason.endsWith("restarted as generation " + it.generation()))
+        .isPresent();
   }
 
   MemberRecord dropIdsUpTo(long memberId) {

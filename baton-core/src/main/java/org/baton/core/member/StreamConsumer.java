@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 final class StreamConsumer {
   private static final Logger LOG = PlainTextLogger.getLogger(StreamConsumer.class);
 
-  /** An admission shows a running majority. The node's next lease follows within this time. */
-  private static final long INITIAL_LEASE_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
+  /** An admission shows a running majority, like a renewal of the lease. */
+  private static final long INITIAL_LEASE_NANOS = TimingConfig.DEFAULT.getMajorityLeaseNanos();
 
   private final Peer self;
   private final LongSupplier clock;

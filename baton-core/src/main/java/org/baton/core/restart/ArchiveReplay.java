@@ -1,5 +1,6 @@
 package org.baton.core.restart;
 
+import org.baton.core.state.SoleVoters;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FilterInputStream;
@@ -120,6 +121,12 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   EpochStart createEpochStart(Peer founder, Restart restart, ViewRecord fenced) {
     GroupState last = requireNonNull(lastState);
     List<Departure> departures = listDepartures(last, fenced, restart);
+    SoleVoters soleVoters =
+        Stream.concat(fenced.departed().stream(), departures.stream().map(Departure::member))
+            .filter(it -> it.id() == fenced.groupId())
+            .findAny()
+            .map(it -> fenced.soleVoters().withFounderAddress(it.address()))
+            .orElse(fenced.soleVoters());
     ViewRecord record =
         new ViewRecord(
             fenced.groupId(),
@@ -129,7 +136,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
             ViewRecord.selectDeparted(departures),
             fenced.formerArchiveMembers(),
             extendLineage(founder, restart, fenced, departures),
-            restart.forced() ? fenced.soleVoters().allowSingleCopy() : fenced.soleVoters());
+            restart.forced() ? soleVoters.allowSingleCopy() : soleVoters);
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);

@@ -51,6 +51,8 @@ final class Candidacy {
   private @Nullable Proposal proposal;
   private OptionalLong quorumNanos = OptionalLong.empty();
   private OptionalLong forcedNanos = OptionalLong.empty();
+  private long proposalNanos;
+  private boolean hasProposalTimedOut;
   private Optional<String> unmetRequirement = Optional.empty();
 
   Candidacy(
@@ -80,6 +82,7 @@ final class Candidacy {
     proposal = null;
     quorumNanos = OptionalLong.empty();
     forcedNanos = OptionalLong.empty();
+    hasProposalTimedOut = false;
     unmetRequirement = Optional.empty();
   }
 
@@ -97,6 +100,12 @@ final class Candidacy {
   /** Takes the next step, on a waiting member. */
   Optional<Decision> advance(RestartQuorum answering, long nowNanos) {
     StatusTable table = answering.table();
+    if (proposal != null && forcedNanos.isPresent() && nowNanos - proposalNanos >= GRACE_NANOS) {
+      // Directories that answer may be unable to store it. The forced restart needs a new ballot.
+      hasProposalTimedOut = true;
+      ballot = null;
+      proposal = null;
+    }
     if (proposal != null) {
       return advanceProposal(proposal, table);
     }
@@ -111,7 +120,8 @@ final class Candidacy {
     RestartQuorum fenced =
         new RestartQuorum(table, it -> it.hasAnswered(own), answering.silentSeeds());
     Optional<String> unmetByPromises = fenced.findUnmetRequirement();
-    if (unmetByPromises.isEmpty()) {
+    if (unmetByPromises.isEmpty() && !hasProposalTimedOut) {
+      proposalNanos = nowNanos;
       proposal = createProposal(table, own);
       return advanceProposal(proposal, table);
     }

@@ -104,7 +104,7 @@ record DirectoryContents(
     return snapshot.isEmpty()
         ? record
         : record.inferSecondCopy(
-            directory.readState(snapshot.get()).durability().orElseThrow().archiveSize());
+            directory.readState(snapshot.get()));
   }
 
   private static void checkGroup(MemberRecord record, LocalMember local) throws IOException {

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,16 @@ public record SoleVoters(List<String> addresses, boolean needsSecondCopy) {
   /** Returns the state after a forced restart, by which an operator accepts a single copy. */
   public SoleVoters allowSingleCopy() {
     return new SoleVoters(addresses, false);
+  }
+
+  /** The first address never expires. A record of release 0.2.0 or earlier lacks it. */
+  public SoleVoters withFounderAddress(String address) {
+    return new SoleVoters(
+        Stream.concat(Stream.of(address), addresses.stream())
+            .distinct()
+            .limit(MAX_ADDRESS_COUNT)
+            .toList(),
+        needsSecondCopy);
   }
 
   SoleVoters requireSecondCopy() {

@@ -72,10 +72,8 @@ public record ViewRecord(
         .map(List::getFirst);
   }
 
-  /** A record of release 0.2.0 knows only the founder, and only among its departures. */
   public Set<String> listAbsentSoleVoterAddresses() {
     Set<String> addresses = new LinkedHashSet<>(soleVoters.addresses());
-    departed.stream().filter(it -> it.id() == groupId).forEach(it -> addresses.add(it.address()));
     listVoters().forEach(it -> addresses.remove(it.address()));
     return addresses;
   }

@@ -1,5 +1,10 @@
 package org.baton.runtime.disk;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -31,36 +36,72 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} in one directory, which at most one member at a time can open for writing. */
 public final class FileDisk implements Disk, Closeable {
-  private final Path directory;
-  private final FileStore fileStore;
-  private final @Nullable DirectoryLock lock;
+  private static final long OPEN_TIMEOUT_SECONDS = 5;
+
+  /** {@code lock} is null if the directory is open for reading only. */
+  private record OpenDirectory(Path path, FileStore fileStore, @Nullable DirectoryLock lock) {}
+
+  private final Path configuredPath;
+  private final CompletableFuture<OpenDirectory> opening;
   private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
   private final StampedLock runningCalls = new StampedLock();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private FileDisk(Path directory, @Nullable DirectoryLock lock, FileStore fileStore) {
-    this.directory = directory;
-    this.fileStore = fileStore;
-    this.lock = lock;
+  private FileDisk(Path configuredPath, CompletableFuture<OpenDirectory> opening) {
+    this.configuredPath = configuredPath.toAbsolutePath();
+    this.opening = opening;
   }
 
   /**
    * Creates the directory, accessible only to its owner, if it is missing, and locks it. A used
    * directory on a read-only file system opens for reading, because a restart may need it.
+   *
+   * <p>A restart may also need the answer of a member whose disk hangs, so this method returns
+   * after 5 s at the latest. Calls then wait for the lock, or throw {@link UncheckedIOException}.
    */
   public static FileDisk open(Path directory) throws IOException {
-    createDurably(directory.toAbsolutePath());
-    Path realPath = requireDirectory(directory);
-    FileStore fileStore = Files.getFileStore(realPath);
-    return new FileDisk(
-        realPath,
-        DirectoryLock.acquire(/* configuredPath= */ directory, /* directory= */ realPath),
-        fileStore);
+    CompletableFuture<OpenDirectory> opening =
+        CompletableFuture.supplyAsync(
+            () -> lockDirectory(directory),
+            Thread.ofPlatform().name("baton-disk-open").daemon()::start);
+    try {
+      opening.thenRun(() -> {}).completeOnTimeout(null, OPEN_TIMEOUT_SECONDS, SECONDS).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw failure.getCause();
+      }
+      throw e;
+    }
+    return new FileDisk(directory, opening);
+  }
+
+  private static OpenDirectory lockDirectory(Path directory) {
+    try {
+      createDurably(directory.toAbsolutePath());
+      Path realPath = requireDirectory(directory);
+      FileStore fileStore = Files.getFileStore(realPath);
+      return new OpenDirectory(
+          realPath,
+          fileStore,
+          DirectoryLock.acquire(/* configuredPath= */ directory, /* directory= */ realPath));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Takes no lock, so a member may be using the directory. */
   public static FileDisk openReadOnly(Path directory) throws IOException {
-    return new FileDisk(requireDirectory(directory), null, Files.getFileStore(directory));
+    var opened = new OpenDirectory(requireDirectory(directory), Files.getFileStore(directory), null);
+    return new FileDisk(directory, CompletableFuture.completedFuture(opened));
+  }
+
+  /** Unchecked, because a directory that another member has locked must not count as damaged. */
+  private OpenDirectory awaitDirectory() {
+    try {
+      return opening.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof UncheckedIOException failure ? failure : e;
+    }
   }
 
   private static Path requireDirectory(Path directory) throws IOException {
@@ -96,7 +137,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public List<String> listFiles() throws IOException {
     try (Call _ = beginDirectoryCall();
-        Stream<Path> paths = Files.list(directory)) {
+        Stream<Path> paths = Files.list(getDirectory())) {
       return paths
           .map(path -> String.valueOf(path.getFileName()))
           .filter(name -> !name.equals(DirectoryLock.FILE_NAME))
@@ -107,14 +148,14 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public long getUsableBytes() throws IOException {
     try (Call _ = beginDirectoryCall()) {
-      return fileStore.getUsableSpace();
+      return awaitDirectory().fileStore().getUsableSpace();
     }
   }
 
   @Override
   public long getUsableFileCount() throws IOException {
     try (Call _ = beginDirectoryCall()) {
-      return Linux.countFreeInodes(directory);
+      return Linux.countFreeInodes(getDirectory());
     }
   }
 
@@ -144,7 +185,7 @@ public final class FileDisk implements Disk, Closeable {
     try (Call _ = beginDirectoryCall()) {
       Path path = resolveName(name);
       return new ChannelFile(
-          lock == null ? SharedReaders.openFile(path) : GradualDeletion.openForReading(path));
+          awaitDirectory().lock() == null ? SharedReaders.openFile(path) : GradualDeletion.openForReading(path));
     }
   }
 
@@ -165,13 +206,14 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void syncDirectory() throws IOException {
     try (Call _ = beginDirectoryCall()) {
-      syncPath(directory);
+      syncPath(getDirectory());
     }
   }
 
   private Path resolveForWriting(String name) throws IOException {
+    DirectoryLock lock = awaitDirectory().lock();
     if (lock == null || !lock.isWritable()) {
-      throw new IOException("data directory " + directory + " is open read-only");
+      throw new IOException("data directory " + this + " is open read-only");
     }
     return resolveName(name);
   }
@@ -180,7 +222,7 @@ public final class FileDisk implements Disk, Closeable {
     if (!name.matches("\\w[\\w.-]*") || name.equals(DirectoryLock.FILE_NAME)) {
       throw new IllegalArgumentException("'" + name + "' is not a data file name");
     }
-    return directory.resolve(name);
+    return getDirectory().resolve(name);
   }
 
   /** A running call, which {@link FileDisk#close} waits for. */
@@ -191,6 +233,7 @@ public final class FileDisk implements Disk, Closeable {
 
   /** Begins a call that uses the directory's names, which requires the lock. */
   private Call beginDirectoryCall() throws IOException {
+    DirectoryLock lock = awaitDirectory().lock();
     Call call = beginCall();
     try {
       if (lock != null) {
@@ -210,7 +253,7 @@ public final class FileDisk implements Disk, Closeable {
       throw new ClosedChannelException() {
         @Override
         public String getMessage() {
-          return "data directory " + directory + " is closed";
+          return "data directory " + getDirectory() + " is closed";
         }
       };
     }
@@ -227,7 +270,7 @@ public final class FileDisk implements Disk, Closeable {
       return;
     }
     runningCalls.writeLock();
-    try (lock) {
+    try (var _ = opening.handle((opened, _) -> opened == null ? null : opened.lock()).join()) {
       for (FileChannel channel : openChannels) {
         closeChannel(channel);
       }
@@ -235,20 +278,21 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private void closeChannel(FileChannel channel) throws IOException {
-    if (lock == null) {
+    if (awaitDirectory().lock() == null) {
       SharedReaders.closeFile(channel);
     } else {
       channel.close();
     }
   }
 
+  /** Does not block. The path is a real one once the directory is open. */
   public Path getDirectory() {
-    return directory;
+    return opening.state() == Future.State.SUCCESS ? opening.resultNow().path() : configuredPath;
   }
 
   @Override
   public String toString() {
-    return directory.toString();
+    return getDirectory().toString();
   }
 
   private final class ChannelFile implements File {

@@ -1,5 +1,9 @@
 package org.baton.runtime.disk;
 
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.concurrent.TimeoutException;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +45,25 @@ class FileDiskTest {
         assertThatThrownBy(archive::inspect).isInstanceOf(ClosedChannelException.class);
       } finally {
         Thread.interrupted();
+      }
+    }
+  }
+
+  @Test
+  void openReturnsWhileTheLockHangsAndCallsWaitForIt() throws Exception {
+    // Opening a FIFO for writing blocks until it has a reader.
+    Path lockPath = directory.resolve("lock");
+    assertThat(new ProcessBuilder("mkfifo", lockPath.toString()).start().waitFor()).isZero();
+    Files.createFile(directory.resolve("view"));
+
+    try (FileDisk disk =
+        assertTimeoutPreemptively(Duration.ofMinutes(1), () -> FileDisk.open(directory))) {
+      var listing = new FutureTask<>(disk::listFiles);
+      Thread.ofPlatform().daemon().start(listing);
+      assertThatThrownBy(() -> listing.get(200, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+
+      try (var _ = Files.newInputStream(lockPath)) {
+        assertThat(listing.get()).containsExactly("view");
       }
     }
   }

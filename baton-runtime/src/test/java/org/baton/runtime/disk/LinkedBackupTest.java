@@ -1,5 +1,10 @@
 package org.baton.runtime.disk;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.baton.core.platform.Disk;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,7 +19,6 @@ import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveState;
 import org.baton.core.archive.storage.ArchiveWriter;
 import org.baton.core.state.Generation;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,12 +29,11 @@ class LinkedBackupTest {
   @TempDir private Path dataDirectory;
   @TempDir private Path backupDirectory;
 
-  @BeforeEach
-  void linkFilesDuringWrites() throws IOException {
+  private void linkFilesDuringWrites(long usableBytes) throws IOException {
     try (FileDisk disk = FileDisk.open(dataDirectory);
         var marks = new EndMark.Writer(disk);
         ArchiveWriter writer =
-            new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN, 2 * ENTRY_BYTES)) {
+            new Archive(limitSpace(disk, usableBytes), "g1").createWriter(ArchivePosition.ORIGIN, 2 * ENTRY_BYTES)) {
       for (int slot = 1; slot <= 3; slot++) {
         writer.append(new ArchivePosition(slot, slot), List.of(), ByteBuffer.allocate(ENTRY_BYTES));
         writer.sync();
@@ -44,8 +47,22 @@ class LinkedBackupTest {
     }
   }
 
-  @Test
-  void backupEndsIntactWithItsLastSegment() throws IOException {
+  private static Disk limitSpace(Disk disk, long usableBytes) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("getUsableBytes") ? usableBytes : method.invoke(disk, arguments);
+    return (Disk)
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ENTRY_BYTES, Long.MAX_VALUE})
+  void backupEndsIntactWithItsLastSegment(long usableBytes) throws IOException {
+    linkFilesDuringWrites(usableBytes);
+    ArchiveState original = inspectArchive(dataDirectory);
+    assertThat(original.damage()).isEmpty();
+    assertThat(original.end().slotIndex()).isEqualTo(3);
+
     ArchiveState backup = inspectArchive(backupDirectory);
 
     assertThat(backup.damage()).isEmpty();
@@ -54,6 +71,8 @@ class LinkedBackupTest {
 
   @Test
   void backupGetsNoLaterEndMark() throws IOException {
+    linkFilesDuringWrites(Long.MAX_VALUE);
+
     assertThat(EndMark.read(FileDisk.openReadOnly(backupDirectory)))
         .map(EndMark::slotIndex)
         .contains(1L);
@@ -64,6 +83,7 @@ class LinkedBackupTest {
 
   @Test
   void originalStillReportsADeletedLastSegment() throws IOException {
+    linkFilesDuringWrites(Long.MAX_VALUE);
     ArchiveState intact = inspectArchive(dataDirectory);
     assertThat(intact.damage()).isEmpty();
     assertThat(intact.end().slotIndex()).isEqualTo(3);

@@ -93,15 +93,18 @@ final class RecordWriter implements Closeable {
 
   /**
    * Appends {@code END} to a published segment, which declares that its directory has a successor.
-   * That is false for a backup by hard links, so a linked file is replaced with a copy, unless the
-   * copy would take more than half of the free space.
+   * That is false for a backup by hard links, so a linked file is replaced with a copy. If that
+   * would take more than half of the free space, the segment gets no {@code END}, as after a crash.
    */
   void endSegment(ArchivePosition end) throws IOException {
-    if (!disk.hasOtherLinks(name) || disk.getUsableBytes() < 2 * size) {
+    if (!disk.hasOtherLinks(name)) {
       appendRecord(RecordKind.END, end);
       return;
     }
     verifySize();
+    if (disk.getUsableBytes() < 2 * size) {
+      return;
+    }
     try (Disk.File source = disk.openFile(name);
         var copy = new RecordWriter(disk, name, formatVersion)) {
       ByteBuffer buffer = ByteBuffer.allocate(COPY_BUFFER_BYTES);
