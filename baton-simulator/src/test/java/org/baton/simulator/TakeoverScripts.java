@@ -3,7 +3,6 @@ package org.baton.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -109,7 +108,7 @@ public final class TakeoverScripts {
         .setInterceptor(
             frame -> {
               if (frame.source().equals(sender.getProcess())
-                  && channelFilter.test(-ByteBuffer.wrap(frame.header()).getShort(Long.BYTES))) {
+                  && channelFilter.test(Scripts.getChannelId(frame))) {
                 isSent.set(true);
               }
               return frame;
