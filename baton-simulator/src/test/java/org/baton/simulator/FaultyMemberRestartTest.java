@@ -1,7 +1,6 @@
 package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.function.Supplier;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.losePower;
@@ -12,6 +11,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;

@@ -1,13 +1,13 @@
 package org.baton.simulator;
 
-import org.baton.api.Peer;
-import java.util.Optional;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.baton.api.Peer;
 import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.MemberRecord;
 import org.baton.core.archive.storage.Archive;
@@ -40,7 +40,10 @@ final class LegacyDirectories {
     }
   }
 
-  /** Keeps the files that a restart reads. Only 0.2.0 {@code namesViewGenerations}, and stores a forced restart. */
+  /**
+   * Keeps the files that a restart reads. Only 0.2.0 {@code namesViewGenerations}, and stores a
+   * forced restart.
+   */
   static SimulatedDisk convertDirectory(SimulatedDisk source, boolean namesViewGenerations) {
     SimulatedDisk target = new SimulatedDisk();
     try {
@@ -72,7 +75,9 @@ final class LegacyDirectories {
               old.groupId(),
               old.version(),
               old.epoch(),
-              List.of(new DurableView(view.voters(), archiveMembers, view.generation(), 0, 0, Map.of())),
+              List.of(
+                  new DurableView(
+                      view.voters(), archiveMembers, view.generation(), 0, 0, Map.of())),
               old.departed(),
               old.formerArchiveMembers(),
               old.lineage(),
@@ -84,14 +89,23 @@ final class LegacyDirectories {
   }
 
   private static void writeRecord(
-      SimulatedDisk disk, MemberRecord record, ViewRecord view, Optional<MemberRecord.ForcedRestart> forcedRestart)
+      SimulatedDisk disk,
+      MemberRecord record,
+      ViewRecord view,
+      Optional<MemberRecord.ForcedRestart> forcedRestart)
       throws IOException {
     RecordFiles.write(
         disk,
         "view",
         RECORD_CODEC.encode(
             new MemberRecord(
-                record.group(), record.hasState(), record.memberIds(), record.promise(), view, forcedRestart, false)));
+                record.group(),
+                record.hasState(),
+                record.memberIds(),
+                record.promise(),
+                view,
+                forcedRestart,
+                false)));
   }
 
   private static ViewRecord convertRecord(ViewRecord record, boolean namesViewGenerations) {

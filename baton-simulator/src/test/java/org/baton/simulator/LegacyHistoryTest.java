@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
@@ -14,6 +13,7 @@ import static org.baton.simulator.RestartScripts.restartAll;
 import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.baton.core.archive.ArchivedMessages;

@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.losePower;
@@ -16,6 +15,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a group stores while a disk is faulty does not block a restart after the repair. */
 final class RestartAfterDiskFaultTest {

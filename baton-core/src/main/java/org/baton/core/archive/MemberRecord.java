@@ -1,19 +1,19 @@
 package org.baton.core.archive;
 
-import org.baton.core.state.GroupState;
-import org.baton.core.state.Durability;
-import org.baton.api.Departure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
+import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.SoleVoters;
 import org.baton.core.state.ViewRecord;

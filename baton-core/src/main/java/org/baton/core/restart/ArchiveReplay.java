@@ -1,6 +1,5 @@
 package org.baton.core.restart;
 
-import org.baton.core.state.SoleVoters;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FilterInputStream;
@@ -35,6 +34,7 @@ import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.PendingSwap;
+import org.baton.core.state.SoleVoters;
 import org.baton.core.state.Transition;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.text.PlainTextLogger;

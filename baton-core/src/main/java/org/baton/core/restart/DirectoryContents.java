@@ -103,8 +103,7 @@ record DirectoryContents(
         inventory.findLastSnapshot().filter(it -> !it.generation().hasFounder());
     return snapshot.isEmpty()
         ? record
-        : record.inferSecondCopy(
-            directory.readState(snapshot.get()));
+        : record.inferSecondCopy(directory.readState(snapshot.get()));
   }
 
   private static void checkGroup(MemberRecord record, LocalMember local) throws IOException {

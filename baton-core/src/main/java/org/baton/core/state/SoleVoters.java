@@ -1,8 +1,8 @@
 package org.baton.core.state;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a group remembers about views of one member. Such a view restarts from one directory, which

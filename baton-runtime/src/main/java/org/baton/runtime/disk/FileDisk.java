@@ -1,18 +1,15 @@
 package org.baton.runtime.disk;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -26,7 +23,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Stream;
@@ -91,7 +91,8 @@ public final class FileDisk implements Disk, Closeable {
 
   /** Takes no lock, so a member may be using the directory. */
   public static FileDisk openReadOnly(Path directory) throws IOException {
-    var opened = new OpenDirectory(requireDirectory(directory), Files.getFileStore(directory), null);
+    var opened =
+        new OpenDirectory(requireDirectory(directory), Files.getFileStore(directory), null);
     return new FileDisk(directory, CompletableFuture.completedFuture(opened));
   }
 
@@ -185,7 +186,9 @@ public final class FileDisk implements Disk, Closeable {
     try (Call _ = beginDirectoryCall()) {
       Path path = resolveName(name);
       return new ChannelFile(
-          awaitDirectory().lock() == null ? SharedReaders.openFile(path) : GradualDeletion.openForReading(path));
+          awaitDirectory().lock() == null
+              ? SharedReaders.openFile(path)
+              : GradualDeletion.openForReading(path));
     }
   }
 

@@ -1,11 +1,9 @@
 package org.baton.runtime.disk;
 
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.concurrent.TimeoutException;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,10 +11,12 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;

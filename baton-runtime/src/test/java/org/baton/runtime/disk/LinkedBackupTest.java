@@ -1,13 +1,10 @@
 package org.baton.runtime.disk;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.baton.core.platform.Disk;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,9 +15,12 @@ import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveState;
 import org.baton.core.archive.storage.ArchiveWriter;
+import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files are linked after slot 1. Slot 2 fills the segment, and slot 3 is in the next. */
 class LinkedBackupTest {
@@ -33,7 +33,8 @@ class LinkedBackupTest {
     try (FileDisk disk = FileDisk.open(dataDirectory);
         var marks = new EndMark.Writer(disk);
         ArchiveWriter writer =
-            new Archive(limitSpace(disk, usableBytes), "g1").createWriter(ArchivePosition.ORIGIN, 2 * ENTRY_BYTES)) {
+            new Archive(limitSpace(disk, usableBytes), "g1")
+                .createWriter(ArchivePosition.ORIGIN, 2 * ENTRY_BYTES)) {
       for (int slot = 1; slot <= 3; slot++) {
         writer.append(new ArchivePosition(slot, slot), List.of(), ByteBuffer.allocate(ENTRY_BYTES));
         writer.sync();
@@ -50,7 +51,9 @@ class LinkedBackupTest {
   private static Disk limitSpace(Disk disk, long usableBytes) {
     InvocationHandler handler =
         (_, method, arguments) ->
-            method.getName().equals("getUsableBytes") ? usableBytes : method.invoke(disk, arguments);
+            method.getName().equals("getUsableBytes")
+                ? usableBytes
+                : method.invoke(disk, arguments);
     return (Disk)
         Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
   }
