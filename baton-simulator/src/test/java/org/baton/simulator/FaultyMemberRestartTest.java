@@ -206,6 +206,28 @@ final class FaultyMemberRestartTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longestArchiveWhoseDiskHangsAfterItsReadAnswersForItsMember(boolean recovers) {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          List<SimulatedMember> shorter = members.subList(1, 3);
+          shorter.forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          cluster.runFor(Duration.ofMillis(400));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          SimulatedMember longest = cluster.getFaults().restart(members.getFirst());
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.getFaults().hangDisk(longest, recovers ? Duration.ofSeconds(33) : FOREVER);
+
+          restart(cluster, shorter);
+
+          awaitAcceptedSend(cluster, SECOND_ATTEMPT_TIMEOUT);
+        });
+  }
+
   @Test
   void diskWhoseReadsHangAnswersForItsMember() {
     runScript(

@@ -113,7 +113,11 @@ final class Content {
 
   /** Fills the content in the background. Chunks become readable one by one. */
   void produce(Producer producer) {
-    backgroundExecutor.execute(
+    produce(backgroundExecutor, producer);
+  }
+
+  void produce(Executor executor, Producer producer) {
+    executor.execute(
         () -> {
           ChunkOutputStream output = new ChunkOutputStream(this::writeProducedChunk);
           try {

@@ -71,6 +71,7 @@ public final class FileTransfer<F> {
   private final List<Export> exports = new ArrayList<>();
   private final Map<Content, Runnable> completions = new HashMap<>();
   private Function<F, Optional<CompletionStage<Snapshot>>> proxy = _ -> Optional.empty();
+  private Executor exportExecutor;
   private long lastExportId;
   private boolean closed;
 
@@ -103,6 +104,7 @@ public final class FileTransfer<F> {
     this.codec = Codec.of(fileType);
     this.maxUploadCount = maxUploadCount;
     this.capturer = capturer;
+    this.exportExecutor = local.platform().getBackgroundExecutor();
     this.transfer = new ChunkTransfer(context, local, protocolExecutor, new TransferEvents());
     this.clock = context.require(Clock.SERVICE);
     this.expiryTimer = new Timer(context, this::expireIdleExports);
@@ -114,6 +116,11 @@ public final class FileTransfer<F> {
    */
   public void setProxy(Function<F, Optional<CompletionStage<Snapshot>>> newProxy) {
     proxy = newProxy;
+  }
+
+  /** Replaces the background executor for reading this member's files. */
+  public void setExportExecutor(Executor executor) {
+    exportExecutor = executor;
   }
 
   /** Calls one of the callbacks, unless this object is closed. The caller closes the stream. */
@@ -176,7 +183,7 @@ public final class FileTransfer<F> {
     }
     Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
     content.enableMemoryFallback();
-    Consumer<Snapshot> producer = snapshot -> content.produce(snapshot::writeTo);
+    Consumer<Snapshot> producer = snapshot -> content.produce(exportExecutor, snapshot::writeTo);
     proxied.ifPresentOrElse(
         result -> result.thenAccept(producer), () -> producer.accept(capturer.apply(file)));
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
