@@ -20,6 +20,10 @@ PKIX and the TLS trust manager ignore the validity of a trust anchor, so an expi
 handshake and each later verification now check it, and the gauge and the warnings include it. A group that misses a renewal now
 stops until it has new files, where it used to run until a connection broke.
 
+That random time at first ignored the authority. A group that replaced an expiring authority in time kept its old connections, and lost
+all of them in the second of the expiry. The remaining validity now includes the former authority's
+(`authorityReplacedInTimeEndsItsConnectionsBeforeItsExpiry`).
+
 **Cost.** One more chain verification for each connection, off the protocol thread. The last step of a rotation reopens the
 connections that predate its second step.
 

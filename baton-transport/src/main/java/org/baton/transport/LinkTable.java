@@ -254,7 +254,7 @@ final class LinkTable {
     for (Connection connection : List.copyOf(connections)) {
       connection.closeUnlessTrusted();
       connection.certificates.verifyInBackground(tls, authorities, group);
-      connection.certificates.checkRenewal(tls.getCurrentCertificates());
+      connection.certificates.checkRenewal(tls.getCurrentCredentials());
       if (connection.certificates.isReplacementDue() && !connection.isClosing()) {
         getLink(connection.remote, connection.priority).replaceConnection(connection);
       }

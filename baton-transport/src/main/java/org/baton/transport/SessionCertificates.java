@@ -1,5 +1,6 @@
 package org.baton.transport;
 
+import java.util.Collections;
 import io.netty.channel.Channel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -49,13 +50,14 @@ final class SessionCertificates {
 
   /**
    * Once this member has another chain, the connection is replaced at a random time in the first
-   * half of its remaining validity. A group that renews all certificates at once thus has no burst
+   * half of its remaining validity, which the former authority also limits. A group that renews all certificates at once thus has no burst
    * of handshakes.
    */
-  void checkRenewal(List<X509Certificate> currentChain) {
+  void checkRenewal(LoadedCredentials current) {
     Instant now = Instant.now();
-    if (replacementTime.equals(Instant.MAX) && !currentChain.equals(ownChain)) {
-      long remainingMillis = Duration.between(now, expiry).toMillis();
+    if (replacementTime.equals(Instant.MAX) && !current.certificateChain().equals(ownChain)) {
+      Instant end = Collections.min(List.of(expiry, current.getTrustExpiry(ownChain)));
+      long remainingMillis = Duration.between(now, end).toMillis();
       replacementTime =
           now.plusMillis((long) (remainingMillis * ThreadLocalRandom.current().nextDouble(0.5)));
     }

@@ -85,8 +85,8 @@ final class TlsContexts {
     return contexts.expiry();
   }
 
-  List<X509Certificate> getCurrentCertificates() {
-    return contexts.source().certificateChain();
+  LoadedCredentials getCurrentCredentials() {
+    return contexts.source();
   }
 
   /** Closes {@code channel} if its operator could no longer connect. Does not block. */

@@ -134,7 +134,7 @@ class CertificateExpiryTest {
 
   @Test
   void memberConnectionEndsWhenItsAuthorityExpires() throws Exception {
-    Instant expiry = shortenAuthority();
+    Instant expiry = shortenAuthority(Duration.ofSeconds(4));
     TestNode client = cluster.addNode();
     TestNode server = cluster.addNode();
     cluster.exchangeFrame(client, server);
@@ -152,7 +152,7 @@ class CertificateExpiryTest {
 
   @Test
   void authorityRenewedInTimeKeepsItsConnections() throws Exception {
-    Instant expiry = shortenAuthority();
+    Instant expiry = shortenAuthority(Duration.ofSeconds(4));
     TestNode client = cluster.addNode();
     TestNode server = cluster.addNode();
     cluster.exchangeFrame(client, server);
@@ -197,6 +197,25 @@ class CertificateExpiryTest {
     }
   }
 
+  /** The certificates of the former authority stay valid for a day after it has expired. */
+  @Test
+  void authorityReplacedInTimeEndsItsConnectionsBeforeItsExpiry(@TempDir Path rotated)
+      throws Exception {
+    CredentialGenerator.generateAll(rotated, GROUP, Duration.ofDays(1));
+    Instant expiry = shortenAuthority(Duration.ofSeconds(10));
+    Files.write(directory.resolve("ca.pem"), Files.readAllBytes(rotated.resolve("ca.pem")), APPEND);
+    TestNode client = cluster.addNode();
+    TestNode server = cluster.addNode();
+    cluster.exchangeFrame(client, server);
+
+    for (String name : List.of("member.pem", "member.key")) {
+      Files.copy(rotated.resolve(name), directory.resolve(name), REPLACE_EXISTING);
+    }
+    pollUntilTime(expiry.minusMillis(100), () -> client.sendText(server.peer, "frame"));
+
+    assertThat(server.getCounter("connections_established")).isGreaterThan(1);
+  }
+
   private void assertRefused(TestNode source, TestNode destination) {
     int frameCount = destination.frames.size();
     source.sendText(destination.peer, "refused");
@@ -225,7 +244,7 @@ class CertificateExpiryTest {
   }
 
   /** Replaces the authority's certificate with one for the same key, and returns its expiry. */
-  private Instant shortenAuthority() throws Exception {
+  private Instant shortenAuthority(Duration validity) throws Exception {
     Credentials files = Credentials.inDirectory(directory, "ca");
     Files.copy(files.authorities(), directory.resolve("renewed.pem"));
     LoadedCredentials authority = LoadedCredentials.load(files);
@@ -235,7 +254,7 @@ class CertificateExpiryTest {
                 original,
                 original.getSerialNumber(),
                 original.getNotBefore(),
-                Date.from(Instant.now().plusSeconds(4)),
+                Date.from(Instant.now().plus(validity)),
                 original.getSubjectX500Principal(),
                 original.getPublicKey())
             .copyAndAddExtension(Extension.basicConstraints, true, original)

@@ -98,8 +98,12 @@ public record LoadedCredentials(
 
   /** Returns when the holder's chain, or the last authority that it leads to, expires. */
   public Instant getExpiry() {
-    return Collections.min(
-        List.of(getExpiry(certificateChain), getAuthorityExpiry(certificateChain)));
+    return getTrustExpiry(certificateChain);
+  }
+
+  /** Returns when {@code chain}, or the last of {@link #authorities} that it leads to, expires. */
+  public Instant getTrustExpiry(List<X509Certificate> chain) {
+    return Collections.min(List.of(getExpiry(chain), getAuthorityExpiry(chain)));
   }
 
   /** A renewed authority has several certificates for one key, of which the last counts. */
