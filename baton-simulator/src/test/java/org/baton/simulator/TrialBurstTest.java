@@ -1,5 +1,10 @@
 package org.baton.simulator;
 
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +58,75 @@ final class TrialBurstTest {
         }
       };
     }
+  }
+
+  /**
+   * Each instance also sends 4 kB every 2 ms, to all others or with {@code isSlowMemberOnly} to the
+   * member with {@code slowMemberId}.
+   */
+  private record StreamFactory(ModuleFactory delegate, long slowMemberId, boolean isSlowMemberOnly)
+      implements ModuleFactory {
+    @Override
+    public ModuleDescription describe() {
+      return delegate.describe();
+    }
+
+    @Override
+    public ProtocolModule create(ModuleContext context, Roster roster, Parameters parameters) {
+      var channel = new Channel<>(context, Payload.class, (_, _) -> {});
+      List<Peer> peers =
+          roster.getVoters().stream()
+              .filter(it -> !it.equals(roster.getSelf()))
+              .filter(it -> !isSlowMemberOnly || it.id() == slowMemberId)
+              .toList();
+      ProtocolModule module = delegate.create(context, roster, parameters);
+      return new ProtocolModule() {
+        private final Timer timer = new Timer(context, this::sendPayload);
+
+        @Override
+        public void start() {
+          module.start();
+          sendPayload();
+        }
+
+        private void sendPayload() {
+          channel.send(peers, new Payload("x".repeat(4000)));
+          timer.schedule(MILLISECONDS.toNanos(2));
+        }
+      };
+    }
+  }
+
+  /** At the leaf's round trip, a window carries less than the module's 2 MB/s. */
+  @ParameterizedTest
+  @CsvSource({"FAILURE_DETECTOR, heartbeat, 80, false", "TOTAL_ORDER, sequencer, 45, true"})
+  void backlogToOrFromALeafIsNoFlood(
+      ModuleKind kind, String name, long delayMillis, boolean isSlowMemberOnly) {
+    Scripts.assertPasses(
+        7,
+        cluster -> {
+          SimulatedMember leaf = Scripts.listOrdinary(cluster).getLast();
+          cluster.getFaults().delay(leaf, Duration.ofMillis(delayMillis), Duration.ofSeconds(10));
+          cluster.runFor(Duration.ofSeconds(3));
+          Artifact jar =
+              cluster
+                  .getCatalog()
+                  .createJar(
+                      ModuleCatalog.getBuiltInFactories().stream()
+                          .<ModuleFactory>map(
+                              it -> new StreamFactory(it, leaf.getSelf().id(), isSlowMemberOnly))
+                          .toList(),
+                      1000);
+          List<ModuleSpec> modules =
+              List.of(jar.selectModule(kind, name));
+
+          SwapRecord dryRun =
+              cluster.await(
+                  Scripts.getLeader(cluster)
+                      .swap(cluster.createSwap(SwapRequest.Mode.DRY_RUN, modules, jar)));
+
+          assertThat(dryRun.state()).as(dryRun.reason()).isEqualTo(SwapRecord.State.VALIDATED);
+        });
   }
 
   @Test

@@ -215,15 +215,15 @@ final class SwapVoter {
       trialStartNanos = clock.getNanos();
       factories.forEach(trial::start);
     } else if (!trialPassed) {
-      if (trial.isDelayedByLiveModule()
-          || hasNewDemotion(initial, current)
-          || !leaves.findRoutingRoster().orElse(current).isEligible(self)) {
+      Roster routingRoster = leaves.findRoutingRoster().orElse(current);
+      boolean isSlow = !routingRoster.isEligible(self);
+      if (trial.isDelayedByLiveModule() || hasNewDemotion(initial, current) || isSlow) {
         trialStartNanos = clock.getNanos();
       }
-      if (refusal == null) {
-        trial.failFloodingModules();
+      if (refusal == null && !isSlow) {
+        trial.failFloodingModules(routingRoster);
       }
-      String shortfall = trial.findShortfall();
+      String shortfall = trial.findShortfall(routingRoster);
       trialPassed = shortfall == null;
       if (shortfall != null && clock.getNanos() - trialStartNanos > TRIAL_TIMEOUT_NANOS) {
         refuse("the trial timed out " + SwappableServices.describeFault(self, shortfall));

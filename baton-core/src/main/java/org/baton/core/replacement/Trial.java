@@ -120,9 +120,9 @@ final class Trial {
   }
 
   /** A flood competes with the live traffic, so it must not last until the trial's timeout. */
-  void failFloodingModules() {
+  void failFloodingModules(Roster routingRoster) {
     for (ModuleSpec spec : drivers.keySet()) {
-      if (frames.hasGrowingBacklog(getModuleId(spec.kind()))) {
+      if (frames.hasGrowingBacklog(getModuleId(spec.kind()), routingRoster)) {
         failureHandler.accept(
             spec
                 + " failed "
@@ -132,10 +132,10 @@ final class Trial {
   }
 
   /** Returns what a module has yet to show, or null if all have passed. */
-  @Nullable String findShortfall() {
+  @Nullable String findShortfall(Roster routingRoster) {
     for (Map.Entry<ModuleSpec, TrialDriver> entry : drivers.entrySet()) {
       String shortfall =
-          frames.hasLastingBacklog(getModuleId(entry.getKey().kind()))
+          frames.hasLastingBacklog(getModuleId(entry.getKey().kind()), routingRoster)
               ? BACKLOG_SHORTFALL
               : entry.getValue().findShortfall();
       if (shortfall != null) {

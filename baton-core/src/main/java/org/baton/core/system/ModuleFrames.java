@@ -1,5 +1,7 @@
 package org.baton.core.system;
 
+import java.util.List;
+import org.baton.spi.Roster;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -83,24 +85,35 @@ public final class ModuleFrames implements ProtocolModule {
     senders.computeIfAbsent(moduleId, Sender::new).addFrame(destination, frame);
   }
 
-  /** Tells whether frames to most of the module's peers wait, although those peers answer. */
-  public boolean hasLastingBacklog(long moduleId) {
-    return matchesMostFlows(moduleId, flow -> flow.delayedCost > 0);
+  /**
+   * Tells whether frames to most of the module's peers wait, although those peers answer. Only the
+   * peers that are eligible in {@code roster} count, because the others may be slow.
+   */
+  public boolean hasLastingBacklog(long moduleId, Roster roster) {
+    return matchesMostFlows(moduleId, roster, flow -> flow.delayedCost > 0);
   }
 
   /** Tells whether those backlogs have grown over several windows. One from a pause shrinks. */
-  public boolean hasGrowingBacklog(long moduleId) {
+  public boolean hasGrowingBacklog(long moduleId, Roster roster) {
     return matchesMostFlows(
         moduleId,
+        roster,
         flow ->
             flow.delayedCost > 2 * MAX_WINDOW_COST
                 && flow.waitingCost > 2 * flow.initialWaitingCost);
   }
 
-  private boolean matchesMostFlows(long moduleId, Predicate<Flow> condition) {
+  private boolean matchesMostFlows(long moduleId, Roster roster, Predicate<Flow> condition) {
     Sender sender = senders.get(moduleId);
-    return sender != null
-        && 2 * sender.flows.values().stream().filter(condition).count() > sender.flows.size();
+    if (sender == null) {
+      return false;
+    }
+    List<Flow> flows =
+        sender.flows.entrySet().stream()
+            .filter(entry -> roster.isEligible(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .toList();
+    return 2 * flows.stream().filter(condition).count() > flows.size();
   }
 
   private void onMessage(Peer source, Message message) {
