@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.baton.simulator.platform.NodeDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -160,14 +161,7 @@ final class ArchivedJarTest {
     RestartScripts.runScript(
         ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 1 << 20, historyBytes)),
         cluster -> {
-          cluster.getWorkload().stop();
-          for (int index = 0; index < 100; index++) {
-            byte[] payload = new byte[100_000];
-            new SplittableRandom(index).nextBytes(payload);
-            Scripts.getLeader(cluster).send(payload);
-            cluster.runFor(Duration.ofMillis(50));
-          }
-          cluster.runFor(Duration.ofSeconds(3));
+          writeHistory(cluster);
           fillDisks(cluster, freeMebibytes << 20);
           List<String> expectedFiles = listHistoryFiles(cluster);
           Artifact jar = createJar(cluster, jarMebibytes << 20);
@@ -188,6 +182,61 @@ final class ArchivedJarTest {
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
           assertThat(cluster.sumCounter("archive_failures")).isZero();
         });
+  }
+
+  /**
+   * Two archives defer the jar until the commit, at which their disks hang. The third never gets
+   * the jar.
+   */
+  @Test
+  void restartReplaysNoCommitWhoseJarIsInNoArchive() {
+    RestartScripts.runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 1 << 20, 100_000_000)),
+        cluster -> {
+          writeHistory(cluster);
+          fillDisks(cluster, 8 << 20);
+          SimulatedMember leader = Scripts.getLeader(cluster);
+          SimulatedMember withoutJar =
+              RestartScripts.listOthers(cluster, List.of(leader)).getLast();
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  isJarFrame(frame) && frame.destination().equals(withoutJar.getSelf())
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+          Artifact jar = createJar(cluster, 9 << 20);
+          List<ModuleSpec> modules = List.of(jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer"));
+          var result = leader.swap(cluster.createSwap(SwapRequest.Mode.SWAP, modules, jar));
+          cluster.runFor(Duration.ofMillis(500));
+          List<NodeDisk> hungDisks =
+              RestartScripts.listOthers(cluster, List.of(withoutJar)).stream()
+                  .map(it -> RestartScripts.getDisk(cluster, it))
+                  .toList();
+          hungDisks.forEach(it -> it.setHung(true));
+          cluster.runFor(Duration.ofSeconds(2));
+          assertThat(result).isNotDone();
+
+          RestartScripts.losePower(cluster, cluster.listRunning());
+          network.setInterceptor(UnaryOperator.identity());
+          hungDisks.forEach(it -> it.setHung(false));
+          RestartScripts.restartAll(cluster);
+
+          assertThat(Scripts.getLeader(cluster).getStatus().swaps())
+              .map(SwapRecord::state)
+              .containsExactly(SwapRecord.State.ABORTED);
+        });
+  }
+
+  /** Stops the workload, and leaves about 10 MB of history on each disk. */
+  private static void writeHistory(Cluster cluster) {
+    cluster.getWorkload().stop();
+    for (int index = 0; index < 100; index++) {
+      byte[] payload = new byte[100_000];
+      new SplittableRandom(index).nextBytes(payload);
+      Scripts.getLeader(cluster).send(payload);
+      cluster.runFor(Duration.ofMillis(50));
+    }
+    cluster.runFor(Duration.ofSeconds(3));
   }
 
   private static Artifact createJar(Cluster cluster, int byteCount) {

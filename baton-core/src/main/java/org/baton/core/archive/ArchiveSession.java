@@ -33,7 +33,7 @@ final class ArchiveSession {
   /** An estimate of what an entry adds to its blocks. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  private record QueuedEntry(PendingEntry entry, long byteCount) {}
+  private record QueuedEntry(ArchivePosition position, PendingEntry entry, long byteCount) {}
 
   private final LocalMember local;
   private final Clock clock;
@@ -52,6 +52,7 @@ final class ArchiveSession {
   private ArchiveFiles.@Nullable PendingSnapshot pendingSnapshot;
   private @Nullable String failure;
   private @Nullable ArchivePosition syncedPosition;
+  private @Nullable ArchivePosition maxPosition;
   private ArchivePosition durablePosition = ArchivePosition.ORIGIN;
   private ArchivePosition snapshotPosition = ArchivePosition.ORIGIN;
   private int unsyncedJarCount;
@@ -104,7 +105,7 @@ final class ArchiveSession {
   void append(ArchivePosition position, ArchivedSlot slot) {
     PendingEntry entry = new PendingEntry(position, slot);
     long byteCount = ENTRY_OVERHEAD_BYTES + entry.sumBlocks(Block::getByteCount);
-    entries.add(new QueuedEntry(entry, byteCount));
+    entries.add(new QueuedEntry(position, entry, byteCount));
     backlogBytes += byteCount;
     bytesUntilSnapshot -= entry.sumBlocks(Block::getUncompressedByteCount);
   }
@@ -112,6 +113,11 @@ final class ArchiveSession {
   void addJar(JarWrite write) {
     jars.add(write);
     unsyncedJarCount++;
+  }
+
+  /** Keeps the entries after {@code position} in the queue. Null releases them. */
+  void setMaxPosition(@Nullable ArchivePosition position) {
+    maxPosition = position;
   }
 
   /** Returns the free space that the next snapshot and the largest message need. */
@@ -273,19 +279,24 @@ final class ArchiveSession {
         && entries.element().byteCount() > getAvailableBytes(files);
   }
 
+  private boolean hasWritableEntry() {
+    return !entries.isEmpty()
+        && (maxPosition == null || !entries.element().position().isAfter(maxPosition));
+  }
+
   private long getAvailableBytes(ArchiveFiles open) {
     return reserve.getAvailableBytes(open.getUsableBytes(), entries.element().byteCount());
   }
 
   private void startCommit(ArchiveFiles open) {
     boolean isMarkDue = marksEnd && !isEndMarked;
-    if (entryQueue.isBusy() || (jars.isEmpty() && !isMarkDue && (entries.isEmpty() || isFull()))) {
+    if (entryQueue.isBusy() || (jars.isEmpty() && !isMarkDue && (!hasWritableEntry() || isFull()))) {
       return;
     }
     long availableBytes = entries.isEmpty() ? 0 : getAvailableBytes(open);
     List<PendingEntry> batchEntries = new ArrayList<>();
     long byteCount = 0;
-    while (!entries.isEmpty()
+    while (hasWritableEntry()
         && byteCount < batchLimitBytes
         && byteCount + entries.element().byteCount() <= availableBytes) {
       byteCount += entries.element().byteCount();

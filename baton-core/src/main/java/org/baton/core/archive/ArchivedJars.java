@@ -19,8 +19,9 @@ import org.baton.core.transfer.JarLibrary;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the group's jars into one archive. A restart needs the jars of the active modules, so the
- * archive vouches for no slot whose state has such a jar before that jar is on its disk.
+ * Copies the group's jars into one archive. A restart needs the jars of the active modules, and
+ * replays every slot that any archive holds. So the archive writes no slot whose state has such a
+ * jar before that jar is on its disk.
  */
 final class ArchivedJars {
   private final JarLibrary library;
@@ -60,7 +61,7 @@ final class ArchivedJars {
     lastPosition = entry.getPosition();
   }
 
-  /** Passes the session the jars that have arrived. It writes them before any later entry. */
+  /** Passes the session the jars that have arrived, and the last entry that it may write. */
   void addArrivedJars() {
     for (String hash : retainedHashes) {
       if (!writes.containsKey(hash)) {
@@ -73,11 +74,7 @@ final class ArchivedJars {
     } else if (maxPosition == null) {
       maxPosition = lastPosition;
     }
-  }
-
-  /** Returns the part of {@code synced} that has its jars. */
-  ArchivePosition limitPosition(ArchivePosition synced) {
-    return maxPosition != null && synced.isAfter(maxPosition) ? maxPosition : synced;
+    session.setMaxPosition(maxPosition);
   }
 
   /** Tells whether a snapshot makes the archive sufficient for a restart. */

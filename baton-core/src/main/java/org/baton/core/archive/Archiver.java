@@ -133,7 +133,7 @@ final class Archiver {
     session.startTasks();
     State state = session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT;
     reporter.report(
-        jars.limitPosition(synced), isBlocked ? State.FAILED : state, snapshots.needsTurn(session));
+        synced, isBlocked ? State.FAILED : state, snapshots.needsTurn(session));
   }
 
   /**
