@@ -173,7 +173,7 @@ public record ArchiveCatalog(Disk disk) {
             .orElseThrow(() -> new IOException("the file " + JAR_PREFIX + hash + " is missing")));
   }
 
-  void deleteJarsExcept(Set<String> hashes) throws IOException {
+  public void deleteJarsExcept(Set<String> hashes) throws IOException {
     for (String name : disk.listFiles()) {
       if (isJarFile(name) && !hashes.contains(name.substring(JAR_PREFIX.length()))) {
         disk.deleteFile(name);

@@ -1,5 +1,7 @@
 package org.baton.core.restart;
 
+import java.util.Set;
+import org.baton.core.archive.ArchiveCatalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -83,6 +85,9 @@ final class HistoryCopier {
           .map(it -> it.extents().getFirst())
           .filter(it -> !it.equals(onlySnapshot))
           .ifPresent(this::deleteFilesBefore);
+      if (failed && !copying && offers.getFirst().file() instanceof StoredFile.Jar) {
+        deleteJarsExcept(history.listRequiredJarHashes());
+      }
     }
     copyFile(
         offers,
@@ -142,6 +147,25 @@ final class HistoryCopier {
           directory.retireArchives(superseded, epochSeconds);
           directory.deleteSpareSnapshot(snapshot, epochSeconds);
           return snapshot;
+        },
+        _ -> {});
+  }
+
+  /**
+   * Frees space for a jar. Jars are copied last, so this directory already holds the entries that
+   * have dropped the others.
+   */
+  private void deleteJarsExcept(List<String> requiredHashes) {
+    if (requiredHashes.containsAll(inventory.jarHashes())) {
+      return;
+    }
+    inventory = inventory.retainJars(requiredHashes);
+    copying = true;
+    ArchiveCatalog catalog = new ArchiveCatalog(getDisk());
+    runDiskTask(
+        () -> {
+          catalog.deleteJarsExcept(Set.copyOf(requiredHashes));
+          return catalog;
         },
         _ -> {});
   }

@@ -87,6 +87,10 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
         extents.stream().filter(it -> !deleted.contains(it)).toList(), jarHashes, endMarks);
   }
 
+  Inventory retainJars(List<String> hashes) {
+    return new Inventory(extents, jarHashes.stream().filter(hashes::contains).toList(), endMarks);
+  }
+
   Inventory merge(Inventory other) {
     return new Inventory(
         Stream.concat(extents.stream(), other.extents.stream()).toList(),

@@ -98,7 +98,7 @@ record PooledHistory(
   }
 
   /** A directory may also have jars that the group has dropped, or never accepted. */
-  private List<String> listRequiredJarHashes() {
+  List<String> listRequiredJarHashes() {
     return selectExtents()
         .map(Extent::requiredJars)
         .filter(it -> it.slotIndex() <= end.slotIndex())
