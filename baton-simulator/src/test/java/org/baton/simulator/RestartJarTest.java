@@ -20,6 +20,9 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart keeps the jars that the group retains, and needs no others. */
 final class RestartJarTest {
@@ -44,10 +47,11 @@ final class RestartJarTest {
         });
   }
 
-  @Test
-  void moduleThatLoadsNowhereIsRolledBackInARestart() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void moduleThatLoadsNowhereIsRolledBackInARestart(int hostCount) {
     runScript(
-        3,
+        RestartScripts.createSettings(3).withHostCount(hostCount),
         cluster -> {
           Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
           ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
@@ -59,6 +63,66 @@ final class RestartJarTest {
           assertThat(Scripts.getLeader(cluster).getStatus().modules())
               .isNotEmpty()
               .doesNotContain(module);
+        });
+  }
+
+  /** With {@code deletesJar}, no directory has the jar. Otherwise no member can load it. */
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "1, false", "1, true"})
+  void survivorsOutlastAForcedRestartWithAModuleThatLoadsNowhere(
+      int hostCount, boolean deletesJar) {
+    runScript(
+        RestartScripts.createSettings(3).withHostCount(hostCount),
+        cluster -> {
+          Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
+          assertCompleted(Scripts.swap(cluster, module, jar));
+          List<SimulatedMember> members = cluster.listActive();
+          cluster.runFor(Duration.ofSeconds(1));
+          losePower(cluster, members);
+          if (deletesJar) {
+            members.forEach(
+                it -> cluster.getDirectories().getFiles(it).removeFile(getFileName(module)));
+          } else {
+            cluster.getCatalog().setLoadable(jar, false);
+          }
+
+          List<SimulatedMember> survivors = restart(cluster, members.subList(0, 2));
+          SimulatedMember forced = RestartScripts.forceRestart(cluster, survivors);
+
+          awaitCondition(cluster, () -> cluster.listActive().equals(survivors), TIMEOUT);
+          assertThat(forced.getStatus().modules()).isNotEmpty().doesNotContain(module);
+        });
+  }
+
+  /** Only the first directory has the last entries, so the restart needs a copy in the second. */
+  @Test
+  void laggingArchiveReplacesADroppedJarInARestart() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember lagging = listArchiving(cluster).getLast();
+          ModuleSpec dropped = installJar(cluster);
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.getFaults().hangDisk(lagging, FOREVER);
+          rollBack(cluster);
+          ModuleSpec module = installJar(cluster);
+          List<SimulatedMember> members = cluster.listActive();
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(dropped));
+          cluster.getDirectories().emptyDirectory(members.get(1));
+          for (SimulatedMember member : members.subList(1, 3)) {
+            var files = cluster.getDirectories().getFiles(member);
+            files.setCapacityBytes(files.getUsedBytes() + FREE_BYTES);
+          }
+
+          restart(cluster, members);
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+          assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(module));
+          cluster.getDirectories().getFiles(members.get(1)).setCapacityBytes(Long.MAX_VALUE);
         });
   }
 

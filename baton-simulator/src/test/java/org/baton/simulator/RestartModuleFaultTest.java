@@ -1,5 +1,8 @@
 package org.baton.simulator;
 
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.createSettings;
@@ -8,6 +11,11 @@ import static org.baton.simulator.RestartScripts.restart;
 import static org.baton.simulator.RestartScripts.restartAll;
 import static org.baton.simulator.RestartScripts.runScript;
 
+import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
+import org.baton.core.FixedModule;
+import org.baton.simulator.platform.Frame;
+import org.baton.simulator.platform.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -32,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A member that is briefly the only voter does not roll a module back for its own failure. */
 final class RestartModuleFaultTest {
   private Predicate<Peer> isFaulty = _ -> false;
+  private @Nullable Peer candidate;
 
   @ParameterizedTest
   @CsvSource({
@@ -89,6 +98,97 @@ final class RestartModuleFaultTest {
         });
   }
 
+  /** The forced member needs 6 s for the snapshot that its first view waits for. */
+  @Test
+  void failureOfAForcedMemberWithASlowFirstViewRollsNothingBack() {
+    runScript(
+        3,
+        cluster -> {
+          ModuleSpec module = installModule(cluster, "sequencer");
+          List<SimulatedMember> members = cluster.listActive();
+          losePower(cluster, members);
+
+          SimulatedMember forced =
+              RestartScripts.forceRestart(cluster, restart(cluster, members.subList(0, 2)));
+          failOn(forced);
+          cluster.getFaults().failSnapshots(forced, Duration.ofSeconds(8));
+
+          assertModuleSurvivesFault(cluster, module, 2);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sequencer", "heartbeat", "direct"})
+  void failureOfTheCandidateOfASingleNodeRollsNothingBack(String name) {
+    runScript(
+        createSettings(3).withHostCount(1),
+        cluster -> {
+          ModuleSpec module = installModule(cluster, name);
+          losePower(cluster, cluster.listActive());
+          failOnCandidate(Peer::name);
+
+          restartAll(cluster);
+
+          assertModuleSurvivesFault(cluster, module, 3);
+          assertThat(cluster.listDelegates())
+              .singleElement()
+              .matches(it -> !isFaulty.test(it.getSelf()));
+        });
+  }
+
+  /** The other hosts answer the candidate, but are admitted only after two faults on its host. */
+  @Test
+  void failuresOnTheCandidatesHostRollNothingBack() {
+    runScript(
+        createSettings(9).withHostCount(3),
+        cluster -> {
+          ModuleSpec module = installModule(cluster, "sequencer");
+          List<SimulatedMember> members = cluster.listActive();
+          losePower(cluster, members);
+          failOnCandidate(Peer::host);
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  isAdmissionFrame(frame)
+                          && candidate != null
+                          && !isFaulty.test(frame.source().getSelf())
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+
+          restart(cluster, members);
+          Scripts.awaitCondition(
+              cluster,
+              () -> cluster.listRunning().stream().filter(it -> countFaults(it) > 0).count() >= 2,
+              TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(2));
+          network.setInterceptor(UnaryOperator.identity());
+
+          assertModuleSurvivesFault(cluster, module, 9);
+        });
+  }
+
+  /** The forced member is alone for 3 s, and orders its own messages at each deadline. */
+  @Test
+  void deadlinesThatAStoppedOrderModuleMissesRollNothingBack() {
+    Scripts.assertPasses(
+        1,
+        createSettings(2).withHostCount(2),
+        cluster -> {
+          ModuleSpec module = installModule(cluster, "sequencer");
+          List<SimulatedMember> members = cluster.listActive();
+          losePower(cluster, members);
+
+          SimulatedMember forced =
+              RestartScripts.forceRestart(cluster, restart(cluster, members.subList(0, 1)));
+          failOn(forced);
+          Scripts.awaitCondition(cluster, forced::isActive, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(3));
+          restart(cluster, members.subList(1, 2));
+
+          assertModuleSurvivesFault(cluster, module, 2);
+        });
+  }
+
   @Test
   void twoIncarnationsOfOneMemberCountOnceOnASingleHost() {
     runScript(
@@ -107,10 +207,17 @@ final class RestartModuleFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sequencer", "heartbeat", "direct"})
-  void moduleThatFailsEverywhereIsRolledBack(String name) {
+  @CsvSource({
+    "sequencer, 3",
+    "heartbeat, 3",
+    "direct, 3",
+    "sequencer, 1",
+    "heartbeat, 1",
+    "direct, 1"
+  })
+  void moduleThatFailsEverywhereIsRolledBack(String name, int hostCount) {
     runScript(
-        3,
+        createSettings(3).withHostCount(hostCount),
         cluster -> {
           ModuleSpec module = installModule(cluster, name);
           isFaulty = _ -> true;
@@ -139,6 +246,24 @@ final class RestartModuleFaultTest {
           assertThat(forced.getStatus().counters().get("module_faults")).isPositive();
           assertThat(forced.getStatus().modules()).isNotEmpty().doesNotContain(module);
         });
+  }
+
+  private static long countFaults(SimulatedMember member) {
+    return member.getStatus().counters().getOrDefault("module_faults", 0L);
+  }
+
+  private static boolean isAdmissionFrame(Frame frame) {
+    return ByteBuffer.wrap(frame.header()).getLong() == FixedModule.ADMISSION.getIdentity().id();
+  }
+
+  /** The module fails wherever {@code getDomain} gives the same result as for the candidate. */
+  private void failOnCandidate(Function<Peer, String> getDomain) {
+    isFaulty =
+        node -> {
+          // The candidate creates the first instance.
+          candidate = Objects.requireNonNullElse(candidate, node);
+          return getDomain.apply(node).equals(getDomain.apply(candidate));
+        };
   }
 
   private void failOn(SimulatedMember member) {

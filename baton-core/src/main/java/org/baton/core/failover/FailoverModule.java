@@ -61,6 +61,11 @@ public final class FailoverModule implements ProtocolModule, Group.Events {
     leaderTask.stop();
   }
 
+  /** See {@link ModuleFaultPolicy#isResignationDue}. */
+  public boolean isResignationDue() {
+    return moduleFaultPolicy.isResignationDue();
+  }
+
   private void replaceFailures(GroupState state, Roster current) {
     moduleFaultPolicy.reportFaultyInstallations(state, current);
     rolePolicy.changeRoles(

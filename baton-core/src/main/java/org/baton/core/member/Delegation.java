@@ -130,6 +130,11 @@ final class Delegation {
         .follower()
         .ifPresent(
             it -> it.skipRecords(log.getWriter().getEnd(), log.getFloorPosition(), startNanos));
+    if (current.node().isResignationDue()) {
+      LOG.warn("{} resigns as the delegate, because a module has failed on it", local.self());
+      log.getWriter().resign();
+      endTerm(current);
+    }
   }
 
   /** Only saves the work of a turn, whose commit would fail. */

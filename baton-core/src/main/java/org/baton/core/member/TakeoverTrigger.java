@@ -71,7 +71,9 @@ final class TakeoverTrigger {
     suspectedTerm = state.term();
     long timeoutNanos =
         silenceNanos == Long.MAX_VALUE ? 0 : TAKEOVER_TIMEOUT_NANOS - SUSPICION_NANOS;
-    for (long memberId : latest.listSuccessorIds(state.delegateId())) {
+    // A delegate that has resigned comes last, as a deposed one does.
+    long delegateId = state.delegateId() == 0 ? latest.delegate().id() : state.delegateId();
+    for (long memberId : latest.listSuccessorIds(delegateId)) {
       if (memberId == selfId) {
         break;
       }

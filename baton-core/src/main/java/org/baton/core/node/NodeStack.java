@@ -54,6 +54,7 @@ public final class NodeStack {
   private final DeliveryModule delivery;
   private final OutboxModule outbox;
   private final HealthModule health;
+  private final FailoverModule failover;
   private final ViewModule views;
   private final ReplacementModule replacement;
 
@@ -101,7 +102,7 @@ public final class NodeStack {
     LivenessModule liveness =
         stack.install(FixedModule.LIVENESS, context -> new LivenessModule(context, local));
     health = stack.install(FixedModule.HEALTH, context -> new HealthModule(context, local));
-    stack.install(FixedModule.FAILOVER, context -> new FailoverModule(context, local));
+    failover = stack.install(FixedModule.FAILOVER, context -> new FailoverModule(context, local));
     views = stack.install(FixedModule.VIEW, context -> new ViewModule(context, local));
     replacement =
         stack.install(
@@ -160,6 +161,11 @@ public final class NodeStack {
   /** Sends the frames of the turns that are committed. */
   public void flushFrames() {
     network.flush();
+  }
+
+  /** See {@link FailoverModule#isResignationDue}. */
+  public boolean isResignationDue() {
+    return failover.isResignationDue();
   }
 
   public long getSleepNanos() {

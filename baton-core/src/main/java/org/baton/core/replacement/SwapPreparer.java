@@ -126,8 +126,8 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
       loaded.preload(installation.fallback());
       if (!loaded.preload(installation.spec())) {
         hasLoadedModules = false;
-        // A restart's candidate rolls the module back only if this learner reports its fault too.
-        if (current.membership().learners().contains(self) && !current.isProvisional()) {
+        if (current.membership().learners().contains(self)
+            && !awaitsSecondFault(current, installation)) {
           terminateIfUnloadable(installation.spec());
         }
       }
@@ -140,6 +140,17 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
         .isEmpty()) {
       preparation = prepareSwap(swap, current.membership().voters().size());
     }
+  }
+
+  /**
+   * A restart's candidate, or a sole voter on which the module has failed, rolls it back only if
+   * this learner reports its fault too.
+   */
+  private static boolean awaitsSecondFault(GroupState state, Installation installation) {
+    List<Peer> voters = state.membership().voters();
+    return state.isProvisional()
+        || (voters.size() == 1
+            && installation.lastFailure().filter(it -> it.isOn(voters.getFirst())).isPresent());
   }
 
   /**

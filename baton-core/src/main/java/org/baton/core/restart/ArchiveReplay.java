@@ -1,5 +1,7 @@
 package org.baton.core.restart;
 
+import org.baton.api.ModuleKind;
+import org.baton.core.state.Installation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FilterInputStream;
@@ -54,7 +56,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   private final List<String> verifiedJarHashes = new ArrayList<>();
   private final AtomicLong stepCount = new AtomicLong();
   private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
-  private List<SwapRecord> abortedSwaps = List.of();
+  private final List<SwapRecord> swapEvents = new ArrayList<>();
   private @Nullable GroupState lastState;
   private ReplayObserver observer = (_, _, _) -> {};
 
@@ -83,6 +85,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
       position = extent.end();
     }
     abortPendingSwap(position.lastIndex());
+    rollBackModulesWithoutJar(position.lastIndex());
     readJars();
     return position.lastIndex();
   }
@@ -138,7 +141,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);
     List<SwapRecord> swaps =
-        Stream.concat(withheldSwaps.events().stream(), abortedSwaps.stream()).toList();
+        Stream.concat(withheldSwaps.events().stream(), swapEvents.stream()).toList();
     return EpochStart.startGeneration(
         first, Optional.of(new EpochStart.RestartNotice(restart, swaps)));
   }
@@ -178,17 +181,33 @@ final class ArchiveReplay implements RecoveryPort.Replay {
   }
 
   private void abortPendingSwap(long lastIndex) {
-    GroupState last = requireNonNull(lastState);
-    PendingSwap swap = last.deployment().pendingSwap().orElse(null);
+    PendingSwap swap = requireNonNull(lastState).deployment().pendingSwap().orElse(null);
     if (swap != null) {
-      Command abort = new Command.AbortSwap(swap.getId(), "the group restarted from disk");
-      Transition transition = Transition.apply(last, List.of(abort), lastIndex, _ -> 0);
-      abortedSwaps = transition.swapEvents();
-      lastState = transition.state();
+      applyCommand(new Command.AbortSwap(swap.getId(), "the group restarted from disk"), lastIndex);
     }
   }
 
-  /** If no directory had its jar, a module fails to load, and the group installs its fallback. */
+  /** No member could load such a module, and no new archive could become complete. */
+  private void rollBackModulesWithoutJar(long lastIndex) {
+    for (ModuleKind kind : ModuleKind.values()) {
+      Installation current = requireNonNull(lastState).deployment().getInstallation(kind);
+      while (current.hasFallback()
+          && current.spec().hasArtifact()
+          && !jarHashes.contains(current.spec().artifactHash())) {
+        String reason = "no data directory that answered in the restart holds its jar";
+        applyCommand(new Command.ReportFault(kind, current.installationId(), reason), lastIndex);
+        current = requireNonNull(lastState).deployment().getInstallation(kind);
+      }
+    }
+  }
+
+  private void applyCommand(Command command, long lastIndex) {
+    Transition transition =
+        Transition.apply(requireNonNull(lastState), List.of(command), lastIndex, _ -> 0);
+    swapEvents.addAll(transition.swapEvents());
+    lastState = transition.state();
+  }
+
   private void readJars() throws IOException {
     for (String hash : requireNonNull(lastState).deployment().getRetainedJarHashes()) {
       if (jarHashes.contains(hash)) {

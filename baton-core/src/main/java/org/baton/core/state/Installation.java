@@ -24,7 +24,12 @@ public record Installation(
    * @param node the node on which the module failed
    * @param epochMicros the leader's wall clock when it learned of the failure
    */
-  public record LocalFailure(Peer node, long epochMicros) {}
+  public record LocalFailure(Peer node, long epochMicros) {
+    /** Also matches another incarnation of the member that ran the node. */
+    public boolean isOn(Peer member) {
+      return node.name().equals(member.name()) && node.host().equals(member.host());
+    }
+  }
 
   public Installation(ModuleSpec spec, ModuleSpec fallback, long installationId, long instanceId) {
     this(spec, fallback, installationId, instanceId, Optional.empty());
