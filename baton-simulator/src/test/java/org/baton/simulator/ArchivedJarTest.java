@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.simulator.platform.NodeDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -22,6 +21,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.NodeDisk;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,10 +1,5 @@
 package org.baton.simulator;
 
-import org.baton.api.ModuleSpec;
-import org.baton.api.SwapRequest;
-import org.baton.simulator.cluster.SimulatedMember;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,8 +9,11 @@ import java.util.List;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.spi.ModuleContext;
@@ -26,6 +24,8 @@ import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Timer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class TrialBurstTest {
   record Payload(String text) {}
@@ -117,8 +117,7 @@ final class TrialBurstTest {
                               it -> new StreamFactory(it, leaf.getSelf().id(), isSlowMemberOnly))
                           .toList(),
                       1000);
-          List<ModuleSpec> modules =
-              List.of(jar.selectModule(kind, name));
+          List<ModuleSpec> modules = List.of(jar.selectModule(kind, name));
 
           SwapRecord dryRun =
               cluster.await(

@@ -1,10 +1,10 @@
 package org.baton.transport;
 
-import java.util.Collections;
 import io.netty.channel.Channel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -50,8 +50,8 @@ final class SessionCertificates {
 
   /**
    * Once this member has another chain, the connection is replaced at a random time in the first
-   * half of its remaining validity, which the former authority also limits. A group that renews all certificates at once thus has no burst
-   * of handshakes.
+   * half of its remaining validity, which the former authority also limits. A group that renews all
+   * certificates at once thus has no burst of handshakes.
    */
   void checkRenewal(LoadedCredentials current) {
     Instant now = Instant.now();

@@ -290,7 +290,8 @@ final class ArchiveSession {
 
   private void startCommit(ArchiveFiles open) {
     boolean isMarkDue = marksEnd && !isEndMarked;
-    if (entryQueue.isBusy() || (jars.isEmpty() && !isMarkDue && (!hasWritableEntry() || isFull()))) {
+    if (entryQueue.isBusy()
+        || (jars.isEmpty() && !isMarkDue && (!hasWritableEntry() || isFull()))) {
       return;
     }
     long availableBytes = entries.isEmpty() ? 0 : getAvailableBytes(open);

@@ -132,8 +132,7 @@ final class Archiver {
     snapshots.reconcile(session, gate, durability);
     session.startTasks();
     State state = session.hasSnapshot() && jars.hasInitialJars() ? State.SYNCED : State.NO_SNAPSHOT;
-    reporter.report(
-        synced, isBlocked ? State.FAILED : state, snapshots.needsTurn(session));
+    reporter.report(synced, isBlocked ? State.FAILED : state, snapshots.needsTurn(session));
   }
 
   /**

@@ -1,13 +1,10 @@
 package org.baton.core.failover;
 
-import org.baton.core.state.Node;
-import java.util.ArrayList;
-import org.baton.core.node.NodeMembers;
-import org.baton.core.timing.TimingConfig;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,12 +17,15 @@ import org.baton.api.Restart;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
 import org.baton.core.log.RepeatedCommand;
+import org.baton.core.node.NodeMembers;
 import org.baton.core.replacement.ModuleFault;
 import org.baton.core.state.Command;
 import org.baton.core.state.Deployment;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Installation;
+import org.baton.core.state.Node;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.Roster;
 import org.baton.spi.service.Clock;
@@ -35,8 +35,8 @@ import org.baton.spi.service.WallClock;
  * The leader's response to the module faults that members report. Faults on one host cost its
  * members their roles. Faults on two hosts, or on a majority, are the module's, and the group rolls
  * it back. A sole voter that waits for others, such as a restart's candidate, is not a majority.
- * Neither is the only node while it has other members: its delegate resigns, so that a second member
- * tries the module.
+ * Neither is the only node while it has other members: its delegate resigns, so that a second
+ * member tries the module.
  */
 final class ModuleFaultPolicy {
   private static final long FAILURE_EXPIRY_MICROS = HOURS.toMicros(1);
@@ -157,7 +157,8 @@ final class ModuleFaultPolicy {
     return memberIds.size() < roster.getMajority() ? memberIds : Set.of();
   }
 
-  private SequencedMap<Peer, ModuleFault> collectFaults(Installation installation, List<Peer> nodes) {
+  private SequencedMap<Peer, ModuleFault> collectFaults(
+      Installation installation, List<Peer> nodes) {
     SequencedMap<Peer, ModuleFault> faults = new LinkedHashMap<>();
     for (Peer node : nodes) {
       for (ModuleFault fault :

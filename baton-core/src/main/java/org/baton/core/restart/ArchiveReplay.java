@@ -1,7 +1,5 @@
 package org.baton.core.restart;
 
-import org.baton.api.ModuleKind;
-import org.baton.core.state.Installation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FilterInputStream;
@@ -19,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.baton.api.Application;
 import org.baton.api.Departure;
+import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
@@ -34,6 +33,7 @@ import org.baton.core.state.Command;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;
+import org.baton.core.state.Installation;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.PendingSwap;
 import org.baton.core.state.Transition;

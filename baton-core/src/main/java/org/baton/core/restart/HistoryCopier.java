@@ -1,13 +1,13 @@
 package org.baton.core.restart;
 
-import java.util.Set;
-import org.baton.core.archive.ArchiveCatalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.archive.HistoryRetention;
 import org.baton.core.platform.Disk;

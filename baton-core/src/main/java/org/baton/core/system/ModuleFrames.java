@@ -1,9 +1,8 @@
 package org.baton.core.system;
 
-import java.util.List;
-import org.baton.spi.Roster;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -13,6 +12,7 @@ import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
 import org.baton.spi.service.Channel;
 import org.baton.spi.service.Timer;
 
