@@ -18,6 +18,18 @@ The first draft defined "no backlog" by slots only. In an idle group, a follower
 
 **Test.** `StalledJoinerTest.hungJoinersAreEvictedWithoutEnteringTheView`.
 
-**Still open for socket clients.** A model-run test of this fix had three Python clients hang in their first message. All were promoted, and nothing was accepted
-for the 32 s observed. A daemon's `onMessage` returns once `FrameWriter` has queued the message, so 512 KiB and the socket's buffer count as consumed. A fix probably
-needs the client to report its consumed index, and none was tried. `ClientProgressTest.clientThatReadsNothingShowsNoProgress` shows the cause, as an expected failure.
+## Socket clients
+
+A model-run test of this fix had three Python clients hang in their first message. All were promoted, and nothing was accepted
+for the 32 s observed. A daemon's `onMessage` returned once `FrameWriter` had queued the message, so 512 KiB and the socket's buffer counted as consumed.
+
+**Fix.** The client [reports its consumed index](O26-slow-socket-client.md). Until its first view, the last `onMessage` of each slot waits for that report, so its consumed slots are exact too.
+With the same three clients, the view keeps its two members, and sends are accepted.
+
+**Cost.** A joiner, or a replay of the archive, takes one round trip on the socket for each slot.
+
+**Test.** `ClientProgressTest.joinerThatHangsInItsFirstMessageIsEvictedWithoutEnteringTheView`. It replaces an expected failure that only showed the cause in `FrameWriter`.
+
+**Still open before version 3.** Such a client sends nothing while it consumes, and may read ahead without limit. One that has read its backlog and hangs therefore
+looks the same on the socket as one that has consumed it. Writing single bytes into a minimal socket buffer would expose a client that does not read ahead. That was rejected on paper,
+because it depends on the kernel's accounting and slows every replay. `hungJoinerOfVersion1IsEvictedWithoutEnteringTheView` is the expected failure.

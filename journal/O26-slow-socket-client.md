@@ -1,11 +1,26 @@
-# A slow socket client is evicted as stalled
+# A slow socket client was evicted as stalled
 
-**Found by** a model-run test of recent fixes. The bug is open.
+**Found by** a model-run test of recent fixes.
 
 **How it showed.** A Python client consumed 150 messages/s of a burst of 15,000 small ones. It was evicted with "it lags by 19181 ms" while it was catching up.
 
-**Cause.** `FrameWriter` frees its queue only after a whole batch of 256 KiB. Below about 26 kB/s, one `onMessage` therefore blocks for over 10 s, and `LagPolicy` sees no progress.
+**Cause.** `FrameWriter` freed its queue only after a whole batch of 256 KiB. Below about 26 kB/s, one `onMessage` therefore blocked for over 10 s, and `LagPolicy` saw no progress.
+The same blindness made a snapshot request fail that was only queued behind a slow client's messages, and let the pace of slow clients advance in steps of 256 KiB.
 
-**Fix.** None was tried. Smaller batches would not suffice, because the Python client reads up to 256 KiB at once. The client probably has to report its consumed index.
+**Fix.** Version 3 of the local socket has `CONSUMED`, and a member reports that index. A snapshot request waits while it advances.
+For all versions, each write of 32 frames frees its part of the queue, and the socket's buffer holds about two such writes. That smooths the pace, and
+covers clients that cannot report: those of versions 1 and 2, and leavers. The buffer grows again for the last frames, so that `TERMINATED` needs no read.
 
-**Test.** `ClientProgressTest.clientThatReadsPartOfABatchShowsProgress` is an expected failure. It shows the cause in the daemon, and runs no group.
+| Rejected on paper | Why |
+| --- | --- |
+| Block `onMessage` by a window of unconsumed bytes, and change no report | One large message behind many small ones still blocks it until they are all consumed |
+| Use the consumed index for the pace too | A program that sends before it reads, or drives several members from one thread, would deadlock. So the report also has `bufferedCount`, which only flow control adds |
+| Count a voter's queued slots as lag | It would evict a client that pauses within the documented 512 KiB. A hung voter is evicted 10 s after that queue is full |
+
+`LEFT` does not have the mistake: `TERMINATED` follows the messages in the same stream.
+
+**Cost.** COST
+
+**What remains.** A client that cannot report must read about 64 messages in 10 s, or 4 KiB of smaller ones.
+
+**Tests.** `ClientProgressTest.slowClientIsNotEvictedAndKeepsItsTimeForASnapshot`, and `FrameWriterTest`, which was the expected failure.

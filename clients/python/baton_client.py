@@ -15,7 +15,7 @@ from contextlib import suppress
 from enum import IntEnum
 from typing import NamedTuple, Self
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 MAX_MESSAGE_BYTES = 1 << 20
 
 _HEADER = struct.Struct(">IB")
@@ -26,6 +26,7 @@ _CHUNK_BYTES = 256 << 10
 # A message takes this many bytes of the member's send buffer, beside its payload.
 _SEND_OVERHEAD_BYTES = 4
 _MAX_UNANSWERED_REQUESTS = 1024
+_REPORT_INTERVAL_SECONDS = 0.05
 
 
 class _FrameType(IntEnum):
@@ -39,6 +40,7 @@ class _FrameType(IntEnum):
     SNAPSHOT_STARTED = 8
     SNAPSHOT_CAPTURED = 9
     RESTORED = 10
+    CONSUMED = 11
     ERROR = 64
     WELCOME = 65
     MESSAGE = 66
@@ -210,6 +212,11 @@ class _Connection:
         self.update_depth = 0
         self._is_writing = False
         self._is_shutdown_pending = False
+        self._is_output_ended = False
+        # The last message that the application has received, and the last one that was reported.
+        self.message_index = 0
+        self._reported_index = 0
+        self._report_deadline = 0.0
 
     def begin_update(self) -> None:
         if self.update_depth and not _is_nested_call():
@@ -263,14 +270,27 @@ class _Connection:
             self._is_shutdown_pending = False
 
     def shut_down_output(self) -> None:
-        self._is_shutdown_pending = True
+        self._is_output_ended = self._is_shutdown_pending = True
+        self.flush()
+
+    def _flush_with_report(self) -> None:
+        self.begin_update()
+        frame = _encode_frame(_FrameType.CONSUMED, _U64.pack(self.message_index))
+        if self.message_index > self._reported_index and not self._is_output_ended:
+            self.output += frame
+        self._reported_index = self.message_index
+        self._report_deadline = time.monotonic() + _REPORT_INTERVAL_SECONDS
+        self.end_update()
         self.flush()
 
     def read_frame(self, timeout: float | None) -> tuple[int, bytes] | None:
         """Return the type and the body, or None after `timeout` seconds.
 
-        The caller applies a frame, and then calls end_update.
+        The caller applies a frame, and then calls end_update. The call reports `message_index` as
+        consumed: before it waits, and periodically while frames are buffered.
         """
+        if self.message_index > self._reported_index and time.monotonic() >= self._report_deadline:
+            self._flush_with_report()
         deadline = None
         while True:
             self.begin_update()
@@ -282,7 +302,7 @@ class _Connection:
                     self._offset = end_offset
                     return frame_type, self._input[body_offset:end_offset]
             self.end_update()
-            self.flush()
+            self._flush_with_report()
             timeout_millis = None
             if timeout is not None:
                 deadline = deadline or time.monotonic() + timeout
@@ -351,7 +371,7 @@ class Member:
     def receive_event(self, timeout: float | None = None) -> Event | None:
         """Return the next event, or None after `timeout` seconds without a frame.
 
-        The call tells the daemon that a preceding Restore or SnapshotRequest has been handled.
+        The call tells the daemon that the preceding event has been handled.
         """
         if self._connection.update_depth and _is_nested_call():
             raise RuntimeError("receive_event must not be called from a signal handler")
@@ -362,6 +382,7 @@ class Member:
             event: Event | None = None
             if frame_type == _FrameType.MESSAGE:
                 index, sender_id, sequence = _MESSAGE_FIELDS.unpack_from(body)
+                self._connection.message_index = index
                 event = Message(index, sender_id, sequence, body[_MESSAGE_FIELDS.size :])
             elif frame_type == _FrameType.RESTORE_CHUNK:
                 self._restore_chunks.append(body)

@@ -7,6 +7,7 @@ import socket
 import struct
 import sys
 import tempfile
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -194,6 +195,21 @@ class InterruptTest(unittest.TestCase):
         self.assertEqual(read_frames(daemon), expected)
         self.assertIsNone(member.receive_event(0))
         self.assertEqual(read_frames(daemon), [(FrameType.SNAPSHOT_CAPTURED, request_id)])
+
+    def test_message_is_reported_as_consumed_by_the_next_receive(self):
+        member, daemon = self.connect_member()
+        daemon.setblocking(False)
+        for index in (1, 2, 3):
+            daemon.sendall(encode_frame(FrameType.MESSAGE, struct.pack(">QQQ", index, 7, index)))
+
+        member.receive_event()
+        self.assertEqual(read_frames(daemon), [])
+        time.sleep(2 * baton._REPORT_INTERVAL_SECONDS)
+        member.receive_event()
+        self.assertEqual(read_frames(daemon), [(FrameType.CONSUMED, (1).to_bytes(8))])
+        member.receive_event()
+        self.assertIsNone(member.receive_event(0))
+        self.assertEqual(read_frames(daemon)[-1], (FrameType.CONSUMED, (3).to_bytes(8)))
 
     def test_interrupt_at_any_line_of_a_receive_skips_no_snapshot_request(self):
         for line_count in itertools.count():

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
@@ -174,6 +175,11 @@ final class RuntimeMember implements ManagedMember {
   @Override
   public void watchSnapshotWork(BooleanSupplier isRunning) {
     member.watchSnapshotWork(isRunning);
+  }
+
+  @Override
+  public void watchConsumption(LongSupplier consumedIndex) {
+    member.watchConsumption(consumedIndex);
   }
 
   @Override

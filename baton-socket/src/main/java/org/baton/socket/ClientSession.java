@@ -26,7 +26,8 @@ import org.slf4j.Logger;
  * One connection, as the application of exactly one incarnation of a member. The client must be
  * that member's only sender, because it assigns the sequence numbers.
  *
- * <p>A slow client blocks the callbacks, so the group treats it like any slow application. {@link
+ * <p>A slow client blocks the callbacks, so the group treats it like any slow application. Its
+ * {@link ClientProgress} shows whether it consumes what they have queued. {@link
  * #takeSnapshot} and {@link #restore} last as long as the client's own work, if the client reports
  * it. {@link #isBusyWithSnapshot} covers the rest.
  */
@@ -35,6 +36,10 @@ public final class ClientSession implements Application {
   private static final int READ_BUFFER_BYTES = 64 << 10;
   private static final int RESTORE_CHUNK_BYTES = 256 << 10;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
+
+  // The first protocol versions in which a client reports its snapshot work, and consumed messages.
+  private static final int SNAPSHOT_PROGRESS_VERSION = 2;
+  private static final int CONSUMPTION_VERSION = 3;
 
   /** More than the daemon, the socket and a client buffer. */
   private static final int READ_AHEAD_BYTES = 4 << 20;
@@ -46,11 +51,13 @@ public final class ClientSession implements Application {
   private final boolean hasState;
   private final boolean reportsProgress;
   private final int sendBufferBytes;
+  private final ClientProgress progress;
   private final FrameWriter output = new FrameWriter();
   private final SnapshotRequests snapshots = new SnapshotRequests(output);
   private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
   private final CompletableFuture<Boolean> outputEnded = new CompletableFuture<>();
   private volatile boolean hasSuccessor;
+  private boolean hasJoined;
   private volatile @Nullable RestoreEnd restoreEnd;
   private final Thread writerThread =
       Thread.ofPlatform().daemon().name("baton-socket-writer").unstarted(this::writeFrames);
@@ -59,10 +66,11 @@ public final class ClientSession implements Application {
   private final CompletableFuture<Member> attachedMember = new CompletableFuture<>();
 
   ClientSession(
-      SocketChannel channel, boolean hasState, boolean reportsProgress, int sendBufferBytes) {
+      SocketChannel channel, boolean hasState, int protocolVersion, int sendBufferBytes) {
     this.channel = channel;
     this.hasState = hasState;
-    this.reportsProgress = reportsProgress;
+    reportsProgress = protocolVersion >= SNAPSHOT_PROGRESS_VERSION;
+    progress = new ClientProgress(protocolVersion >= CONSUMPTION_VERSION);
     this.sendBufferBytes = sendBufferBytes;
   }
 
@@ -71,6 +79,7 @@ public final class ClientSession implements Application {
     output.addEvent(
         new FrameBuilder(FrameType.WELCOME).putPeer(member.getSelf()).putInt(sendBufferBytes));
     ((ManagedMember) member).watchSnapshotWork(this::isBusyWithSnapshot);
+    ((ManagedMember) member).watchConsumption(progress::getConsumedIndex);
     attachedMember.complete(member);
     writerThread.start();
     Thread.ofPlatform().daemon().name("baton-socket-reader").start(() -> readFrames(member));
@@ -107,11 +116,17 @@ public final class ClientSession implements Application {
 
   @Override
   public void onMessage(Message message) {
+    progress.recordQueued(message.index());
     getOutput().addMessage(message);
+    if (!hasJoined && message.isEndOfBatch()) {
+      // A learner is promoted for its consumed slots, so none of them may only be queued.
+      progress.awaitConsumed(message.index());
+    }
   }
 
   @Override
   public void onView(View view) {
+    hasJoined |= view.members().contains(attachedMember.join().getSelf());
     var frame = new FrameBuilder(FrameType.VIEW);
     frame.putLong(view.id()).putLong(view.index()).putInt(view.members().size());
     view.members().forEach(frame::putPeer);
@@ -133,7 +148,7 @@ public final class ClientSession implements Application {
   public Snapshot takeSnapshot() {
     attachedMember.join();
     SnapshotPipe pipe = snapshots.requestSnapshot(reportsProgress);
-    pipe.awaitCapture();
+    pipe.awaitCapture(progress::getConsumedIndex);
     return pipe;
   }
 
@@ -145,6 +160,7 @@ public final class ClientSession implements Application {
       var frame = new FrameBuilder(FrameType.RESTORE_CHUNK);
       getOutput().addEvent(frame.putBytes(ByteBuffer.wrap(chunk)));
     }
+    progress.recordRestore(index);
     CompletableFuture<?> restored = snapshots.expectRestored();
     getOutput().addEvent(new FrameBuilder(FrameType.RESTORE_END).putLong(index));
     if (reportsProgress) {
@@ -193,11 +209,12 @@ public final class ClientSession implements Application {
 
   private void readFrames(Member member) {
     try {
-      handleRequests(new RequestHandler((ManagedMember) member, output, snapshots));
+      handleRequests(new RequestHandler((ManagedMember) member, output, snapshots, progress));
     } catch (IOException e) {
       LOG.debug("Cannot read from the client of {}", member.getSelf(), e);
     } finally {
       snapshots.close();
+      progress.close();
       inputEnded.complete(true);
     }
   }
@@ -217,8 +234,10 @@ public final class ClientSession implements Application {
   }
 
   private void writeFrames() {
+    var socketBuffer = new SocketBuffer(channel);
+    var _ = output.whenEnded().thenRun(socketBuffer::maximize);
     try (channel) {
-      output.writeTo(channel);
+      output.writeTo(channel, socketBuffer::resize);
     } catch (IOException e) {
       LOG.debug("Cannot write to the client", e);
     } finally {

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
 import org.baton.api.Message;
 
 /**
@@ -18,7 +20,12 @@ import org.baton.api.Message;
  * is discarded, so the client always receives a prefix of the events.
  */
 final class FrameWriter {
-  private static final int MAX_QUEUED_BYTES = 256 << 10;
+  /** Includes the unwritten part of the batch. */
+  private static final int MAX_QUEUED_BYTES = 512 << 10;
+
+  // Each write frees its part of the queue, and ends with the frame that reaches either limit.
+  private static final int MAX_FRAMES_PER_WRITE = 32;
+  private static final int MAX_BYTES_PER_WRITE = 64 << 10;
 
   /** Holds the 1,024 unanswered requests that a client may have. */
   private static final int MAX_QUEUED_REPLY_BYTES = 64 << 10;
@@ -29,10 +36,12 @@ final class FrameWriter {
 
   private FrameBuilder queued = new FrameBuilder();
   private FrameBuilder batch = new FrameBuilder();
+  private int unwrittenBatchBytes;
   private int queuedReplyBytes;
   private volatile long acceptedSequence;
   private long reportedSequence;
   private boolean ended;
+  private final CompletableFuture<Boolean> endedFuture = new CompletableFuture<>();
   private final AtomicLong writtenBytes = new AtomicLong();
   private volatile boolean isWriting;
   private volatile long lastWriteNanos = System.nanoTime();
@@ -100,15 +109,23 @@ final class FrameWriter {
         });
   }
 
-  /** Writes batches until the last frame is written or {@code channel} fails. */
-  void writeTo(WritableByteChannel channel) throws IOException {
+  /** Completes when no further frame is queued. */
+  CompletableFuture<?> whenEnded() {
+    return endedFuture.copy();
+  }
+
+  /**
+   * Writes batches until the last frame is written or {@code channel} fails.
+   *
+   * @param bufferSizer gets the bytes that {@code channel} should buffer, before each write
+   */
+  void writeTo(WritableByteChannel channel, IntConsumer bufferSizer) throws IOException {
     try {
       for (ByteBuffer bytes = takeBatch(); bytes.hasRemaining(); bytes = takeBatch()) {
         isWriting = true;
         while (bytes.hasRemaining()) {
-          writtenBytes.addAndGet(channel.write(bytes));
+          writeNextFrames(bytes, channel, bufferSizer);
         }
-        lastWriteNanos = System.nanoTime();
         isWriting = false;
       }
     } finally {
@@ -117,12 +134,34 @@ final class FrameWriter {
     }
   }
 
+  private void writeNextFrames(
+      ByteBuffer frames, WritableByteChannel channel, IntConsumer bufferSizer) throws IOException {
+    int byteCount = 0;
+    int frameCount = 0;
+    while (byteCount < Math.min(frames.remaining(), MAX_BYTES_PER_WRITE)
+        && frameCount < MAX_FRAMES_PER_WRITE) {
+      byteCount += Frame.HEADER_BYTES + frames.getInt(frames.position() + byteCount);
+      frameCount++;
+    }
+    bufferSizer.accept(Math.min(byteCount / frameCount, MAX_BYTES_PER_WRITE) * MAX_FRAMES_PER_WRITE);
+    for (var part = frames.slice(frames.position(), byteCount); part.hasRemaining(); ) {
+      writtenBytes.addAndGet(channel.write(part));
+    }
+    frames.position(frames.position() + byteCount);
+    lastWriteNanos = System.nanoTime();
+    updateQueue(
+        () -> {
+          unwrittenBatchBytes = frames.remaining();
+          notFull.signalAll();
+        });
+  }
+
   /** Tells whether a batch is in a write, which blocks until the client has read earlier ones. */
   boolean isWriting() {
     return isWriting;
   }
 
-  /** Returns the {@link System#nanoTime} at which the last batch was completely written. */
+  /** Returns the {@link System#nanoTime} at which the last write ended. */
   long getLastWriteNanos() {
     return lastWriteNanos;
   }
@@ -137,6 +176,7 @@ final class FrameWriter {
           ended = true;
           notFull.signalAll();
         });
+    endedFuture.complete(true);
   }
 
   /** Returns an empty buffer after the last frame. */
@@ -152,7 +192,7 @@ final class FrameWriter {
       queued = written;
       queued.clear();
       queuedReplyBytes = 0;
-      notFull.signalAll();
+      unwrittenBatchBytes = batch.getByteCount();
       return batch.toBuffer();
     } finally {
       lock.unlock();
@@ -168,7 +208,7 @@ final class FrameWriter {
 
   /** Returns false if the output has ended. */
   private boolean awaitCapacity() {
-    while (!ended && queued.getByteCount() >= MAX_QUEUED_BYTES) {
+    while (!ended && unwrittenBatchBytes + queued.getByteCount() >= MAX_QUEUED_BYTES) {
       notFull.awaitUninterruptibly();
     }
     return !ended;

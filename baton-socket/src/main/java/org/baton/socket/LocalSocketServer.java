@@ -26,9 +26,8 @@ import org.slf4j.Logger;
 
 /** Authenticates clients on a Unix domain socket, and admits one at a time. */
 public final class LocalSocketServer implements AutoCloseable {
-  static final int PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 3;
 
-  /** A client of this version does not report when it takes or restores a snapshot. */
   static final int MIN_PROTOCOL_VERSION = 1;
 
   private static final Logger LOG = PlainTextLogger.getLogger(LocalSocketServer.class);
@@ -155,8 +154,7 @@ public final class LocalSocketServer implements AutoCloseable {
       }
       boolean hasState = hello.getBoolean();
       hello.requireEnd();
-      return new ClientSession(
-          channel, hasState, version > MIN_PROTOCOL_VERSION, config.sendBufferBytes());
+      return new ClientSession(channel, hasState, version, config.sendBufferBytes());
     } catch (ProtocolException e) {
       throw new HandshakeException(ErrorCode.PROTOCOL_VIOLATION, e.getMessage());
     }

@@ -13,16 +13,18 @@ final class RequestHandler {
   private final Member member;
   private final FrameWriter output;
   private final SnapshotRequests snapshots;
+  private final ClientProgress progress;
   private final PipelinedSender sender;
   private long nextSequence = 1;
 
   /** {@code nextSequence} was refused, and the client has not used it again. */
   private boolean refused;
 
-  RequestHandler(ManagedMember member, FrameWriter output, SnapshotRequests snapshots) {
+  RequestHandler(ManagedMember member, FrameWriter output, SnapshotRequests snapshots, ClientProgress progress) {
     this.member = member;
     this.output = output;
     this.snapshots = snapshots;
+    this.progress = progress;
     sender =
         member.createPipelinedSender(() -> output.reportAccepted(member.getAcceptedSequence()));
   }
@@ -38,6 +40,7 @@ final class RequestHandler {
       case SNAPSHOT_STARTED -> snapshots.onProgress(frame, SnapshotPipe::markStarted);
       case SNAPSHOT_CAPTURED -> snapshots.onProgress(frame, SnapshotPipe::markCaptured);
       case RESTORED -> snapshots.onRestored(frame);
+      case CONSUMED -> progress.onConsumed(frame);
       default -> throw new ProtocolException(frame.type() + " is not a request");
     }
   }

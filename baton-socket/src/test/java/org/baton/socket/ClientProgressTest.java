@@ -1,73 +1,147 @@
 package org.baton.socket;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.Pipe;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.baton.api.Application;
+import org.baton.api.Member;
 import org.baton.api.Message;
-import org.baton.api.Peer;
-import org.junit.jupiter.api.AfterEach;
+import org.baton.api.Snapshot;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The group counts a message as consumed when {@link FrameWriter#addMessage} returns. */
-class ClientProgressTest {
-  private static final Peer SENDER = new Peer(1, "sender", "host", "host:1");
-  private static final int PAYLOAD_BYTES = 8 << 10;
-  private static final int MESSAGES_PER_QUEUE = 32;
-  private static final Duration TIMEOUT = Duration.ofMillis(300);
+/** The group judges a client by what it consumes, not by what the daemon has queued for it. */
+class ClientProgressTest extends SocketTestBase {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  private record TestMessage(long index, Peer sender, long sequence, ByteBuffer payload)
-      implements Message {}
+  private final CompletableFuture<Boolean> snapshotTaken = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> snapshotReleased = new CompletableFuture<>();
+  private Member founder;
 
-  private final FrameWriter writer = new FrameWriter();
-  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final class Donor implements Application {
+    @Override
+    public void onMessage(Message message) {}
 
-  @AfterEach
-  void stopThreads() {
-    writer.endOutput();
-    executor.shutdownNow();
+    @Override
+    public Snapshot takeSnapshot() {
+      snapshotTaken.complete(true);
+      return _ -> snapshotReleased.join();
+    }
+
+    @Override
+    public void restore(long index, InputStream snapshot) {}
+  }
+
+  @BeforeEach
+  void startFounder() {
+    protocolVersion = LocalSocketServer.PROTOCOL_VERSION;
+    founder = addResource(foundGroup(new Donor()));
+    founder.whenJoined().join();
+  }
+
+  @Test
+  void joinerThatHangsInItsFirstMessageIsEvictedWithoutEnteringTheView() throws Exception {
+    startSession(application -> joinGroup(founder, application));
+    snapshotTaken.join();
+    sendMessages(10);
+    snapshotReleased.complete(true);
+    acknowledgeRestore();
+    client.skipTo(FrameType.MESSAGE);
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> member.whenJoined().isDone() || !founder.getStatus().departures().isEmpty());
+
+    assertThat(founder.getStatus().departures())
+        .singleElement()
+        .matches(it -> it.reason().contains("consumes nothing"));
   }
 
   @Test
   @ExpectedToFail(
-      value = "H47: queued messages count as consumed, so a hung socket joiner is promoted",
+      value = "H47: a client before version 3 reports no consumption, so a hung joiner is promoted",
       withExceptions = AssertionError.class)
-  void clientThatReadsNothingShowsNoProgress() {
-    assertThat(executor.submit(() -> addMessages(10))).failsWithin(Duration.ofSeconds(10));
+  void hungJoinerOfVersion1IsEvictedWithoutEnteringTheView() throws Exception {
+    protocolVersion = 1;
+    joinerThatHangsInItsFirstMessageIsEvictedWithoutEnteringTheView();
+  }
+
+  /** The client takes longer than the group's timeout for what one socket read returns. */
+  @Test
+  void slowClientIsNotEvictedAndKeepsItsTimeForASnapshot() throws Exception {
+    joinAsThirdMember();
+    sendMessages(1000);
+    await().atMost(TIMEOUT).until(() -> member.getStatus().orderedIndex() == 1000);
+    var snapshot = new FutureTask<>(session::takeSnapshot);
+    client.skipTo(FrameType.MESSAGE);
+    Thread.ofPlatform().daemon().start(snapshot);
+    sendMessages(30_000);
+
+    for (int i = 0; i < 60; i++) {
+      reportConsumed(client.skipTo(FrameType.MESSAGE).getLong());
+      Thread.sleep(250);
+    }
+
+    assertThat(founder.getStatus().departures()).isEmpty();
+    assertThat(snapshot).isNotDone();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "O26: a slow client shows progress only after a whole batch, and is evicted",
-      withExceptions = AssertionError.class)
-  void clientThatReadsPartOfABatchShowsProgress() throws IOException {
-    Pipe pipe = Pipe.open();
-    try (var sink = pipe.sink();
-        var client = Channels.newInputStream(pipe.source())) {
-      addMessages(MESSAGES_PER_QUEUE);
-      var _ =
-          executor.submit(
-              () -> {
-                writer.writeTo(sink);
-                return true;
-              });
-      addMessages(MESSAGES_PER_QUEUE);
+  void clientCanSendBeforeItReads() throws Exception {
+    startFounderSession();
 
-      client.skipNBytes(8L * PAYLOAD_BYTES);
+    for (long sequence = 1; sequence <= 20; sequence++) {
+      client.writeFrames(TestClient.createSend(sequence, "order"));
+      Thread.sleep(50);
+    }
 
-      assertThat(executor.submit(() -> addMessages(1))).succeedsWithin(TIMEOUT);
+    await().atMost(TIMEOUT).until(() -> member.getAcceptedSequence() == 20);
+  }
+
+  @Test
+  void reportOfAnUndeliveredMessageIsAViolation() throws IOException {
+    startFounderSession();
+
+    reportConsumed(1);
+
+    client.assertClosedWith(ErrorCode.PROTOCOL_VIOLATION, "CONSUMED has index 1, expected 0 to 0");
+  }
+
+  private void joinAsThirdMember() throws IOException {
+    snapshotReleased.complete(true);
+    startSession(application -> joinGroup(founder, application));
+    Member second = addResource(joinGroup(founder, new Donor()));
+    second.whenJoined().join();
+    acknowledgeRestore();
+    member.whenJoined().join();
+  }
+
+  private void acknowledgeRestore() throws IOException {
+    client.skipTo(FrameType.RESTORE_END);
+    if (protocolVersion > 1) {
+      client.writeFrames(new FrameBuilder(FrameType.RESTORED));
     }
   }
 
-  private void addMessages(int messageCount) {
-    for (int index = 1; index <= messageCount; index++) {
-      writer.addMessage(new TestMessage(index, SENDER, index, ByteBuffer.allocate(PAYLOAD_BYTES)));
+  private void reportConsumed(long index) throws IOException {
+    client.writeFrames(new FrameBuilder(FrameType.CONSUMED).putLong(index));
+  }
+
+  private void sendMessages(int messageCount) throws InterruptedException {
+    long sequence = 0;
+    for (int i = 0; i < messageCount; i++) {
+      while ((sequence = founder.offer(ByteBuffer.allocate(1))) < 0) {
+        founder.awaitCapacity(1, TIMEOUT);
+      }
     }
+    long lastSequence = sequence;
+    await().atMost(TIMEOUT).until(() -> founder.getAcceptedSequence() == lastSequence);
   }
 }

@@ -2,10 +2,15 @@ package org.baton.core.flow;
 
 import org.baton.core.node.MemberReport;
 
-/** The part of a {@link MemberReport} from which the leader computes a credit. */
+/**
+ * The part of a {@link MemberReport} from which the leader computes a credit.
+ *
+ * @param consumedIndex includes the buffered messages, so that a socket client can send before it
+ *     reads
+ */
 record FlowReport(long memberId, long consumedIndex, long demand, boolean isWaiting) {
   static FlowReport of(MemberReport report) {
     return new FlowReport(
-        report.memberId(), report.consumedIndex(), report.demand(), report.isWaitingForCredit());
+        report.memberId(), report.consumedIndex() + report.bufferedCount(), report.demand(), report.isWaitingForCredit());
   }
 }

@@ -3,6 +3,7 @@ package org.baton.core.member;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.baton.api.Member;
 import org.baton.api.Refusal;
 import org.baton.core.diagnostics.Diagnostics;
@@ -34,6 +35,12 @@ public interface ManagedMember extends Member {
    * is occupied with a snapshot. The protocol thread calls {@code isRunning}.
    */
   void watchSnapshotWork(BooleanSupplier isRunning);
+
+  /**
+   * Makes the group judge the progress of an application in another process by {@code
+   * consumedIndex}, where that is behind the callbacks. It must neither block nor decrease.
+   */
+  void watchConsumption(LongSupplier consumedIndex);
 
   /** The future fails if the member terminates, and stays incomplete while its stack is stuck. */
   CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.ProtocolStack;
@@ -36,6 +37,7 @@ final class StackDriver implements Network.Receiver {
   private final SwapRequests swapRequests;
   private final PendingCalls pendingCalls;
   private volatile MemberReport.Details details = MemberReport.Details.INITIAL;
+  private volatile LongSupplier externalConsumedIndex = () -> Long.MAX_VALUE;
   private boolean leaveRequested;
   private boolean isTerminating;
   private boolean shutDown;
@@ -81,6 +83,11 @@ final class StackDriver implements Network.Receiver {
 
   PendingCalls getPendingCalls() {
     return pendingCalls;
+  }
+
+  /** See {@link ManagedMember#watchConsumption}. Thread-safe. */
+  void watchConsumption(LongSupplier consumedIndex) {
+    externalConsumedIndex = consumedIndex;
   }
 
   /** The member leaves the group once all queued messages are accepted. */
@@ -198,18 +205,21 @@ final class StackDriver implements Network.Receiver {
 
   /** Thread-safe. */
   private MemberReport createReport() {
+    long deliveredIndex = deliveryQueue.getConsumedIndex();
+    long consumedIndex = Math.min(deliveredIndex, externalConsumedIndex.getAsLong());
     return new MemberReport(
         local.self().id(),
         deliveryQueue.getConsumedSlot(),
         deliveryQueue.getBacklog().getReleasedSlot(),
-        deliveryQueue.getConsumedIndex(),
+        consumedIndex,
         deliveryQueue.getSnapshotDelayNanos(),
         output.getAcceptanceMonitor().getSendWaitNanos(),
         sendQueue.getDemand(),
         sendQueue.isWaitingForCredit(),
         deliveryQueue.getBacklog().getUsage(),
         deliveryQueue.isRestored(),
-        details);
+        details,
+        deliveredIndex - consumedIndex);
   }
 
   /** The status goes first, so that it is never older than a callback or a result. */

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Consumer;
 import org.baton.api.Application;
 import org.baton.api.Departure;
@@ -171,6 +172,11 @@ public final class StackMember implements ManagedMember {
   @Override
   public void watchSnapshotWork(BooleanSupplier isRunning) {
     snapshotDelay.setExternalWork(isRunning);
+  }
+
+  @Override
+  public void watchConsumption(LongSupplier consumedIndex) {
+    driver.watchConsumption(consumedIndex);
   }
 
   @Override

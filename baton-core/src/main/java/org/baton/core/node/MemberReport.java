@@ -17,6 +17,8 @@ import org.baton.core.replacement.SwapPreparation;
  * @param isWaitingForCredit its next message waits for credit
  * @param backlog what it retains for its application
  * @param restored the application has its state: it founded the group or restored a snapshot
+ * @param bufferedCount the messages after {@code consumedIndex} whose callback has returned, and
+ *     which wait in the bounded buffer of an application in another process
  */
 public record MemberReport(
     long memberId,
@@ -29,7 +31,8 @@ public record MemberReport(
     boolean isWaitingForCredit,
     BacklogUsage backlog,
     boolean restored,
-    Details details) {
+    Details details,
+    long bufferedCount) {
   /**
    * The part that changes rarely. The node is told of each change at once.
    *

@@ -11,7 +11,7 @@ import org.baton.spi.codec.Codec;
 public final class ReportCodec {
   private static final Codec<MemberReport.Details> DETAILS_CODEC =
       Codec.of(MemberReport.Details.class);
-  private static final int PROGRESS_BYTES = 8 * Long.BYTES + 2;
+  private static final int PROGRESS_BYTES = 9 * Long.BYTES + 2;
 
   private MemberReport.Details details = MemberReport.Details.INITIAL;
   private byte[] detailBytes = DETAILS_CODEC.encode(details);
@@ -32,6 +32,7 @@ public final class ReportCodec {
         .putDouble(report.backlog().usage())
         .putLong(report.backlog().ageNanos())
         .put((byte) (report.restored() ? 1 : 0))
+        .putLong(report.bufferedCount())
         .put(detailBytes)
         .array();
   }
@@ -53,6 +54,7 @@ public final class ReportCodec {
         input.get() != 0,
         new BacklogUsage(input.getDouble(), input.getLong()),
         input.get() != 0,
-        details);
+        details,
+        input.getLong());
   }
 }

@@ -1,0 +1,61 @@
+package org.baton.socket;
+
+import java.net.ProtocolException;
+
+/** The last message that a client has consumed, from its {@code CONSUMED} frames. Thread-safe. */
+final class ClientProgress {
+  /** The index of a client that does not report. A queued message then counts as consumed. */
+  private static final long UNREPORTED = Long.MAX_VALUE;
+
+  private volatile long queuedIndex;
+  private volatile long consumedIndex;
+
+  ClientProgress(boolean reportsConsumption) {
+    consumedIndex = reportsConsumption ? 0 : UNREPORTED;
+  }
+
+  long getConsumedIndex() {
+    return consumedIndex;
+  }
+
+  /** Called before the client can read the message at {@code index}. */
+  void recordQueued(long index) {
+    queuedIndex = index;
+  }
+
+  /** Called before the client can read the end of a snapshot that ends at {@code index}. */
+  synchronized void recordRestore(long index) {
+    queuedIndex = index;
+    consumedIndex = Math.max(consumedIndex, index);
+  }
+
+  synchronized void onConsumed(Frame frame) throws ProtocolException {
+    long index = frame.getLong();
+    frame.requireEnd();
+    if (consumedIndex == UNREPORTED) {
+      throw new ProtocolException("CONSUMED is not a request of this protocol version");
+    }
+    if (index < consumedIndex || index > queuedIndex) {
+      throw new ProtocolException(
+          "CONSUMED has index %d, expected %d to %d".formatted(index, consumedIndex, queuedIndex));
+    }
+    consumedIndex = index;
+    notifyAll();
+  }
+
+  /** Called when no further report can arrive. */
+  synchronized void close() {
+    consumedIndex = UNREPORTED;
+    notifyAll();
+  }
+
+  synchronized void awaitConsumed(long index) {
+    try {
+      while (consumedIndex < index) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
