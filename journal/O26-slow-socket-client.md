@@ -19,7 +19,8 @@ covers clients that cannot report: those of versions 1 and 2, and leavers. The b
 
 `LEFT` does not have the mistake: `TERMINATED` follows the messages in the same stream.
 
-**Cost.** COST
+**Cost.** `DeliveryBenchmark` on 3 shared cores, one run each: 200 B fell from 2,020,000 to 645,000 deliveries/s, 2,000 B from 474,000 to 283,000, and 64 KiB from 14,400 to 12,300.
+The shared memory has format 5. The benchmark itself had been failing on `ACCEPTED` frames.
 
 **What remains.** A client that cannot report must read about 64 messages in 10 s, or 4 KiB of smaller ones.
 

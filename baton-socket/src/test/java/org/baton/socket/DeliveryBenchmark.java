@@ -57,7 +57,7 @@ class DeliveryBenchmark extends SocketTestBase {
     long firstIndex = lastIndex;
     long startNanos = System.nanoTime();
     while (lastIndex % 256 != 0 || System.nanoTime() - startNanos < duration.toNanos()) {
-      ByteBuffer body = client.readFrame().body();
+      ByteBuffer body = client.skipTo(FrameType.MESSAGE).body();
       if (body.getLong() != ++lastIndex
           || !body.position(3 * Long.BYTES).equals(getPayload(lastIndex, payloadBytes))) {
         throw new AssertionError("the message at index " + lastIndex + " is wrong");
