@@ -27,9 +27,9 @@ import org.slf4j.Logger;
  * that member's only sender, because it assigns the sequence numbers.
  *
  * <p>A slow client blocks the callbacks, so the group treats it like any slow application. Its
- * {@link ClientProgress} shows whether it consumes what they have queued. {@link
- * #takeSnapshot} and {@link #restore} last as long as the client's own work, if the client reports
- * it. {@link #isBusyWithSnapshot} covers the rest.
+ * {@link ClientProgress} shows whether it consumes what they have queued. {@link #takeSnapshot} and
+ * {@link #restore} last as long as the client's own work, if the client reports it. {@link
+ * #isBusyWithSnapshot} covers the rest.
  */
 public final class ClientSession implements Application {
   private static final Logger LOG = PlainTextLogger.getLogger(ClientSession.class);
@@ -65,8 +65,7 @@ public final class ClientSession implements Application {
   /** Callbacks can run before {@link #attach}. They wait for this, so that WELCOME goes first. */
   private final CompletableFuture<Member> attachedMember = new CompletableFuture<>();
 
-  ClientSession(
-      SocketChannel channel, boolean hasState, int protocolVersion, int sendBufferBytes) {
+  ClientSession(SocketChannel channel, boolean hasState, int protocolVersion, int sendBufferBytes) {
     this.channel = channel;
     this.hasState = hasState;
     reportsProgress = protocolVersion >= SNAPSHOT_PROGRESS_VERSION;

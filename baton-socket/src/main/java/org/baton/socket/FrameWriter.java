@@ -143,7 +143,8 @@ final class FrameWriter {
       byteCount += Frame.HEADER_BYTES + frames.getInt(frames.position() + byteCount);
       frameCount++;
     }
-    bufferSizer.accept(Math.min(byteCount / frameCount, MAX_BYTES_PER_WRITE) * MAX_FRAMES_PER_WRITE);
+    bufferSizer.accept(
+        Math.min(byteCount / frameCount, MAX_BYTES_PER_WRITE) * MAX_FRAMES_PER_WRITE);
     for (var part = frames.slice(frames.position(), byteCount); part.hasRemaining(); ) {
       writtenBytes.addAndGet(channel.write(part));
     }

@@ -20,7 +20,11 @@ final class RequestHandler {
   /** {@code nextSequence} was refused, and the client has not used it again. */
   private boolean refused;
 
-  RequestHandler(ManagedMember member, FrameWriter output, SnapshotRequests snapshots, ClientProgress progress) {
+  RequestHandler(
+      ManagedMember member,
+      FrameWriter output,
+      SnapshotRequests snapshots,
+      ClientProgress progress) {
     this.member = member;
     this.output = output;
     this.snapshots = snapshots;

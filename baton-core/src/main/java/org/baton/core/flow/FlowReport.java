@@ -11,6 +11,9 @@ import org.baton.core.node.MemberReport;
 record FlowReport(long memberId, long consumedIndex, long demand, boolean isWaiting) {
   static FlowReport of(MemberReport report) {
     return new FlowReport(
-        report.memberId(), report.consumedIndex() + report.bufferedCount(), report.demand(), report.isWaitingForCredit());
+        report.memberId(),
+        report.consumedIndex() + report.bufferedCount(),
+        report.demand(),
+        report.isWaitingForCredit());
   }
 }
