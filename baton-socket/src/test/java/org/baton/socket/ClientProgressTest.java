@@ -48,6 +48,10 @@ class ClientProgressTest extends SocketTestBase {
 
   @Test
   void joinerThatHangsInItsFirstMessageIsEvictedWithoutEnteringTheView() throws Exception {
+    assertHungJoinerIsEvicted();
+  }
+
+  private void assertHungJoinerIsEvicted() throws Exception {
     startSession(application -> joinGroup(founder, application));
     snapshotTaken.join();
     sendMessages(10);
@@ -70,7 +74,7 @@ class ClientProgressTest extends SocketTestBase {
       withExceptions = AssertionError.class)
   void hungJoinerOfVersion1IsEvictedWithoutEnteringTheView() throws Exception {
     protocolVersion = 1;
-    joinerThatHangsInItsFirstMessageIsEvictedWithoutEnteringTheView();
+    assertHungJoinerIsEvicted();
   }
 
   /** The client takes longer than the group's timeout for what one socket read returns. */
