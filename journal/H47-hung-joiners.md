@@ -18,6 +18,8 @@ The first draft defined "no backlog" by slots only. In an idle group, a follower
 
 **Test.** `StalledJoinerTest.hungJoinersAreEvictedWithoutEnteringTheView`.
 
+**Model.** The rule only delays promotions. `model/promotion.pml` lets each promotion wait for any time, so it needs no change.
+
 ## Socket clients
 
 A model-run test of this fix had three Python clients hang in their first message. All were promoted, and nothing was accepted
