@@ -15,6 +15,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a group stores while a disk is faulty does not block a restart after the repair. */
 final class RestartAfterDiskFaultTest {
@@ -40,6 +41,31 @@ final class RestartAfterDiskFaultTest {
 
           losePower(cluster, cluster.listRunning());
           cluster.getFaults().liftAll();
+          restartAll(cluster);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H52: the directory may be a copy of the one that archives under its first identity",
+      withExceptions = AssertionError.class)
+  void recordThatListsOneDirectoryAsTwoArchivesRestarts() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember predecessor = cluster.getMembers().getLast();
+          SoleVoterTest.leave(cluster, predecessor);
+          SimulatedMember successor = cluster.getFaults().restart(predecessor);
+          RestartScripts.awaitFullArchive(cluster);
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          List<Peer> archiveMembers =
+              List.of(members.getFirst().getSelf(), predecessor.getSelf(), successor.getSelf());
+          for (SimulatedMember member : members) {
+            LegacyDirectories.replaceArchiveMembers(
+                cluster.getDirectories().getFiles(member), archiveMembers);
+          }
+
           restartAll(cluster);
         });
   }
