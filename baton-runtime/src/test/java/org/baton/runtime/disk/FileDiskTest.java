@@ -1,7 +1,9 @@
 package org.baton.runtime.disk;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,10 +11,12 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -41,6 +45,25 @@ class FileDiskTest {
         assertThatThrownBy(archive::inspect).isInstanceOf(ClosedChannelException.class);
       } finally {
         Thread.interrupted();
+      }
+    }
+  }
+
+  @Test
+  void openReturnsWhileTheLockHangsAndCallsWaitForIt() throws Exception {
+    // Opening a FIFO for writing blocks until it has a reader.
+    Path lockPath = directory.resolve("lock");
+    assertThat(new ProcessBuilder("mkfifo", lockPath.toString()).start().waitFor()).isZero();
+    Files.createFile(directory.resolve("view"));
+
+    try (FileDisk disk =
+        assertTimeoutPreemptively(Duration.ofMinutes(1), () -> FileDisk.open(directory))) {
+      var listing = new FutureTask<>(disk::listFiles);
+      Thread.ofPlatform().daemon().start(listing);
+      assertThatThrownBy(() -> listing.get(200, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+
+      try (var _ = Files.newInputStream(lockPath)) {
+        assertThat(listing.get()).containsExactly("view");
       }
     }
   }

@@ -3,6 +3,8 @@ package org.baton.runtime.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +15,12 @@ import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
 import org.baton.core.archive.storage.ArchiveState;
 import org.baton.core.archive.storage.ArchiveWriter;
+import org.baton.core.platform.Disk;
 import org.baton.core.state.Generation;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files are linked after slot 1. Slot 2 fills the segment, and slot 3 is in the next. */
 class LinkedBackupTest {
@@ -25,12 +29,12 @@ class LinkedBackupTest {
   @TempDir private Path dataDirectory;
   @TempDir private Path backupDirectory;
 
-  @BeforeEach
-  void linkFilesDuringWrites() throws IOException {
+  private void linkFilesDuringWrites(long usableBytes) throws IOException {
     try (FileDisk disk = FileDisk.open(dataDirectory);
         var marks = new EndMark.Writer(disk);
         ArchiveWriter writer =
-            new Archive(disk, "g1").createWriter(ArchivePosition.ORIGIN, 2 * ENTRY_BYTES)) {
+            new Archive(limitSpace(disk, usableBytes), "g1")
+                .createWriter(ArchivePosition.ORIGIN, 2 * ENTRY_BYTES)) {
       for (int slot = 1; slot <= 3; slot++) {
         writer.append(new ArchivePosition(slot, slot), List.of(), ByteBuffer.allocate(ENTRY_BYTES));
         writer.sync();
@@ -44,8 +48,24 @@ class LinkedBackupTest {
     }
   }
 
-  @Test
-  void backupEndsIntactWithItsLastSegment() throws IOException {
+  private static Disk limitSpace(Disk disk, long usableBytes) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("getUsableBytes")
+                ? usableBytes
+                : method.invoke(disk, arguments);
+    return (Disk)
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ENTRY_BYTES, Long.MAX_VALUE})
+  void backupEndsIntactWithItsLastSegment(long usableBytes) throws IOException {
+    linkFilesDuringWrites(usableBytes);
+    ArchiveState original = inspectArchive(dataDirectory);
+    assertThat(original.damage()).isEmpty();
+    assertThat(original.end().slotIndex()).isEqualTo(3);
+
     ArchiveState backup = inspectArchive(backupDirectory);
 
     assertThat(backup.damage()).isEmpty();
@@ -54,6 +74,8 @@ class LinkedBackupTest {
 
   @Test
   void backupGetsNoLaterEndMark() throws IOException {
+    linkFilesDuringWrites(Long.MAX_VALUE);
+
     assertThat(EndMark.read(FileDisk.openReadOnly(backupDirectory)))
         .map(EndMark::slotIndex)
         .contains(1L);
@@ -64,6 +86,7 @@ class LinkedBackupTest {
 
   @Test
   void originalStillReportsADeletedLastSegment() throws IOException {
+    linkFilesDuringWrites(Long.MAX_VALUE);
     ArchiveState intact = inspectArchive(dataDirectory);
     assertThat(intact.damage()).isEmpty();
     assertThat(intact.end().slotIndex()).isEqualTo(3);
