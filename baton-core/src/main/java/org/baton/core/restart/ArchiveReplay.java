@@ -2,7 +2,6 @@ package org.baton.core.restart;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -177,7 +176,8 @@ final class ArchiveReplay implements RecoveryPort.Replay {
       withheldSwaps = header.withheldSwaps();
       senderSequences.putAll(header.senderSequences());
       observer.onReplay(extent.start().lastIndex(), header.state(), List.of());
-      application.restore(extent.start().lastIndex(), new ProgressInputStream(input));
+      application.restore(
+          extent.start().lastIndex(), new ProgressInputStream(input, stepCount::incrementAndGet));
       finishCallbacks();
     }
   }
@@ -257,23 +257,5 @@ final class ArchiveReplay implements RecoveryPort.Replay {
           new Departure(voter, false, reason, senderSequences.getOrDefault(voter.id(), 0L)));
     }
     return departures;
-  }
-
-  private final class ProgressInputStream extends FilterInputStream {
-    ProgressInputStream(InputStream input) {
-      super(input);
-    }
-
-    @Override
-    public int read() throws IOException {
-      stepCount.incrementAndGet();
-      return super.read();
-    }
-
-    @Override
-    public int read(byte[] bytes, int offset, int length) throws IOException {
-      stepCount.incrementAndGet();
-      return super.read(bytes, offset, length);
-    }
   }
 }

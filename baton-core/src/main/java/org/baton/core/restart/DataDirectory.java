@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,9 +182,17 @@ final class DataDirectory {
     try {
       read.run();
     } catch (IOException e) {
-      throw inspectArchive(getArchive(extent)).withMembers(extent.members()).equals(extent)
-          ? e
-          : new StaleInventoryException(e);
+      throw isUnchanged(extent) ? e : new StaleInventoryException(e);
+    }
+  }
+
+  private boolean isUnchanged(Extent extent) throws ClosedChannelException {
+    try {
+      return inspectArchive(getArchive(extent)).withMembers(extent.members()).equals(extent);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.platform.Disk;
@@ -25,20 +24,19 @@ import org.slf4j.Logger;
 final class DirectoryReader {
   private static final Logger LOG = PlainTextLogger.getLogger(DirectoryReader.class);
   private static final long SYNC_TIMEOUT_SECONDS = 5;
-  private static final long READ_TIMEOUT_SECONDS = 30;
 
   private final LocalMember local;
   private final DiskQueue syncedQueue;
   private final DiskQueue unsyncedQueue;
   private final Timer syncTimer;
-  private final Timer progressTimer;
-  private final AtomicLong idleSeconds = new AtomicLong();
+  private final DiskWatchdog watchdog;
 
   /** Set by the one of the two reads whose result counts. Only the synced one changes files. */
   private final AtomicBoolean decided = new AtomicBoolean();
 
   private Consumer<DirectoryContents> onRead = _ -> {};
   private Runnable onHung = () -> {};
+  private Runnable onProgress = () -> {};
 
   DirectoryReader(ModuleContext context, LocalMember local, Executor protocolExecutor) {
     Clock clock = context.require(Clock.SERVICE);
@@ -46,7 +44,7 @@ final class DirectoryReader {
     this.syncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
     this.unsyncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
     this.syncTimer = new Timer(context, this::readWithoutSync);
-    this.progressTimer = new Timer(context, this::checkProgress);
+    this.watchdog = new DiskWatchdog(context, this::reportHang);
   }
 
   /**
@@ -54,13 +52,14 @@ final class DirectoryReader {
    */
   void readContents(
       Consumer<DirectoryContents> onSuccess, Consumer<Throwable> onFailure, Runnable onTimeout) {
+    DiskWatchdog.Task task = watchdog.startTask();
+    onProgress = task::recordProgress;
     onRead =
         contents -> {
-          progressTimer.cancel();
+          task.close();
           onSuccess.accept(contents);
         };
     onHung = onTimeout;
-    progressTimer.schedule(SECONDS.toNanos(1));
     syncTimer.schedule(SECONDS.toNanos(SYNC_TIMEOUT_SECONDS));
     syncedQueue.run(
         this::syncAndRead,
@@ -71,20 +70,16 @@ final class DirectoryReader {
         onFailure);
   }
 
-  private void checkProgress() {
-    if (idleSeconds.incrementAndGet() < READ_TIMEOUT_SECONDS) {
-      progressTimer.schedule(SECONDS.toNanos(1));
-    } else {
-      LOG.error(
-          "{} answers a restart without its data directory, because reading it has made no progress for {} s",
-          local.self(),
-          READ_TIMEOUT_SECONDS);
-      onHung.run();
-    }
+  private void reportHang() {
+    LOG.error(
+        "{} answers a restart without its data directory, because reading it has made no progress for {} s",
+        local.self(),
+        DiskWatchdog.TIMEOUT_SECONDS);
+    onHung.run();
   }
 
   private DataDirectory openDirectory() {
-    return new DataDirectory(local.platform().getDisk().orElseThrow(), () -> idleSeconds.set(0));
+    return new DataDirectory(local.platform().getDisk().orElseThrow(), onProgress);
   }
 
   private Optional<DirectoryContents> syncAndRead() throws IOException {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.baton.api.Snapshot;
 import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.archive.HistoryRetention;
@@ -25,6 +26,7 @@ final class HistoryCopier {
 
   private final LocalMember local;
   private final DiskQueue diskQueue;
+  private final DiskWatchdog watchdog;
   private final FileTransfer<StoredFile> transfer;
   private Inventory inventory = Inventory.EMPTY;
   private Inventory spooled = Inventory.EMPTY;
@@ -43,6 +45,7 @@ final class HistoryCopier {
     this.local = local;
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
+    this.watchdog = new DiskWatchdog(context, this::reportHang);
     this.transfer =
         new FileTransfer<>(
             context,
@@ -50,15 +53,35 @@ final class HistoryCopier {
             protocolExecutor,
             StoredFile.class,
             Integer.MAX_VALUE,
-            (file, output) -> {
-              try {
-                new DataDirectory(getDisk()).exportFile(file, output);
-              } catch (StaleInventoryException e) {
-                protocolExecutor.execute(
-                    () -> onStaleInventory.accept(String.valueOf(e.getMessage())));
-                throw e;
-              }
-            });
+            file ->
+                prepareExport(
+                    file, it -> protocolExecutor.execute(() -> onStaleInventory.accept(it))));
+    transfer.setExportExecutor(local.platform().getDiskExecutor());
+  }
+
+  private Snapshot prepareExport(StoredFile file, Consumer<String> onStaleInventory) {
+    DiskWatchdog.Task task = watchdog.startTask();
+    return output -> {
+      try (task) {
+        new DataDirectory(getDisk(), task::recordProgress)
+            .exportFile(file, task.watchWrites(output));
+      } catch (StaleInventoryException e) {
+        onStaleInventory.accept(String.valueOf(e.getMessage()));
+        throw e;
+      }
+    };
+  }
+
+  private void reportHang() {
+    LOG.error(
+        "{} answers a restart without its data directory, because copying a file has made no progress for {} s",
+        local.self(),
+        DiskWatchdog.TIMEOUT_SECONDS);
+  }
+
+  /** Tells whether this member can neither serve nor store the files of its inventory. */
+  boolean isDiskHung() {
+    return watchdog.isHung();
   }
 
   Inventory getInventory() {
@@ -186,20 +209,35 @@ final class HistoryCopier {
         offer.member(),
         offer.file(),
         FileTransfer.Priority.FOREGROUND,
-        input ->
-            runDiskTask(
-                () -> {
-                  new HistoryRetention(local).trimHistory(0);
-                  return new DataDirectory(target)
-                      .importFile(offer.file(), history.generation(), local, input);
-                },
-                onCopied),
+        input -> {
+          DiskWatchdog.Task task = watchdog.startTask();
+          runDiskTask(
+              task,
+              () -> {
+                new HistoryRetention(local).trimHistory(0);
+                return new DataDirectory(target, task::recordProgress)
+                    .importFile(
+                        offer.file(),
+                        history.generation(),
+                        local,
+                        new ProgressInputStream(input, task::recordProgress));
+              },
+              onCopied);
+        },
         this::onDownloadFailed);
   }
 
-  private <T> void runDiskTask(Callable<T> task, Consumer<T> onSuccess) {
+  private <T> void runDiskTask(Callable<T> work, Consumer<T> onSuccess) {
+    runDiskTask(watchdog.startTask(), work, onSuccess);
+  }
+
+  private <T> void runDiskTask(DiskWatchdog.Task task, Callable<T> work, Consumer<T> onSuccess) {
     diskQueue.run(
-        task,
+        () -> {
+          try (task) {
+            return work.call();
+          }
+        },
         result -> {
           copying = false;
           failed = false;

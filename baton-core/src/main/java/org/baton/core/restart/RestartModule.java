@@ -211,6 +211,8 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   private RestartStatus describeDirectory() {
+    boolean isHung = getPhase() == Phase.WAITING && copier.isDiskHung();
+    Inventory inventory = isHung ? copier.getInventory().removeFiles() : copier.getInventory();
     Optional<StatusTable> soleVoterTable = Optional.ofNullable(statuses).filter(this::isSoleVoter);
     return new RestartStatus(
         getPhase(),
@@ -226,15 +228,15 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
                         it.view().findCommittedHead())),
         records
             .getSynced()
-            .filter(_ -> !records.hasFailed())
+            .filter(_ -> !records.hasFailed() && !isHung)
             .map(
                 it ->
                     new RestartStatus.Recorded(it.memberIds(), it.promise(), it.view().version())),
-        entered ? Inventory.EMPTY : copier.getInventory(),
-        copier.hasFailed() || startup.isReplayAbandoned(),
+        entered ? Inventory.EMPTY : inventory,
+        copier.hasFailed() || isHung || startup.isReplayAbandoned(),
         entered ? Optional.empty() : candidate,
         candidacy.getUnmetRequirement(),
-        readFailed,
+        readFailed || isHung,
         resignationCount,
         soleVoterTable.isPresent(),
         soleVoterTable.map(contacts::listSilentSeeds).orElse(List.of()));

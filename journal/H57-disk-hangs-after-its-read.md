@@ -1,0 +1,21 @@
+# H57: a disk that hung after its member had read it blocked the restart
+
+**Found by** a model-run test of the operator's tools, on real processes.
+
+The member with the longest archive started first, and then its disk hung. The others waited for good, and `status` said that they had not stored the restart.
+
+**Cause.** The timeout of 30 s covered only the first read. The member kept listing its files, so the history ended with slots that only it had, and the others repeated that download for ever.
+
+**Fix.** `DiskWatchdog` times every task of a restart on the directory: the first read, each export and each import. While one has made no progress for 30 s, the member
+answers like a directory whose first read hangs. It lists no files but its end marks, and counts as the one faulty directory. The candidate sees a shorter history, and checks the quorum again under a new ballot.
+The model needed no change: this is its directory that is damaged at any step.
+
+Terminating the member was rejected: the hung call keeps the directory locked, so no successor could answer, and a group of three needs that answer.
+
+**The same mistake elsewhere.** If an export failed, and the archive could not even be listed again, the member also kept its inventory. It now rejoins, and reads the directory again.
+
+The simulator missed this because exports ran on the background executor, which a hung disk does not stop. They now run on the disk executor.
+
+**Cost.** As for [hung reads](H5-faulty-archives-block-restart.md#hung-reads): the hung disk uses up the one fault that a restart tolerates.
+
+**Test.** `FaultyMemberRestartTest.longestArchiveWhoseDiskHangsAfterItsReadAnswersForItsMember`.
