@@ -44,9 +44,11 @@ unfinished steps every 100 ms. The cause is recorded without allocating.
 
 ## Tests
 
-`ModuleMistakeTest` runs nine mistakes in each kind of module, in a dry run and after activation. The end of the thread is in
+`ModuleMistakeTest` runs each mistake in each kind of module, in a dry run and after activation, and bounds the simulated latency meanwhile.
+A later check of that matrix added checked and other throwables, mistakes in the constructor and in `start`, and a single node. `ModuleProcessTest` added
+large jars of each kind on real heaps. None of those cases failed. The end of the thread is in
 `StuckProtocolThreadTest`, `WatchdogTest` and `ResumableStepsTest`.
 
 ## Cost
 
-One class check for each element of a list argument. We did not measure it. A module that exhausts the heap still ends its member.
+One class check for each element of a list argument. We did not measure it. A module that exhausts the heap still [ends its member](modules-that-end-their-process.md).

@@ -21,6 +21,22 @@ enum ModuleMistake {
           () -> {
             throw new AssertionError("planted error");
           }),
+  THROWS_PLAIN_THROWABLE("planted throwable", (_, _) -> createThrower(new Throwable("planted throwable"))),
+  THROWS_INTERRUPTED_EXCEPTION(
+      "planted interrupt", (_, _) -> createThrower(new InterruptedException("planted interrupt"))),
+  THROWS_OUT_OF_MEMORY_ERROR(
+      "planted allocation", (_, _) -> createThrower(new OutOfMemoryError("planted allocation"))),
+  THROWS_LINKAGE_ERROR(
+      "planted/Class", (_, _) -> createThrower(new NoClassDefFoundError("planted/Class"))),
+  THROWS_WITHOUT_MESSAGE("NullPointerException", (_, _) -> createThrower(new NullPointerException())),
+  CAUSES_FORM_A_CYCLE(
+      "planted cycle",
+      (_, _) -> {
+        var cause = new IllegalStateException();
+        var failure = new IllegalStateException("planted cycle", cause);
+        cause.initCause(failure);
+        return createThrower(failure);
+      }),
   MESSAGE_HAS_UNPAIRED_SURROGATE(
       "planted",
       (_, _) ->
@@ -94,6 +110,16 @@ enum ModuleMistake {
   /** Runs in the module's constructor, and returns the handler that makes the mistake. */
   Runnable declareHandler(ModuleContext context, Roster roster) {
     return declaration.apply(context, roster);
+  }
+
+  /** The handler also throws a checked {@code failure}, as code in another JVM language can. */
+  private static Runnable createThrower(Throwable failure) {
+    return () -> ModuleMistake.<RuntimeException>throwAs(failure);
+  }
+
+  @SuppressWarnings("unchecked") // The erased cast skips the compiler's check.
+  private static <T extends Throwable> void throwAs(Throwable failure) throws T {
+    throw (T) failure;
   }
 
   private static Runnable declareRecursion(ModuleContext context, Roster roster) {

@@ -1,5 +1,6 @@
 package org.baton.simulator.kit;
 
+import org.baton.simulator.cluster.SimulatedMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -40,6 +41,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each mistake fails only its module, whatever the module's kind, in a dry run and when active. */
 final class ModuleMistakeTest {
   private static final List<String> BUILT_IN_NAMES = List.of("heartbeat", "direct", "sequencer");
+  private static final int MEMBER_COUNT = 3;
+
+  /** The watchdog's timeout, and then the suspension of the modules for as long. */
+  private static final Duration MAX_SIMULATED_LATENCY = Duration.ofSeconds(2);
 
   /**
    * A built-in module with one more handler, which runs every 10 ms while {@code isEnabled} is set.
@@ -66,12 +71,6 @@ final class ModuleMistakeTest {
               })
           .create(context, roster, parameters);
     }
-
-    SwapRecord requestSwap(Cluster cluster, SwapRequest.Mode mode) {
-      Artifact jar = cluster.getCatalog().createJar(List.of(this));
-      List<ModuleSpec> modules = List.of(jar.selectModule(describe().kind(), builtInName));
-      return cluster.await(Scripts.getLeader(cluster).swap(cluster.createSwap(mode, modules, jar)));
-    }
   }
 
   static Stream<Arguments> listCases() {
@@ -83,6 +82,45 @@ final class ModuleMistakeTest {
   @MethodSource("listCases")
   void mistakeAbortsADryRunAndRollsBackAnActiveModule(ModuleMistake mistake, String builtInName) {
     assertContained(builtInName, mistake::declareHandler, mistake.getExpectedReason());
+  }
+
+  /** Only the delegate runs the module, so the rollback needs the fault of its successor too. */
+  @ParameterizedTest
+  @FieldSource("BUILT_IN_NAMES")
+  void mistakeIsContainedInASingleNode(String builtInName) {
+    ModuleMistake mistake = ModuleMistake.THROWS_ERROR;
+    var factory = new Factory(builtInName, mistake::declareHandler, new AtomicBoolean(true));
+    runGroup(
+        ClusterSettings.of(MEMBER_COUNT).withHostCount(1),
+        cluster -> assertContained(cluster, factory, mistake.getExpectedReason()));
+  }
+
+  static Stream<Arguments> listConstructorCases() {
+    return Stream.of(ConstructorMistake.values())
+        .flatMap(mistake -> BUILT_IN_NAMES.stream().map(name -> Arguments.of(mistake, name)));
+  }
+
+  /** A join gives the active module new instances. */
+  @ParameterizedTest
+  @MethodSource("listConstructorCases")
+  void mistakeInAConstructorAbortsADryRunAndRollsBackAnActiveModule(
+      ConstructorMistake mistake, String builtInName) {
+    var isEnabled = new AtomicBoolean(true);
+    ModuleFactory factory = mistake.createFactory(builtInName, isEnabled);
+    runGroup(
+        cluster -> {
+          List<ModuleSpec> original = getStatus(cluster).modules();
+          assertAbortsDryRun(cluster, factory, mistake.getExpectedReason());
+
+          isEnabled.set(false);
+          completeSwap(cluster, factory);
+          isEnabled.set(true);
+          SimulatedMember joiner = cluster.getFaults().join();
+
+          assertRolledBack(cluster, original, mistake.getExpectedReason());
+          Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(10));
+          cluster.getFaults().leave(joiner);
+        });
   }
 
   @Test
@@ -150,13 +188,13 @@ final class ModuleMistakeTest {
               .setConditions(
                   new NetworkConditions(
                       clean.delayNanos(), clean.jitterNanos(), 10_000_000, 0, 0, 0, true));
-          SwapRecord dryRun = factory.requestSwap(cluster, SwapRequest.Mode.DRY_RUN);
+          SwapRecord dryRun = requestSwap(cluster, factory, SwapRequest.Mode.DRY_RUN);
           assertThat(dryRun.state()).isEqualTo(SwapRecord.State.ABORTED);
           assertThat(dryRun.reason()).contains("faster than its peers");
           assertThat(cluster.sumCounter("recoveries_opened")).isZero();
 
           factory.isEnabled().set(false);
-          factory.requestSwap(cluster, SwapRequest.Mode.SWAP);
+          requestSwap(cluster, factory, SwapRequest.Mode.SWAP);
           factory.isEnabled().set(true);
 
           Scripts.awaitCondition(
@@ -192,22 +230,45 @@ final class ModuleMistakeTest {
       BiFunction<ModuleContext, Roster, Runnable> declaration,
       String expectedReason) {
     var factory = new Factory(builtInName, declaration, new AtomicBoolean(true));
-    runGroup(
-        cluster -> {
-          List<ModuleSpec> original = getStatus(cluster).modules();
-          SwapRecord dryRun = factory.requestSwap(cluster, SwapRequest.Mode.DRY_RUN);
-          assertThat(dryRun.state()).isEqualTo(SwapRecord.State.ABORTED);
-          assertThat(dryRun.reason()).contains(expectedReason);
+    runGroup(cluster -> assertContained(cluster, factory, expectedReason));
+  }
 
-          factory.isEnabled().set(false);
-          assertThat(factory.requestSwap(cluster, SwapRequest.Mode.SWAP).state())
-              .isEqualTo(SwapRecord.State.COMPLETED);
-          cluster.runFor(Duration.ofMillis(200));
-          factory.isEnabled().set(true);
-          Scripts.awaitCondition(
-              cluster, () -> getStatus(cluster).modules().equals(original), Duration.ofSeconds(10));
-          assertThat(getStatus(cluster).swaps().getLast().reason()).contains(expectedReason);
-        });
+  private static void assertContained(Cluster cluster, Factory factory, String expectedReason) {
+    List<ModuleSpec> original = getStatus(cluster).modules();
+    assertAbortsDryRun(cluster, factory, expectedReason);
+
+    factory.isEnabled().set(false);
+    completeSwap(cluster, factory);
+    factory.isEnabled().set(true);
+    assertRolledBack(cluster, original, expectedReason);
+  }
+
+  private static void assertAbortsDryRun(
+      Cluster cluster, ModuleFactory factory, String expectedReason) {
+    SwapRecord dryRun = requestSwap(cluster, factory, SwapRequest.Mode.DRY_RUN);
+    assertThat(dryRun.state()).isEqualTo(SwapRecord.State.ABORTED);
+    assertThat(dryRun.reason()).contains(expectedReason);
+  }
+
+  private static void completeSwap(Cluster cluster, ModuleFactory factory) {
+    assertThat(requestSwap(cluster, factory, SwapRequest.Mode.SWAP).state())
+        .isEqualTo(SwapRecord.State.COMPLETED);
+    cluster.runFor(Duration.ofMillis(200));
+  }
+
+  private static void assertRolledBack(
+      Cluster cluster, List<ModuleSpec> expectedModules, String expectedReason) {
+    Scripts.awaitCondition(
+        cluster, () -> getStatus(cluster).modules().equals(expectedModules), Duration.ofSeconds(10));
+    assertThat(getStatus(cluster).swaps().getLast().reason()).contains(expectedReason);
+  }
+
+  private static SwapRecord requestSwap(
+      Cluster cluster, ModuleFactory factory, SwapRequest.Mode mode) {
+    Artifact jar = cluster.getCatalog().createJar(List.of(factory));
+    ModuleDescription description = factory.describe();
+    List<ModuleSpec> modules = List.of(jar.selectModule(description.kind(), description.name()));
+    return cluster.await(Scripts.getLeader(cluster).swap(cluster.createSwap(mode, modules, jar)));
   }
 
   private static MemberStatus getStatus(Cluster cluster) {
@@ -215,18 +276,25 @@ final class ModuleMistakeTest {
   }
 
   private static void runGroup(Consumer<Cluster> script) {
-    int memberCount = 3;
+    runGroup(ClusterSettings.of(MEMBER_COUNT), script);
+  }
+
+  /** Asserts that the traffic continues, and that no member is lost. */
+  private static void runGroup(ClusterSettings settings, Consumer<Cluster> script) {
     Outcome outcome =
         HandlerWatchdog.run(
-            new Simulation(1, ClusterSettings.of(memberCount), null),
+            new Simulation(1, settings, null),
             Scripts.addLoad(
                 script.andThen(
                     cluster -> {
                       cluster.runFor(Duration.ofSeconds(1));
                       assertThat(cluster.listActive())
-                          .hasSize(memberCount)
+                          .hasSize(MEMBER_COUNT)
                           .map(it -> it.getStatus().swaps())
                           .containsOnly(getStatus(cluster).swaps());
+                      assertThat(cluster.listActive())
+                          .map(it -> Duration.ofNanos(it.getApplication().takeMaxLatencyNanos()))
+                          .allMatch(latency -> latency.compareTo(MAX_SIMULATED_LATENCY) < 0);
                     })));
     assertThat(outcome.violations()).isEmpty();
     assertThat(outcome.totals().get("runs", "converged")).isEqualTo(1);
