@@ -273,6 +273,9 @@ final class ModuleProcessTest {
   }
 
   private static void waitUntil(Callable<Boolean> condition) {
-    await().atMost(TIMEOUT).ignoreException(AdminClient.UnavailableException.class).until(condition);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(AdminClient.UnavailableException.class)
+        .until(condition);
   }
 }

@@ -26,8 +26,8 @@ import org.baton.spi.Roster;
 import org.baton.spi.service.Timer;
 
 /**
- * A jar with one built-in module of each kind. Each runs the {@link Fault} that is named in the file
- * of the system property {@link #FAULT_FILE_PROPERTY}, once that file exists.
+ * A jar with one built-in module of each kind. Each runs the {@link Fault} that is named in the
+ * file of the system property {@link #FAULT_FILE_PROPERTY}, once that file exists.
  */
 public final class PackagedModules {
   static final String FAULT_FILE_PROPERTY = "baton.test.faultFile";

@@ -21,14 +21,16 @@ enum ModuleMistake {
           () -> {
             throw new AssertionError("planted error");
           }),
-  THROWS_PLAIN_THROWABLE("planted throwable", (_, _) -> createThrower(new Throwable("planted throwable"))),
+  THROWS_PLAIN_THROWABLE(
+      "planted throwable", (_, _) -> createThrower(new Throwable("planted throwable"))),
   THROWS_INTERRUPTED_EXCEPTION(
       "planted interrupt", (_, _) -> createThrower(new InterruptedException("planted interrupt"))),
   THROWS_OUT_OF_MEMORY_ERROR(
       "planted allocation", (_, _) -> createThrower(new OutOfMemoryError("planted allocation"))),
   THROWS_LINKAGE_ERROR(
       "planted/Class", (_, _) -> createThrower(new NoClassDefFoundError("planted/Class"))),
-  THROWS_WITHOUT_MESSAGE("NullPointerException", (_, _) -> createThrower(new NullPointerException())),
+  THROWS_WITHOUT_MESSAGE(
+      "NullPointerException", (_, _) -> createThrower(new NullPointerException())),
   CAUSES_FORM_A_CYCLE(
       "planted cycle",
       (_, _) -> {

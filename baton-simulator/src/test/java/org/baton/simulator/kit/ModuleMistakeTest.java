@@ -1,6 +1,5 @@
 package org.baton.simulator.kit;
 
-import org.baton.simulator.cluster.SimulatedMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.baton.simulator.Scripts;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.spi.Listener;
@@ -259,7 +259,9 @@ final class ModuleMistakeTest {
   private static void assertRolledBack(
       Cluster cluster, List<ModuleSpec> expectedModules, String expectedReason) {
     Scripts.awaitCondition(
-        cluster, () -> getStatus(cluster).modules().equals(expectedModules), Duration.ofSeconds(10));
+        cluster,
+        () -> getStatus(cluster).modules().equals(expectedModules),
+        Duration.ofSeconds(10));
     assertThat(getStatus(cluster).swaps().getLast().reason()).contains(expectedReason);
   }
 
