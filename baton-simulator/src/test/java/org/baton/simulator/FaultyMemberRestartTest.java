@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.losePower;
@@ -10,6 +11,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
@@ -162,6 +164,67 @@ final class FaultyMemberRestartTest {
           cluster.getFaults().join();
           awaitAcceptedSend(cluster, TIMEOUT);
           files.failAfter(Long.MAX_VALUE);
+        });
+  }
+
+  @Test
+  void forceEndsARestartThatTooFewDisksCanStore() {
+    runScript(
+        ClusterSettings.of(2).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          SimulatedDisk files = cluster.getDirectories().getFiles(members.getLast());
+          files.failAfter(0);
+          List<SimulatedMember> waiting = restart(cluster, members);
+          RestartScripts.assertNoGroupForms(cluster, waiting);
+
+          awaitCondition(cluster, RestartScripts.forceRestart(cluster, waiting)::isActive, TIMEOUT);
+
+          files.failAfter(Long.MAX_VALUE);
+        });
+  }
+
+  @Test
+  void joinersOutlastAPauseOfTheFounderAfterTheirAdmission() {
+    runScript(
+        3,
+        cluster -> {
+          losePower(cluster, cluster.listRunning());
+          List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
+          Supplier<List<SimulatedMember>> listEntered =
+              () ->
+                  members.stream().filter(it -> it.getStatus().archive().generation() > 1).toList();
+          awaitCondition(cluster, () -> !listEntered.get().isEmpty(), TIMEOUT);
+          SimulatedMember founder = listEntered.get().getFirst();
+          awaitCondition(cluster, () -> listEntered.get().size() > 1, TIMEOUT);
+
+          cluster.getFaults().pause(founder, Duration.ofMillis(2200));
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          assertThat(cluster.listActive()).isEqualTo(members);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longestArchiveWhoseDiskHangsAfterItsReadAnswersForItsMember(boolean recovers) {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          List<SimulatedMember> shorter = members.subList(1, 3);
+          shorter.forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          cluster.runFor(Duration.ofMillis(400));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          SimulatedMember longest = cluster.getFaults().restart(members.getFirst());
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.getFaults().hangDisk(longest, recovers ? Duration.ofSeconds(33) : FOREVER);
+
+          restart(cluster, shorter);
+
+          awaitAcceptedSend(cluster, SECOND_ATTEMPT_TIMEOUT);
         });
   }
 

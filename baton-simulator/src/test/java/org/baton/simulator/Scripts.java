@@ -2,6 +2,7 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -87,6 +88,16 @@ public final class Scripts {
     assertThat(cluster.runUntil(condition, timeout)).as("condition within %s", timeout).isTrue();
   }
 
+  /** Gives every link this round trip, without jitter. */
+  public static void setRoundTrip(Cluster cluster, Duration roundTrip) {
+    long bytesPerSecond = NetworkConditions.CLEAN.bytesPerSecond();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setConditions(
+            new NetworkConditions(roundTrip.toNanos() / 2, 0, bytesPerSecond, 0, 0, 0, true));
+  }
+
   /** Retransmission would deliver the frames of a partition after it heals, and hide a loss. */
   public static void disableRetransmission(Cluster cluster) {
     NetworkConditions clean = NetworkConditions.CLEAN;
@@ -96,6 +107,11 @@ public final class Scripts {
         .setConditions(
             new NetworkConditions(
                 clean.delayNanos(), clean.jitterNanos(), clean.bytesPerSecond(), 0, 0, 0, false));
+  }
+
+  /** Returns the value of {@code ChannelIds} that a frame between two nodes carries. */
+  public static int getChannelId(Frame frame) {
+    return -ByteBuffer.wrap(frame.header()).getShort(Long.BYTES);
   }
 
   /** Returns what an interceptor passes on in place of a lost {@code frame}. */

@@ -6,11 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.archive.storage.RecordFiles;
 import org.baton.core.platform.Disk;
+import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
+import org.baton.core.state.GroupState;
 import org.baton.core.state.Lineage;
 import org.baton.core.state.SoleVoters;
 import org.baton.core.state.ViewRecord;
@@ -25,6 +28,8 @@ import org.baton.spi.codec.MalformedMessageException;
  * @param hasState whether the group's applications have state
  * @param memberIds the members that have used this directory, oldest first
  * @param promise the highest restart to which the earlier ones of them have agreed
+ * @param hasUnverifiedFiles a record that did not prove to descend from this directory's has
+ *     replaced it, so the earlier archives may be of an abandoned history
  */
 public record MemberRecord(
     String group,
@@ -32,7 +37,8 @@ public record MemberRecord(
     List<Long> memberIds,
     Ballot promise,
     ViewRecord view,
-    Optional<ForcedRestart> forcedRestart) {
+    Optional<ForcedRestart> forcedRestart,
+    boolean hasUnverifiedFiles) {
   private static final byte FORMAT_VERSION = 4;
   private static final String FILE_NAME = "view";
   private static final VersionedCodec<MemberRecord> CODEC =
@@ -64,7 +70,8 @@ public record MemberRecord(
         List.of(),
         new Ballot(0, 0),
         view,
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   public static Optional<MemberRecord> read(Disk disk) throws IOException {
@@ -111,38 +118,60 @@ public record MemberRecord(
    * Derives {@link SoleVoters#needsSecondCopy} for a record of release 0.2.0 or earlier, which
    * lacks it. A member that has restarted alone, or with a force, keeps its single copy.
    *
-   * @param archiveSize the group's {@code archiveMembers} setting
+   * @param state that of the directory's last snapshot
    */
-  public MemberRecord inferSecondCopy(int archiveSize) {
+  public MemberRecord inferSecondCopy(GroupState state) {
+    Stream<Peer> lastDeparted =
+        view.departed().reversed().stream().limit(1).filter(it -> !wasRemovedByForce(it, state));
     boolean hadSecondMember =
-        Stream.concat(view.listVoters().stream(), view.departed().reversed().stream().limit(1))
+        Stream.concat(view.listVoters().stream(), lastDeparted)
             .anyMatch(it -> !memberIds.contains(it.id()));
     return view.lineage().equals(Lineage.UNRECORDED)
-            && archiveSize != 1
+            && state.durability().orElseThrow().archiveSize() != 1
             && forcedRestart.isEmpty()
             && hadSecondMember
         ? new MemberRecord(
-            group, hasState, memberIds, promise, view.requireSecondCopy(), forcedRestart)
+            group,
+            hasState,
+            memberIds,
+            promise,
+            view.requireSecondCopy(),
+            forcedRestart,
+            hasUnverifiedFiles)
         : this;
+  }
+
+  /** A record of release 0.1.0 stores no forced restart, but the departures name it. */
+  private static boolean wasRemovedByForce(Peer member, GroupState state) {
+    String reason = state.membership().findDeparture(member.id()).map(Departure::reason).orElse("");
+    return state
+        .durability()
+        .flatMap(Durability::restart)
+        .filter(it -> it.forced() && reason.endsWith("restarted as generation " + it.generation()))
+        .isPresent();
   }
 
   MemberRecord dropIdsUpTo(long memberId) {
     List<Long> laterIds = memberIds.subList(memberIds.indexOf(memberId) + 1, memberIds.size());
-    return new MemberRecord(group, hasState, List.copyOf(laterIds), promise, view, forcedRestart);
+    return new MemberRecord(
+        group, hasState, List.copyOf(laterIds), promise, view, forcedRestart, hasUnverifiedFiles);
   }
 
   MemberRecord withPromise(Ballot ballot) {
-    return new MemberRecord(group, hasState, memberIds, ballot, view, forcedRestart);
+    return new MemberRecord(
+        group, hasState, memberIds, ballot, view, forcedRestart, hasUnverifiedFiles);
   }
 
   MemberRecord beginForcedRestart(Restart restart) {
     ForcedRestart forced = new ForcedRestart(restart.generation(), restart.recoveredIndex(), view);
-    return new MemberRecord(group, hasState, memberIds, promise, view, Optional.of(forced));
+    return new MemberRecord(
+        group, hasState, memberIds, promise, view, Optional.of(forced), hasUnverifiedFiles);
   }
 
   public MemberRecord revertForcedRestart() {
     ViewRecord replaced = forcedRestart.orElseThrow().replacedView();
-    return new MemberRecord(group, hasState, memberIds, promise, replaced, Optional.empty());
+    return new MemberRecord(
+        group, hasState, memberIds, promise, replaced, Optional.empty(), hasUnverifiedFiles);
   }
 
   MemberRecord withView(List<Long> addedIds, ViewRecord next) {
@@ -158,6 +187,8 @@ public record MemberRecord(
     Optional<ForcedRestart> forced =
         forcedRestart.filter(
             it -> it.generation() == next.version().generation() && next.listVoters().size() == 1);
-    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next, forced);
+    boolean isUnverified =
+        hasUnverifiedFiles || !view.findCommittedHead().map(next::descendsFrom).orElse(true);
+    return new MemberRecord(group, hasState, List.copyOf(ids), promise, next, forced, isUnverified);
   }
 }

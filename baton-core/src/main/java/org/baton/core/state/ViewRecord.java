@@ -72,10 +72,8 @@ public record ViewRecord(
         .map(List::getFirst);
   }
 
-  /** A record of release 0.2.0 knows only the founder, and only among its departures. */
   public Set<String> listAbsentSoleVoterAddresses() {
     Set<String> addresses = new LinkedHashSet<>(soleVoters.addresses());
-    departed.stream().filter(it -> it.id() == groupId).forEach(it -> addresses.add(it.address()));
     listVoters().forEach(it -> addresses.remove(it.address()));
     return addresses;
   }
@@ -121,7 +119,7 @@ public record ViewRecord(
   /** Compares with the record of {@code otherVersion}, which must not be after this one's. */
   public boolean divergesFrom(Version otherVersion, Lineage.Head otherHead) {
     return lineage.divergesFrom(otherHead)
-        || (listsAllDepartures() && isUnrelatedTo(otherVersion, otherHead));
+        || (listsAllLegacyVoters() && isUnrelatedTo(otherVersion, otherHead));
   }
 
   /**
@@ -136,18 +134,25 @@ public record ViewRecord(
         && otherHead.voters().isDisjointFrom(listMemberIds());
   }
 
-  /** Tells whether {@link #listMemberIds} has every voter since the founding. */
-  public boolean listsAllDepartures() {
-    return departed.size() < MAX_DEPARTED_COUNT;
+  /** Tells whether this record proves that its history continues that of {@code otherHead}. */
+  public boolean descendsFrom(Lineage.Head otherHead) {
+    return otherHead.generation().hasFounder()
+        ? lineage.contains(otherHead.generation())
+        : !otherHead.voters().isDisjointFrom(listMemberIds());
+  }
+
+  /** Tells whether {@link #listMemberIds} has every voter of the generations without a founder. */
+  public boolean listsAllLegacyVoters() {
+    return departed.size() < MAX_DEPARTED_COUNT || !lineage.legacyMemberIds().isEmpty();
   }
 
   /** Returns the ids of all current and former members that this record lists. */
   public List<Long> listMemberIds() {
-    return Stream.of(listVoters(), listArchiveMembers(), formerArchiveMembers, departed)
-        .flatMap(List::stream)
-        .map(Peer::id)
-        .distinct()
-        .toList();
+    Stream<Long> listedIds =
+        Stream.of(listVoters(), listArchiveMembers(), formerArchiveMembers, departed)
+            .flatMap(List::stream)
+            .map(Peer::id);
+    return Stream.concat(listedIds, lineage.legacyMemberIds().stream()).distinct().toList();
   }
 
   public List<Peer> listVoters() {
