@@ -1,8 +1,5 @@
 package org.baton.simulator;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +18,9 @@ import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * All three applications of a host consume 30% of the load for a while. The load is 6 MB/s after
@@ -49,7 +49,11 @@ class SlowConsumerHostTest {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void membersAtDifferentPositionsCatchUpWhileTheirProxyPauses(long seed) {
-    assertPasses(seed, 5, LINK_BYTES_PER_SECOND, (cluster, hardware) -> {
+    assertPasses(
+        seed,
+        5,
+        LINK_BYTES_PER_SECOND,
+        (cluster, hardware) -> {
           RestartScripts.awaitFullArchive(cluster);
           hardware
               .getHost(RestartScripts.listOnNonArchiveHost(cluster).getFirst().getIndex())
@@ -65,7 +69,11 @@ class SlowConsumerHostTest {
       withExceptions = AssertionError.class)
   void membersAtDifferentPositionsCatchUpOnNearlyFullLinks() {
     for (long seed = 1; seed <= 4; seed++) {
-      assertPasses(seed, 5, LINK_BYTES_PER_SECOND / 5, (cluster, _) -> {
+      assertPasses(
+          seed,
+          5,
+          LINK_BYTES_PER_SECOND / 5,
+          (cluster, _) -> {
             RestartScripts.awaitFullArchive(cluster);
             runScatteredLaggards(cluster, 12);
           });
@@ -94,10 +102,12 @@ class SlowConsumerHostTest {
   }
 
   private static void assertCatchesUp(Duration duration, Duration catchUpTime) {
-    assertPasses(1, 1, LINK_BYTES_PER_SECOND, (cluster, _) -> runSlowPeriod(cluster, duration, catchUpTime));
+    assertPasses(
+        1, 1, LINK_BYTES_PER_SECOND, (cluster, _) -> runSlowPeriod(cluster, duration, catchUpTime));
   }
 
-  private static void assertPasses(long seed, int sizeDivisor, double linkBytesPerSecond, BiConsumer<Cluster, Hardware> script) {
+  private static void assertPasses(
+      long seed, int sizeDivisor, double linkBytesPerSecond, BiConsumer<Cluster, Hardware> script) {
     var host = new Host.Capacity(8, 1, linkBytesPerSecond, 300e6);
     var hardware = new AtomicReference<Hardware>();
     ClusterSettings settings =

@@ -54,7 +54,10 @@ class SlowFullHostTest {
                       .setLogCapacityBytes(capacityMebibytes << 20);
                   sendMessages(cluster, messagesPerSecond, 2);
 
-                  limitLink(cluster, requireNonNull(hardware.get()), messagesPerSecond * RANDOM_BYTES / 3.0);
+                  limitLink(
+                      cluster,
+                      requireNonNull(hardware.get()),
+                      messagesPerSecond * RANDOM_BYTES / 3.0);
                   sendMessages(cluster, messagesPerSecond, delaySeconds);
 
                   assertThat(sendMessages(cluster, messagesPerSecond, 3))

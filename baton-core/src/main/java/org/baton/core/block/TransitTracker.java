@@ -78,7 +78,10 @@ final class TransitTracker {
         : OptionalLong.empty();
   }
 
-  /** Tells whether {@code node} has ignored the pings of {@link #pollWrittenPosition} for {@code timeoutNanos}. */
+  /**
+   * Tells whether {@code node} has ignored the pings of {@link #pollWrittenPosition} for {@code
+   * timeoutNanos}.
+   */
   boolean isUnreachable(Peer node, long timeoutNanos) {
     Destination destination = destinations.get(node);
     return destination != null

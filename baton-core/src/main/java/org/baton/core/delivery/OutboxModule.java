@@ -2,7 +2,6 @@ package org.baton.core.delivery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import org.baton.core.timing.Backoff;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.baton.core.state.GroupState;
 import org.baton.core.system.BatchPacer;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
+import org.baton.core.timing.Backoff;
 import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.ProtocolModule;
@@ -198,7 +198,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       timer.schedule(0);
     }
     if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())
-        && (isOvertaken(unorderedBatches.element()) || !pollInTransit(unorderedBatches.element(), getPingTimeoutNanos()))) {
+        && (isOvertaken(unorderedBatches.element())
+            || !pollInTransit(unorderedBatches.element(), getPingTimeoutNanos()))) {
       resendOverdueBatches(unorderedBatches.element());
     }
   }
@@ -247,8 +248,7 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
   private boolean pollInTransit(SentBatch sent, long pingTimeoutNanos) {
     Peer writer = sent.batch.getWriter();
-    return writer != null
-        && lanes.pollRunsInTransit(writer, sent.lastSentNanos, pingTimeoutNanos);
+    return writer != null && lanes.pollRunsInTransit(writer, sent.lastSentNanos, pingTimeoutNanos);
   }
 
   /** A writer that pauses is left at once, unless further copies would be costly. */
@@ -361,7 +361,9 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   }
 
   private List<SentBatch> listBatches(Predicate<@Nullable Peer> writerFilter) {
-    return unorderedBatches.stream().filter(sent -> writerFilter.test(sent.batch.getWriter())).toList();
+    return unorderedBatches.stream()
+        .filter(sent -> writerFilter.test(sent.batch.getWriter()))
+        .toList();
   }
 
   private void resendLostBatches() {

@@ -100,7 +100,8 @@ final class LogSpaceMonitor {
     TimingConfig timing = TimingConfig.DEFAULT;
     long elapsedNanos =
         Math.min(nowNanos - previous.receivedNanos(), timing.getStallTimeoutNanos());
-    long maxLagNanos = Math.min(liveness.getTiming().getStallTimeoutNanos(), timing.getGracePeriodNanos());
+    long maxLagNanos =
+        Math.min(liveness.getTiming().getStallTimeoutNanos(), timing.getGracePeriodNanos());
     long changeNanos = lagNanos > maxLagNanos ? elapsedNanos : -elapsedNanos / 2;
     return Math.clamp(previous.lateNanos() + changeNanos, 0, MAX_WAIT_NANOS);
   }

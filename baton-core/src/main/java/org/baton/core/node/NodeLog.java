@@ -1,9 +1,9 @@
 package org.baton.core.node;
 
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;

@@ -1,7 +1,5 @@
 package org.baton.core.memory;
 
-import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.Timeout;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,10 +13,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.baton.core.memory.InProcessNode.NodeThread;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class NodeMemoryTest {
   private static final int CHUNK_BYTES = 1024;

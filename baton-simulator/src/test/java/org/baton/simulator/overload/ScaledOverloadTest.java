@@ -75,7 +75,8 @@ final class ScaledOverloadTest {
   private static List<Violation> listSlowHostViolations() {
     OverloadSettings settings =
         createSettings(6, BURST, new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1));
-    return IntStream.rangeClosed(1, SLOW_HOST_SEED_COUNT).boxed()
+    return IntStream.rangeClosed(1, SLOW_HOST_SEED_COUNT)
+        .boxed()
         .flatMap(seed -> OverloadResults.listViolations(seed, settings).stream())
         .toList();
   }
