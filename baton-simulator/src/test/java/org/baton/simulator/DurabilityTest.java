@@ -167,14 +167,34 @@ final class DurabilityTest {
         });
   }
 
-  @Test
-  void eitherOfTwoSyncedArchivesIsSafeToStop() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void oneOfTwoArchivesIsSafeToStopOnlyIfDeliveryContinuesBesideAHungDisk(int memberCount) {
     runScript(
-        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
-        cluster ->
-            assertThat(cluster.listActive().getFirst().getStatus().archive().memberStates())
-                .extracting(ArchiveMember::safeToStop)
-                .containsExactly(true, true));
+        ClusterSettings.of(memberCount).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember faulty =
+              members.stream().filter(it -> !it.isArchiveMember()).toList().getLast();
+          cluster.getFaults().hangDisk(faulty, RestartScripts.FOREVER);
+          cluster.runFor(Duration.ofSeconds(10));
+          List<ArchiveMember> archives = faulty.getStatus().archive().memberStates();
+
+          cluster
+              .getFaults()
+              .crash(
+                  members.stream().filter(SimulatedMember::isArchiveMember).toList().getLast(),
+                  false);
+          long sequence = faulty.send(new byte[16]);
+          boolean continues =
+              cluster.runUntil(() -> faulty.getAcceptedSequence() >= sequence, TIMEOUT);
+
+          assertThat(sequence).isPositive();
+          assertThat(continues).isEqualTo(memberCount == 5);
+          assertThat(archives)
+              .extracting(ArchiveMember::safeToStop)
+              .containsExactly(continues, continues);
+        });
   }
 
   @Test

@@ -173,9 +173,10 @@ final class SyncReports {
 
   List<ArchiveMember> describe(List<Peer> members, int voterCount) {
     long syncedCount = members.stream().filter(it -> getState(it.id()) == State.SYNCED).count();
-    // Either of two archives has every durable slot, and another voter replaces the stopped one.
-    // In a group of two, the remaining member would refuse sends.
-    int requiredOfTwo = voterCount > 2 ? 1 : 2;
+    // Either of two archives has every durable slot, but delivery waits for a view that replaces
+    // the stopped one. That needs disks which may have failed unnoticed since the last view, so a
+    // majority must remain without the stopped member and one more.
+    int requiredOfTwo = 2 * (voterCount - 2) > voterCount ? 1 : 2;
     int requiredCount =
         members.size() == 2 ? requiredOfTwo : Math.min(members.size(), voterCount - 1) / 2 + 1;
     return members.stream()
