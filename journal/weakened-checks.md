@@ -62,7 +62,7 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | --- | --- |
 | `PersistentFaultCheck`, `ModuleMistakeTest`, `DiagnosticsTest` | Restored |
 | `DepartureTest` | Restored. It found that the member meant to leave last could be removed first |
-| `LagPolicyTest` | Still covers only a node's retention |
+| `LagPolicyTest` | Restored. Each case runs for a lagging node and for a lagging application |
 | Four runs of `model/check --large` | Still narrowed with `ALL_SNAPSHOTS`; two did not complete without it |
 | Regression seeds 50710 and 78864 | The search for a timing uses the settings of 78864. Those of 50710 draw no join: 0 of 100 timings reached the markers, on 0.2.0 too |
 | Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction, which none of 80 runs reached. A script in `SeedTest` reaches it every time |
@@ -71,5 +71,5 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | `MajorityCheck` | Has two new allowances, for [false alarms](late-view-false-alarm.md). The second excused every view of one. It now needs an archive that may have several members, and a larger view since the last forced restart. `MembershipCheckTest` has two histories that it rejects |
 | `LongRoundTripTest` | Restored from 300 to 400 ms; see [its entry](O1-long-round-trips.md) |
 | `KnownFailureTest`, a pause that ends in a view change | The original timing is restored beside the changed one. It passes if the dead member shared its host, and is otherwise an [expected failure](O3-rejecting-firewall.md) |
-| `SlowConsumerHostTest` | Has faster links, because its result varied. The review did not see it fail without its fix |
-| `ScaledOverloadTest` | Weaker: its goodput beside a slow host is an expected failure. It changed sides with unrelated commits, and d65abc1 gave 71% and 59% against 70% |
+| `SlowConsumerHostTest` | Its first version [filled 93% of a link](O10-slow-members-of-one-host.md), and is back as an expected failure. The one with a faster link runs six seeds, which all fail without the fix |
+| `ScaledOverloadTest` | Demands 70% again, of the median of nine seeds. Release 0.2.0 passed by its seed, and [a cause is fixed](O30-leaf-overloads-one-writer.md) |
