@@ -15,6 +15,9 @@ when the view changes, so nobody knows whether its disk still works. ad1cc13 nev
 | Two voters that do not archive, as the report suggested | Tried on four real members. It held after a SIGTERM, but not after a kill: two of four disks cannot store the next view |
 | Periodic writes that probe the other disks | Rejected on paper. Every node computes the answer from the log, and only the coordinators get disk reports |
 
+**The same mistake elsewhere.** With four archives among four members and one failed disk, the others counted as safe, because two of the next view's three remain.
+A kill then stopped the group, with default settings. The others must now be a majority of the current archives (`hungDiskAmongFourMakesTheOthersUnsafeToStop`).
+
 **Cost.** W10's symptom returns for three and four members with `archiveMembers` 2, which is not the default. The upgrade's steps say what to wait for instead.
 Two disks that have failed unnoticed can still make the answer wrong.
 

@@ -108,6 +108,24 @@ final class DurabilityTest {
         });
   }
 
+  /** After a crash, two of the four disks could not store the next view. */
+  @Test
+  void hungDiskAmongFourMakesTheOthersUnsafeToStop() {
+    runScript(
+        ClusterSettings.of(4).withArchive(new ClusterSettings.Archive(4, 1 << 20)),
+        cluster -> {
+          SimulatedMember hung = cluster.listActive().getLast();
+          cluster.getFaults().hangDisk(hung, FOREVER);
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(cluster.listActive().getFirst().getStatus().archive().memberStates())
+              .hasSize(4)
+              .filteredOn(ArchiveMember::safeToStop)
+              .extracting(ArchiveMember::member)
+              .containsExactly(hung.getSelf());
+        });
+  }
+
   @Test
   void secondMemberEntersTheViewWithTheSecondCopy() {
     Scripts.assertPasses(

@@ -177,8 +177,7 @@ final class SyncReports {
     // the stopped one. That needs disks which may have failed unnoticed since the last view, so a
     // majority must remain without the stopped member and one more.
     int requiredOfTwo = 2 * (voterCount - 2) > voterCount ? 1 : 2;
-    int requiredCount =
-        members.size() == 2 ? requiredOfTwo : Math.min(members.size(), voterCount - 1) / 2 + 1;
+    int requiredCount = members.size() == 2 ? requiredOfTwo : members.size() / 2 + 1;
     return members.stream()
         .map(
             member -> {

@@ -52,6 +52,7 @@ final class StreamConsumer {
   private long majorityDeadlineNanos;
   private boolean hasMajority;
   private boolean isArchiving;
+  private boolean hasBatchChangedState;
 
   /**
    * {@code notifier} runs notifications to completion, on the protocol thread. {@code leaveHandler}
@@ -113,6 +114,7 @@ final class StreamConsumer {
       LOG.warn("{} has {} contact with a majority", self, hasMajority ? "regained" : "lost");
       output.setMajority(hasMajority);
     }
+    hasBatchChangedState = false;
     output.flushSlots();
   }
 
@@ -202,6 +204,7 @@ final class StreamConsumer {
         new LogEntry(executed.slot(), change == null ? requireNonNull(state) : change.state());
     executedPosition = entry.getPosition();
     gate.add(entry);
+    hasBatchChangedState |= change != null;
     if (change != null && !change.state().membership().contains(self)) {
       departure = change.state().membership().findDeparture(self.id()).orElseThrow();
       isArchiving = false;
@@ -265,8 +268,11 @@ final class StreamConsumer {
   }
 
   private void depart(boolean voluntary, String reason) {
-    // The protocol thread may terminate the member before the node thread ends this batch.
-    output.flushSlots();
+    // The protocol thread may terminate the member before the node thread ends this batch. A batch
+    // with a new state is the protocol thread's own, and ends after the status is published.
+    if (!hasBatchChangedState) {
+      output.flushSlots();
+    }
     if (!voluntary) {
       terminator.accept(new Termination(Termination.Cause.EVICTED, reason));
     } else if (lacksSlotsOfOwnViews()) {

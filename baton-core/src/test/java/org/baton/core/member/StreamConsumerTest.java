@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
+import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.core.delivery.EpochStart;
 import org.baton.core.delivery.EventSlots;
@@ -23,32 +26,57 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
   private static final MemberConfig CONFIG =
       MemberConfig.builder("group", SELF.address()).memoryOnly().disableSecurity().build();
 
+  private static final EpochStart START = EpochStart.found(SELF, CONFIG.modules());
+
+  private final DeliveryQueue queue =
+      new DeliveryQueue(SELF, _ -> {}, Runnable::run, new SnapshotDelay(() -> 0), this);
+
   /** On a follower, the protocol thread can terminate before the node thread ends its batch. */
   @Test
   void durableSlotsAreDeliveredIfTheTerminationPrecedesTheEndOfTheBatch() {
-    var queue = new DeliveryQueue(SELF, _ -> {}, Runnable::run, new SnapshotDelay(() -> 0), this);
+    List<Long> finalSlots = new ArrayList<>();
+
+    closeAfterOneSlot(
+            Optional.empty(),
+            cause -> queue.finish(cause, () -> {}, () -> finalSlots.add(queue.getConsumedSlot())))
+        .endBatch();
+
+    assertThat(finalSlots).containsExactly(1L);
+  }
+
+  /** The status is published just before the batch ends, and no callback may precede it. */
+  @Test
+  void departureDeliversNoStateChangeBeforeTheEndOfTheBatch() {
+    var change = new StreamRecord.NextState(START.state(), Map.of());
+    StreamConsumer consumer = closeAfterOneSlot(Optional.of(change), _ -> {});
+    assertThat(queue.getConsumedSlot()).isZero();
+
+    consumer.endBatch();
+
+    assertThat(queue.getConsumedSlot()).isOne();
+  }
+
+  private StreamConsumer closeAfterOneSlot(
+      Optional<StreamRecord.StateChange> change, Consumer<Termination> terminator) {
     queue.skipRestore();
     var sends =
         new SendQueue(
             SELF.id(), 1000, () -> 0, Runnable::run, () -> Platform.ThreadRole.OTHER, () -> {});
-    List<Long> finalSlots = new ArrayList<>();
     var consumer =
         new StreamConsumer(
             new LocalMember(SELF, CONFIG, false, createClockStub(), new Counters()),
             new DurableOutput(() -> 0, sends, queue, new StatusPublisher()),
             _ -> {},
-            cause -> queue.finish(cause, () -> {}, () -> finalSlots.add(queue.getConsumedSlot())),
+            terminator,
             _ -> {});
     consumer.setNodeId(SELF.id());
 
-    consumer.accept(new StreamRecord.Entered(EpochStart.found(SELF, CONFIG.modules())), 0);
+    consumer.accept(new StreamRecord.Entered(START), 0);
     consumer.accept(
-        new StreamRecord.Executed(EventSlots.createSlot(1, List.of()), Optional.empty()), 0);
+        new StreamRecord.Executed(EventSlots.createSlot(1, List.of()), change), 0);
     consumer.accept(new StreamRecord.Durable(1, 0), 0);
     consumer.accept(new StreamRecord.Closed(List.of(), "test"), 0);
-    consumer.endBatch();
-
-    assertThat(finalSlots).containsExactly(1L);
+    return consumer;
   }
 
   private static Platform createClockStub() {
