@@ -72,8 +72,7 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
     consumer.setNodeId(SELF.id());
 
     consumer.accept(new StreamRecord.Entered(START), 0);
-    consumer.accept(
-        new StreamRecord.Executed(EventSlots.createSlot(1, List.of()), change), 0);
+    consumer.accept(new StreamRecord.Executed(EventSlots.createSlot(1, List.of()), change), 0);
     consumer.accept(new StreamRecord.Durable(1, 0), 0);
     consumer.accept(new StreamRecord.Closed(List.of(), "test"), 0);
     return consumer;
