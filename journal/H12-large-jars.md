@@ -29,5 +29,8 @@ It copied a request three times before it could refuse the jar, and ran out of m
 sixth of the heap, reserved when a frame's length arrives. A frame that does not fit is read and discarded, and the operator gets a rejection with the cause.
 Closing at once would have reset the upload, and the command would have retried until its timeout. `SmallHeapTest` shows it with a real heap.
 
+A model-run test found that the command still retried if an earlier address had refused the connection, and then reported an unknown outcome. Only an attempt that has
+connected now counts as a possible submission. A request above the protocol's 128 MiB is rejected with its size, where it threw. `SmallHeapTest` and `AdminProtocolTest` show both.
+
 That was not enough. With `-Xmx256m`, a jar of 37 MiB, just within the limit, still ended each contacted member: the request, the load and the archive
 held five copies at once. The server now drops the request when it has submitted it, and a read from the spool takes one copy instead of two.

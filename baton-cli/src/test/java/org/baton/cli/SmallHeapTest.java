@@ -2,6 +2,9 @@ package org.baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +37,8 @@ class SmallHeapTest {
                 "-XX:SurvivorRatio=3",
                 "-XX:+ExitOnOutOfMemoryError"));
     Process member = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
-    try {
+    try (var refusingSocket = new Socket()) {
+      refusingSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       String address =
           new Scanner(member.inputReader()).findWithinHorizon("127\\.0\\.0\\.1:\\d+", 0);
       var client = new AdminClient(List.of(address), "orders", Optional.empty());
@@ -43,6 +47,10 @@ class SmallHeapTest {
 
       assertThat(tooLarge.state()).isEqualTo(SwapRecord.State.REJECTED);
       assertThat(tooLarge.reason()).contains("heap", "-Xmx");
+      var addresses = List.of("127.0.0.1:" + refusingSocket.getLocalPort(), address);
+      assertThat(swapJar(new AdminClient(addresses, "orders", Optional.empty()), Artifact.MAX_BYTES))
+          .as("after an address that has received nothing")
+          .returns(tooLarge.reason(), SwapRecord::reason);
       for (int i = 0; i < 3; i++) {
         client.getStatus(); // By its reply, the previous connection has released its share.
         assertThat(swapJar(client, 28 << 20).state())

@@ -192,15 +192,24 @@ public final class AdminClient {
   public SwapRecord swap(SwapRequest request, Duration timeout, Consumer<SwapProgress> listener)
       throws UnavailableException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    var message = AdminMessage.Swap.of(request);
+    byte[] message = AdminMessage.CODEC.encode(AdminMessage.Swap.of(request));
     Map<String, String> failures = new LinkedHashMap<>();
+    if (message.length > AdminConnection.MAX_MESSAGE_BYTES) {
+      return createRejection(
+          request,
+          "the request has %d bytes; the limit is %d"
+              .formatted(message.length, AdminConnection.MAX_MESSAGE_BYTES));
+    }
+    int submissionCount = 0;
     while (true) {
       String address = addresses.getFirst();
-      try (AdminConnection connection = sendRequest(address, message)) {
+      try (var connection = AdminConnection.connect(address, group, credentials, REPLY_TIMEOUT)) {
+        submissionCount++;
+        connection.send(message);
         return awaitOutcome(connection, deadlineNanos, listener);
       } catch (IOException e) {
-        // After an earlier attempt, the group may have the request.
-        if (e instanceof RefusedException && failures.isEmpty()) {
+        // After an earlier submission, the group may have the request.
+        if (e instanceof RefusedException && submissionCount == 1) {
           return createRejection(request, describeFailure(e));
         }
         failures.put(address, describeFailure(e));

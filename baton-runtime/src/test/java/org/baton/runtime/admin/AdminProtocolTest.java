@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveStatus;
+import org.baton.api.Artifact;
 import org.baton.api.MemberConfig;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
@@ -117,6 +118,17 @@ class AdminProtocolTest {
     assertThatThrownBy(() -> client.swap(REQUEST, Duration.ofMillis(300), _ -> {}))
         .isInstanceOf(UnavailableException.class)
         .hasMessageContaining("still in progress");
+  }
+
+  @Test
+  void rejectsARequestThatExceedsTheProtocolsLimit() throws Exception {
+    AdminClient client = createClient(startServer(true, outcome));
+    var jar = new Artifact(new byte[Artifact.MAX_BYTES]);
+
+    SwapRecord swap = client.swap(REQUEST.withArtifacts(jar, jar), TIMEOUT, _ -> {});
+
+    assertThat(swap.state()).isEqualTo(SwapRecord.State.REJECTED);
+    assertThat(swap.reason()).contains("the limit is " + AdminConnection.MAX_MESSAGE_BYTES);
   }
 
   @Test
