@@ -10,4 +10,22 @@
 
 `LeaveTest` missed all three: its members have a host each, and its applications take snapshots to the end.
 
-If no voter has a synced archive, and no leaver's application takes a snapshot, the archive members still wait. That needs an earlier fault.
+## Leavers whose archives are all rebuilding
+
+**How it showed.** Two members with snapshots crashed in turn, and the two others could not take one. Both left. Embedded members waited for good, and socket clients ended
+as `CLOSED` after `leave-timeout`. A client that has shut down its sending side can never answer a snapshot request.
+
+**Cause.** An archive member stays until its successors have snapshots, even if it has none itself, and nobody stays to take one.
+
+**Fix.** `ArchivePolicy.canAdopt` does not wait if every member with state is leaving, none is synced, and every nominee's snapshot has failed. Evictions already reach the same views,
+so no quorum changes. While any member stays, the leave still waits: the leaver's segments may be the only link to the former archives' snapshots.
+
+**Cost.** The restart needs the former archive members' directories, as it did after the `CLOSED`.
+
+**Test.** `FailingSnapshotTest.allMembersLeaveAlthoughNoneHasASnapshot`, which also restarts the group.
+
+## A leaving socket client that hangs
+
+A model-run test reported that it blocks the next restart. In three runs on real daemons, a hung leaver was the last member, and terminated as `LEFT`. With a new client on its daemon, the group
+restarted within 5 s. Without one it waited, because a daemon without a client takes no part in a restart. A hung leaver whose sends were pending could also stay in the group for good. Those sends
+[now leave](H13-waiting-callbacks.md).

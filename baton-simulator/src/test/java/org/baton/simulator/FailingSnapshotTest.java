@@ -90,6 +90,29 @@ final class FailingSnapshotTest {
         });
   }
 
+  /** The members that have snapshots crash one by one, so that every archive is rebuilding. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void allMembersLeaveAlthoughNoneHasASnapshot(int memberCount) {
+    runScript(
+        createSettings(memberCount, 2),
+        cluster -> {
+          List<SimulatedMember> archiving = RestartScripts.listArchiving(cluster);
+          List<SimulatedMember> others = RestartScripts.listOthers(cluster, archiving);
+          others.forEach(it -> cluster.getFaults().failSnapshots(it, FOREVER));
+          for (SimulatedMember member : archiving) {
+            cluster.getFaults().crash(member, false);
+            cluster.runFor(Duration.ofSeconds(6));
+          }
+
+          others.forEach(cluster.getFaults()::leave);
+
+          others.forEach(it -> assertLeaves(cluster, it));
+          cluster.getFaults().liftAll();
+          RestartScripts.restartAll(cluster);
+        });
+  }
+
   private static ClusterSettings createSettings(int memberCount, int archiveCount) {
     return ClusterSettings.of(memberCount)
         .withArchive(new ClusterSettings.Archive(archiveCount, 1 << 20));
