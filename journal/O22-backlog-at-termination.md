@@ -7,8 +7,14 @@
 the host's memory. It judged by age, where the danger is size.
 
 **Fix.** The backlog stays if it is within what a running member may keep: an eighth of the shared memory that others leave. Each
-hung application therefore takes at most an eighth of the rest. Copying the backlog to the heap was not built: it can be gigabytes.
+hung application therefore takes at most an eighth of the rest.
 
-**What remains.** A terminated member cannot read from the archives, so it cannot deliver past a gap. Its next incarnation gets the effect in a snapshot.
+**A larger backlog.** A model-run review noted that the API promised less than at commit ad1cc13, which never dropped a backlog at a termination. A memory-only member that was evicted for its backlog got 2 of 590 messages.
+The backlog is now copied, in its compressed form, into the direct memory that `retentionBytes` reserves, and that a member without shared memory uses for it anyway. That takes one pass at the termination.
+
+**What remains.** A terminated member cannot read from the archives, so it cannot deliver past a gap. Its next incarnation gets the effect in a snapshot. No system can always do that:
+the member may be evicted because it is cut off, or because no archive retains its next message, and keeping everything instead is unbounded. Where the archives are reachable, a
+member could fetch the gap before it terminates. That was not built: a hung application would then keep its member's address, data directory and pending futures for good.
+`evictedMemberDeliversTheBacklogThatItLeftToTheArchives` is the expected failure.
 
 **Test.** `FinalDeliveryTest`.

@@ -8,7 +8,11 @@ import org.baton.api.Termination;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FinalDeliveryTest {
   @Test
@@ -34,5 +38,39 @@ final class FinalDeliveryTest {
                           .isGreaterThanOrEqualTo(orderedIndex);
                     }));
     assertThat(outcome.violations()).isEmpty();
+  }
+
+  /** Member 0 is the delegate, and member 2 a follower. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void memberThatIsEvictedForItsBacklogDeliversIt(int memberIndex) {
+    assertDeliversBacklog(ClusterSettings.of(3), memberIndex, "its own limit");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O22: an evicted member does not fetch the backlog that it has dropped",
+      withExceptions = AssertionError.class)
+  void evictedMemberDeliversTheBacklogThatItLeftToTheArchives() {
+    assertDeliversBacklog(RestartScripts.createSettings(3), 2, "it lags by");
+  }
+
+  private static void assertDeliversBacklog(ClusterSettings settings, int memberIndex, String reason) {
+    Scripts.assertPasses(
+        1,
+        settings.withHostCount(1),
+        cluster -> {
+          long nodeId = cluster.getIncarnations().getFirst().getSelf().id();
+          cluster.getWorld().findNode(nodeId).orElseThrow().setLogCapacityBytes(8 << 20);
+          cluster.getWorkload().start(new Workload.Settings(200, 1, 1, 10_000, 0, 0));
+          SimulatedMember member = cluster.getMembers().get(memberIndex);
+
+          cluster.getFaults().blockConsumer(member, Duration.ofSeconds(12));
+          cluster.runFor(Duration.ofSeconds(13));
+
+          assertThat(member.getApplication().getTermination().detail()).contains(reason);
+          assertThat(member.getApplication().getLastIndex())
+              .isEqualTo(member.getStatus().orderedIndex());
+        });
   }
 }

@@ -2,6 +2,7 @@ package org.baton.core.delivery;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.baton.api.Application;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
@@ -146,6 +147,17 @@ public final class ExecutedSlot {
       runs = packedRuns.unpackRuns();
     }
     return runs;
+  }
+
+  /** Returns this slot with each block replaced by the result of {@code blockMapper}. */
+  public ExecutedSlot mapBlocks(UnaryOperator<Block> blockMapper) {
+    List<DeliveredRun> mappedRuns =
+        (packedRuns == null ? getRuns() : packedRuns.unpackRuns())
+            .stream()
+            .map(run -> new DeliveredRun(run.sender(), blockMapper.apply(run.block()), run.runIndex()))
+            .toList();
+    return new ExecutedSlot(
+        slotIndex, firstIndex, lastIndex, eventsBefore, mappedRuns, commands, eventsAfter, archivesState);
   }
 
   /** Gives its runs to a slot that was created without any, and that no other thread has yet. */

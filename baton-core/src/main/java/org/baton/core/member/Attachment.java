@@ -166,8 +166,8 @@ final class Attachment {
 
   /**
    * Gives up as much of the shared memory as possible at the termination, because a callback that
-   * does not return would postpone {@link #close} for good. An application that lags loses a large
-   * backlog, unless its member has left.
+   * does not return would postpone {@link #close} for good. A large backlog moves into the process's own
+   * memory, unless its member has left.
    */
   void releaseSharedMemory() {
     Follower current = follower;
@@ -179,7 +179,7 @@ final class Attachment {
     if (requireNonNull(lifecycle.getTermination()).cause() != Termination.Cause.LEFT
         && port.backlog().getUsage().ageNanos() > TimingConfig.DEFAULT.getGracePeriodNanos()
         && !port.backlog().canOutlastTermination()) {
-      port.backlog().dropAllSlots();
+      port.backlog().detachSlots();
       current.getPins().releaseBacklog();
     }
   }

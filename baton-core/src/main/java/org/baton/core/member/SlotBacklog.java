@@ -34,6 +34,7 @@ final class SlotBacklog implements CatchUpPort {
   private final Runnable onBatchAdded;
   private final ArrayDeque<EntryBatch> batches = new ArrayDeque<>();
   private final SlotQueue queue = new SlotQueue();
+  private final SlotCopies copies = new SlotCopies();
   private BacklogMemory memory = BacklogMemory.NONE;
 
   private Runnable onGapChanged = () -> {};
@@ -156,7 +157,7 @@ final class SlotBacklog implements CatchUpPort {
 
   /**
    * Tells whether a terminated member can deliver the slots in memory, and they take no more shared
-   * memory than a running member may keep without dropping any.
+   * memory than a running member may keep without dropping any. Otherwise see {@link #detachSlots}.
    */
   synchronized boolean canOutlastTermination() {
     var limit =
@@ -164,11 +165,17 @@ final class SlotBacklog implements CatchUpPort {
     return position != null && !needsArchives() && queue.measureUsage(limit).usage() <= 1;
   }
 
-  /** Drops all slots in memory, as if they exceeded its limit. */
-  synchronized void dropAllSlots() {
+  /**
+   * Makes the slots independent of the node's log, after the last was added. It copies those that
+   * can be delivered, as far as they fit into the member's own limits, and discards the others.
+   */
+  synchronized void detachSlots() {
     retainSlotInUse();
-    while (queue.peekSlot() != null) {
-      dropSlot();
+    stopDropping();
+    List<ExecutedSlot> slots = queue.listSlots();
+    queue.clear();
+    if (position != null && !needsArchives()) {
+      queue.addSlots(copies.copySlots(slots, memory.getLimit()), memory.getNanos());
     }
   }
 
@@ -180,6 +187,7 @@ final class SlotBacklog implements CatchUpPort {
   synchronized void clear() {
     queue.clear();
     clearSlotInUse();
+    copies.releaseBlocks();
   }
 
   @Override

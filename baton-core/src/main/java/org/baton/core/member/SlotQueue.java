@@ -2,6 +2,7 @@ package org.baton.core.member;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.node.BacklogUsage;
 import org.baton.core.node.Footprint;
@@ -37,6 +38,10 @@ final class SlotQueue {
 
   @Nullable ExecutedSlot peekSlot() {
     return olderSlots.isEmpty() ? newSlots.peek() : olderSlots.element().slot();
+  }
+
+  List<ExecutedSlot> listSlots() {
+    return Stream.concat(olderSlots.stream().map(SizedSlot::slot), newSlots.stream()).toList();
   }
 
   ExecutedSlot removeSlot() {
