@@ -34,7 +34,18 @@ The exemptions end at the member's share of a quarter of `retentionBytes`. At fi
 | Complete the future as `Unknown` | Applications take that as the end of their member |
 | Interrupt the callback | It may only be slow, on most members at once |
 
-An application still hangs if it retries a refusal for ever, or waits on a latch without a timeout behind such a queue. Baton does not run in that wait.
+**The queue beyond the share.** A wait on a latch behind such a queue never ended, and a model-run review noted that this breaks "every send gets a result". Three members with 1,200,000
+queued messages each had no result after 60 s. The share was the mistake: it assumes that all members have full queues of incompressible messages, and that no archive takes the backlog.
+A blocked member holds the group's whole backlog itself, so it can measure it. After the 10 s, the queue now leaves, once for each callback, while that backlog is below five eighths of the member's limits.
+A member with archives drops its backlog at half of them, so it never stops. The same run then has all three results.
+
+**Why no system can do the rest.** In a memory-only group, an accepted message must be in the memory of a majority until it is consumed. If most applications stop, nobody is evicted, and the send
+buffers together can exceed that memory. Acceptance is then impossible. The other results are excluded too: a refusal is immediate, `offer` has returned a sequence number, and `Unknown` ends the member.
+Refusing earlier would break the local socket's promise that a send which fits the buffer is not refused. A late refusal would silently lose the messages of a program that checks only the immediate one.
+So `join` and `get` throw there, and a latch waits: `sendBehindAQueueThatExceedsTheMemoryGetsAResult` is the expected failure. A member whose own callbacks run cannot measure the
+others' backlog, so its sends also wait while most applications stop, as the guarantees say. And an application that retries a refusal for ever still hangs.
+
+`hungCallbackStopsASenderAfterOneQueue` required the second queue to stay pending for 60 s. It now requires that for 10 s, and then its results and a refusal.
 
 **Cost.** If most applications hang, each sender passes up to two more queues, or 16 if it waits for its results, within that share. It is then
 refused, where it used to fill its send buffer.

@@ -110,7 +110,12 @@ public final class SendCredit {
   }
 
   public boolean isQueueFull() {
-    return queuedCost >= credit.maxQueuedCost() && queuedCount >= MIN_QUEUED_COUNT;
+    return isQueueFullWith(0, 0);
+  }
+
+  public boolean isQueueFullWith(long addedCount, long addedCost) {
+    return queuedCost + addedCost >= credit.maxQueuedCost()
+        && queuedCount + addedCount >= MIN_QUEUED_COUNT;
   }
 
   public boolean isPaceStalled() {

@@ -2,6 +2,7 @@ package org.baton.core.member;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import org.baton.core.block.SealedRun;
 import org.baton.core.flow.CostLedger;
@@ -13,7 +14,8 @@ import org.baton.core.flow.SendCredit;
  *
  * <p>A callback that waits for another thread's send cannot be told from one that hangs, for which
  * the senders must stop. The exemptions for it are therefore limited in number and in size. A send
- * that no exemption would cover is refused, so that no callback waits for it.
+ * that no exemption would cover is refused, so that no callback waits for it. Those that were
+ * queued before leave last, as far as the members have memory for them.
  */
 final class CallbackWaits {
   /** The position while no callback runs. */
@@ -35,12 +37,25 @@ final class CallbackWaits {
   /** What all senders together may have beyond the pace for blocked callbacks. */
   private static final double RETENTION_FRACTION = 0.25;
 
+  /** Above the usage at which a member with archives drops its backlog, and below an eviction's. */
+  private static final double MAX_BACKLOG_USAGE = 0.625;
+
   private final SendCredit credit;
   private final LongSupplier clock;
   private LongSupplier callbackPosition = () -> NO_CALLBACK;
+  private DoubleSupplier backlogUsage = () -> 0;
   private double maxGroupCost;
 
   private long exemptSequence;
+
+  /** The end of a queue that no exemption has covered. It leaves while the memory has room. */
+  private long overflowSequence;
+
+  private boolean hasReleasedOverflow;
+
+  // What has left without credit for the callbacks' own sends, since the last run with credit.
+  private long overdraftCount;
+  private long overdraftCost;
 
   // The last queued message when a callback sent, a callback was refused, or another thread waited.
   private long callbackSequence;
@@ -70,8 +85,12 @@ final class CallbackWaits {
     progressNanos = clock.getAsLong();
   }
 
-  /** {@code positionSource} identifies the running callback, and takes no lock. */
-  void watchCallbacks(LongSupplier positionSource, long retentionBytes) {
+  /**
+   * {@code positionSource} identifies the running callback, and {@code usageSource} gives the used
+   * fraction of the memory for the application's backlog. They take no lock.
+   */
+  void watchCallbacks(LongSupplier positionSource, DoubleSupplier usageSource, long retentionBytes) {
+    backlogUsage = usageSource;
     callbackPosition = positionSource;
     maxGroupCost = RETENTION_FRACTION * retentionBytes;
   }
@@ -128,9 +147,14 @@ final class CallbackWaits {
         && clock.getAsLong() - progressNanos >= LAST_EXEMPTION_DELAY_NANOS) {
       dependsOnForeignSends |= exemptQueuedMessages(takenSequence, lastSequence, true);
     }
+    if (!hasReleasedOverflow && isDeadlocked(takenSequence, lastSequence)) {
+      hasReleasedOverflow = true;
+      overflowSequence = lastSequence;
+      exemptionCount = MAX_EXEMPTIONS_PER_CALLBACK;
+    }
   }
 
-  /** Tells whether messages that were queued before the refusals began exceed every exemption. */
+  /** Tells whether messages that were queued before the refusals began cannot leave. */
   boolean isDeadlocked(long takenSequence, long lastSequence) {
     return isBlocked
         && takenSequence < lastSequence
@@ -155,12 +179,24 @@ final class CallbackWaits {
   /** Tells whether the message after {@code takenSequence} needs no credit. */
   boolean isExempt(long takenSequence) {
     return takenSequence < exemptSequence
-        || (credit.isPaceStalled() && takenSequence < Math.max(callbackSequence, refusalSequence));
+        || (credit.isPaceStalled() && takenSequence < Math.max(callbackSequence, refusalSequence))
+        // A blocked member holds the group's whole backlog, so it measures what all of them hold.
+        || (isBlocked
+            && takenSequence < overflowSequence
+            && backlogUsage.getAsDouble() < MAX_BACKLOG_USAGE);
   }
 
-  /** Called before the message after {@code takenSequence} leaves. */
-  void recordRun(long takenSequence) {
-    isCapacityReserved |= credit.isPaceStalled() && takenSequence < refusalSequence;
+  /** Called before the credit records {@code run}. */
+  void recordRun(SealedRun run) {
+    isCapacityReserved |= credit.isPaceStalled() && run.getFirstSequence() <= refusalSequence;
+    if (credit.getAvailableCost() > 0) {
+      overdraftCount = 0;
+      overdraftCost = 0;
+    } else if (run.getFirstSequence() <= callbackSequence && !dependsOnForeignSends) {
+      isCapacityReserved |= credit.isQueueFullWith(overdraftCount, overdraftCost);
+      overdraftCount += run.getMessageCount();
+      overdraftCost += CostLedger.computeCost(run.getMessageCount(), run.getByteCount());
+    }
   }
 
   /**
@@ -198,6 +234,7 @@ final class CallbackWaits {
       positionNanos = clock.getAsLong();
       progressNanos = positionNanos;
       exemptionCount = 0;
+      hasReleasedOverflow = false;
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.baton.api.Member;
@@ -94,8 +95,8 @@ final class SendQueue implements SendPort {
   }
 
   /** See {@link CallbackWaits#watchCallbacks}. */
-  synchronized void watchCallbacks(LongSupplier positionSource, long retentionBytes) {
-    callbackWaits.watchCallbacks(positionSource, retentionBytes);
+  synchronized void watchCallbacks(LongSupplier positionSource, DoubleSupplier usageSource, long retentionBytes) {
+    callbackWaits.watchCallbacks(positionSource, usageSource, retentionBytes);
   }
 
   synchronized PipelinedSender createPipelinedSender(Runnable onAccepted) {
@@ -259,7 +260,7 @@ final class SendQueue implements SendPort {
       consumerIdle = takenSequence == lastSequence;
       isWaitingForCredit = !consumerIdle;
     } else {
-      callbackWaits.recordRun(takenSequence);
+      callbackWaits.recordRun(run);
       takenSequence = run.getLastSequence();
       credit.recordSent(run);
     }

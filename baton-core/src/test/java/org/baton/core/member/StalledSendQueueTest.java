@@ -39,6 +39,7 @@ class StalledSendQueueTest {
   private final ArrayDeque<Runnable> resultTasks = new ArrayDeque<>();
   private ThreadRole role = ThreadRole.OTHER;
   private long callbackPosition;
+  private double backlogUsage;
   private long nowNanos;
   private int wakeupCount;
   private final SendQueue queue =
@@ -47,7 +48,7 @@ class StalledSendQueueTest {
 
   @BeforeEach
   void exhaustCredit() {
-    queue.watchCallbacks(() -> callbackPosition, RETENTION_BYTES);
+    queue.watchCallbacks(() -> callbackPosition, () -> backlogUsage, RETENTION_BYTES);
     queue.open();
     queue.offer(payload);
     runGroup(100);
@@ -66,6 +67,23 @@ class StalledSendQueueTest {
     assertThat(queue.offer(payload)).isEqualTo(Refusal.BACKPRESSURE.code());
     queue.applyCredit(createLightCredit(lastSequence), 0);
     assertThat(queue.offer(payload)).isPositive();
+  }
+
+  @Test
+  void slowCallbacksThatSendMakeNoRoomForOtherThreads() {
+    long foreignCount = 0;
+    for (; callbackPosition < 100; callbackPosition++) {
+      role = ThreadRole.OTHER;
+      for (int i = 0; i < 10; i++) {
+        foreignCount += queue.offer(payload) > 0 ? 1 : 0;
+      }
+      role = ThreadRole.DELIVERY;
+      assertThat(queue.offer(payload)).isPositive();
+      runGroup(200);
+      assertThat(queue.isFullyAccepted()).isTrue();
+    }
+
+    assertThat(foreignCount).isLessThan(100);
   }
 
   @Test
@@ -135,13 +153,16 @@ class StalledSendQueueTest {
   }
 
   @Test
-  void hungCallbackStopsASenderAfterOneQueue() {
-    long lastSequence = fillQueue();
+  void hungCallbackStopsASenderAfterTwoQueues() {
+    long firstEnd = fillQueue();
     runGroup(2000);
-    assertThat(fillQueue()).isGreaterThan(lastSequence);
+    long secondEnd = fillQueue();
+    runGroup(8000);
+    assertThat(queue.getAcceptedSequence()).isEqualTo(firstEnd).isLessThan(secondEnd);
     runGroup(60_000);
 
-    assertThat(queue.getAcceptedSequence()).isEqualTo(lastSequence);
+    assertThat(queue.getAcceptedSequence()).isEqualTo(secondEnd);
+    assertThat(queue.offer(payload)).isEqualTo(Refusal.BACKPRESSURE.code());
   }
 
   @Test
@@ -212,7 +233,8 @@ class StalledSendQueueTest {
 
   @Test
   @Timeout(30)
-  void waitBehindAQueueThatExceedsEveryExemptionThrows() {
+  void waitBehindAQueueThatExceedsTheMemoryThrows() {
+    backlogUsage = 0.75;
     CompletableFuture<SendResult> result = sendBehindOversizedQueue();
     var wait = new FutureTask<>(result.thenApply(Object::toString)::join);
     Thread worker = Thread.ofPlatform().daemon().start(wait);
@@ -237,10 +259,20 @@ class StalledSendQueueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H13: a wait on a latch behind a queue that exceeds every exemption never ends",
-      withExceptions = AssertionError.class)
   void sendBehindAQueueThatExceedsEveryExemptionGetsAResult() {
+    CompletableFuture<SendResult> result = sendBehindOversizedQueue();
+
+    runGroup(60_000);
+
+    assertThat(result).isDone();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H13: a wait on a latch never ends if the queue before it exceeds the group's memory",
+      withExceptions = AssertionError.class)
+  void sendBehindAQueueThatExceedsTheMemoryGetsAResult() {
+    backlogUsage = 0.75;
     CompletableFuture<SendResult> result = sendBehindOversizedQueue();
 
     runGroup(60_000);
