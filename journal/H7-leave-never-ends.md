@@ -17,7 +17,8 @@ as `CLOSED` after `leave-timeout`. A client that has shut down its sending side 
 
 **Cause.** An archive member stays until its successors have snapshots, even if it has none itself, and nobody stays to take one.
 
-**Fix.** `ArchivePolicy.canAdopt` does not wait if every member with state is leaving, none is synced, and every nominee's snapshot has failed. Evictions already reach the same views,
+**Fix.** The leader does not wait if every voter is leaving, and the first snapshot has failed on every archive member and nominee. A first version asked only that none
+be known as synced, which a new leader or a stalled disk could also satisfy. Evictions already reach the same views,
 so no quorum changes. While any member stays, the leave still waits: the leaver's segments may be the only link to the former archives' snapshots.
 
 **Cost.** The restart needs the former archive members' directories, as it did after the `CLOSED`.

@@ -115,21 +115,22 @@ final class ArchivePolicy {
    */
   boolean canAdopt(List<Long> nomineeIds) {
     List<Long> capableIds = nomineeIds.stream().filter(id -> !hasFirstSnapshotFailed(id)).toList();
-    if (capableIds.isEmpty() && isShutdownWithoutSnapshots()) {
-      return true;
-    }
     return hasSnapshotMajority(capableIds.size() > 1 ? capableIds : nomineeIds);
   }
 
   /**
-   * Tells whether every member with state is leaving, and none has a snapshot in its archive. No
-   * leaver then holds one back by staying, and a restart needs the former members' files anyway.
+   * Tells whether every voter is leaving, and no archive has a snapshot or can take one. Waiting
+   * would never end, and a restart needs the former members' files anyway.
    */
-  private boolean isShutdownWithoutSnapshots() {
-    return archives.listMemberIds(State.SYNCED::equals).isEmpty()
-        && statuses.getFreshStatuses().values().stream()
-            .flatMap(status -> status.members().stream())
-            .allMatch(report -> report.details().leaving() || !report.restored());
+  boolean isShutdownWithoutSnapshots(
+      List<Long> nomineeIds, Durability durability, Membership membership) {
+    return nomineeIds.stream().allMatch(this::hasFirstSnapshotFailed)
+        && membership.voters().stream()
+            .filter(durability.getArchiveMembers()::contains)
+            .allMatch(it -> hasFirstSnapshotFailed(it.id()))
+        && membership.voters().stream()
+            .allMatch(
+                it -> statuses.findFreshReport(it.id()).filter(ObservedMember::isLeaving).isPresent());
   }
 
   boolean hasSnapshotMajority(List<Long> nomineeIds) {
