@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
@@ -422,5 +423,13 @@ public final class DeliveryModule implements ProtocolModule, Group {
       lanes.markStable(block.id(), block.slotIndex());
     }
     lanes.releaseStableBlocks(members.getReleasedSlot());
+  }
+
+  /** Returns the retained blocks to which no future record of the node's stream refers. */
+  public Set<BlockId> collectPublishedBlockIds() {
+    return resolvedBlocks.stream()
+        .takeWhile(block -> block.slotIndex() <= publishedSlot)
+        .map(ResolvedBlock::id)
+        .collect(Collectors.toSet());
   }
 }
