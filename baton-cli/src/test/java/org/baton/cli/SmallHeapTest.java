@@ -48,7 +48,8 @@ class SmallHeapTest {
       assertThat(tooLarge.state()).isEqualTo(SwapRecord.State.REJECTED);
       assertThat(tooLarge.reason()).contains("heap", "-Xmx");
       var addresses = List.of("127.0.0.1:" + refusingSocket.getLocalPort(), address);
-      assertThat(swapJar(new AdminClient(addresses, "orders", Optional.empty()), Artifact.MAX_BYTES))
+      assertThat(
+              swapJar(new AdminClient(addresses, "orders", Optional.empty()), Artifact.MAX_BYTES))
           .as("after an address that has received nothing")
           .returns(tooLarge.reason(), SwapRecord::reason);
       for (int i = 0; i < 3; i++) {

@@ -55,7 +55,8 @@ final class FinalDeliveryTest {
     assertDeliversBacklog(RestartScripts.createSettings(3), 2, "it lags by");
   }
 
-  private static void assertDeliversBacklog(ClusterSettings settings, int memberIndex, String reason) {
+  private static void assertDeliversBacklog(
+      ClusterSettings settings, int memberIndex, String reason) {
     Scripts.assertPasses(
         1,
         settings.withHostCount(1),

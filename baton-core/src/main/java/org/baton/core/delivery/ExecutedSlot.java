@@ -154,10 +154,20 @@ public final class ExecutedSlot {
     List<DeliveredRun> mappedRuns =
         (packedRuns == null ? getRuns() : packedRuns.unpackRuns())
             .stream()
-            .map(run -> new DeliveredRun(run.sender(), blockMapper.apply(run.block()), run.runIndex()))
-            .toList();
+                .map(
+                    run ->
+                        new DeliveredRun(
+                            run.sender(), blockMapper.apply(run.block()), run.runIndex()))
+                .toList();
     return new ExecutedSlot(
-        slotIndex, firstIndex, lastIndex, eventsBefore, mappedRuns, commands, eventsAfter, archivesState);
+        slotIndex,
+        firstIndex,
+        lastIndex,
+        eventsBefore,
+        mappedRuns,
+        commands,
+        eventsAfter,
+        archivesState);
   }
 
   /** Gives its runs to a slot that was created without any, and that no other thread has yet. */

@@ -166,8 +166,8 @@ final class Attachment {
 
   /**
    * Gives up as much of the shared memory as possible at the termination, because a callback that
-   * does not return would postpone {@link #close} for good. A large backlog moves into the process's own
-   * memory, unless its member has left.
+   * does not return would postpone {@link #close} for good. A large backlog moves into the
+   * process's own memory, unless its member has left.
    */
   void releaseSharedMemory() {
     Follower current = follower;

@@ -89,7 +89,8 @@ final class CallbackWaits {
    * {@code positionSource} identifies the running callback, and {@code usageSource} gives the used
    * fraction of the memory for the application's backlog. They take no lock.
    */
-  void watchCallbacks(LongSupplier positionSource, DoubleSupplier usageSource, long retentionBytes) {
+  void watchCallbacks(
+      LongSupplier positionSource, DoubleSupplier usageSource, long retentionBytes) {
     backlogUsage = usageSource;
     callbackPosition = positionSource;
     maxGroupCost = RETENTION_FRACTION * retentionBytes;

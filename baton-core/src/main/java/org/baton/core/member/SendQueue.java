@@ -95,7 +95,8 @@ final class SendQueue implements SendPort {
   }
 
   /** See {@link CallbackWaits#watchCallbacks}. */
-  synchronized void watchCallbacks(LongSupplier positionSource, DoubleSupplier usageSource, long retentionBytes) {
+  synchronized void watchCallbacks(
+      LongSupplier positionSource, DoubleSupplier usageSource, long retentionBytes) {
     callbackWaits.watchCallbacks(positionSource, usageSource, retentionBytes);
   }
 

@@ -75,7 +75,10 @@ public final class StackMember implements ManagedMember {
             platform.getDeliveryExecutor(),
             snapshotDelay,
             new DeliveryObserver());
-    sendQueue.watchCallbacks(deliveryQueue::getCallbackPosition, () -> deliveryQueue.getBacklog().getUsage().usage(), local.config().retentionBytes());
+    sendQueue.watchCallbacks(
+        deliveryQueue::getCallbackPosition,
+        () -> deliveryQueue.getBacklog().getUsage().usage(),
+        local.config().retentionBytes());
     lifecycle = new Lifecycle(local, sendQueue, deliveryQueue);
     driver = new StackDriver(local, sendQueue, deliveryQueue, lifecycle);
     modules = driver.getModules();

@@ -130,7 +130,11 @@ final class ArchivePolicy {
             .allMatch(it -> hasFirstSnapshotFailed(it.id()))
         && membership.voters().stream()
             .allMatch(
-                it -> statuses.findFreshReport(it.id()).filter(ObservedMember::isLeaving).isPresent());
+                it ->
+                    statuses
+                        .findFreshReport(it.id())
+                        .filter(ObservedMember::isLeaving)
+                        .isPresent());
   }
 
   boolean hasSnapshotMajority(List<Long> nomineeIds) {

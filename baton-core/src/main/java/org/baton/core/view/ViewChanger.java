@@ -118,7 +118,8 @@ final class ViewChanger {
     }
     List<Long> currentIds = listIds(durability.getArchiveMembers());
     List<Long> archiveIds = nomineeIds;
-    if (!(policy.canAdopt(nomineeIds) || policy.isShutdownWithoutSnapshots(nomineeIds, durability, membership))
+    if (!(policy.canAdopt(nomineeIds)
+            || policy.isShutdownWithoutSnapshots(nomineeIds, durability, membership))
         || !listVotersAfter(change, membership).containsAll(nomineeIds)) {
       boolean awaitsSecondCopy =
           currentIds.size() == 1
