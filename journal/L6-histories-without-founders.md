@@ -39,20 +39,21 @@ Once the record's list of departures was full, a running group admitted an aband
 
 | The departures came | Fix |
 | --- | --- |
-| After the upgrade | The restart that upgrades copies all member ids into the lineage, where they do not expire. The directory is refused as before |
-| Before it | The directory joins, but its record notes that the group's record did not prove to descend from it. `archive read` then prints only archives whose senders the group knows |
+| After the upgrade, or fewer than 2,048 before it | The restart that upgrades copies all member ids from the archived state into the lineage, where they do not expire. The directory is refused as before |
+| 2,048 or more before it | The directory joins, but its record notes that the group's record did not prove to descend from it. `archive read` then prints only archives whose senders the group knows |
 
 The second directory cannot be refused. An honest copy from before those departures names only members that the old release has forgotten, just as
 the abandoned one does, and it must join. Its own old history is hidden too, and can be read from a copy without the file `view`.
 
-Hiding every archive with unknown senders was rejected: each restart of 400 members is 400 departures, so an upgrade would hide the history of every large group.
+Hiding every archive with unknown senders was rejected: each restart of 400 members is 400 departures, so an upgrade would hide the true history of large groups.
+The first version took the ids from the view record, and overlooked that the archived state has eight times as many.
 
-**What an old release has mixed itself.** If release 0.2.0 admitted the abandoned directory, it replaced the record. If 256 members also departed under that release,
+**What an old release has mixed itself.** If release 0.2.0 admitted the abandoned directory, it replaced the record. If 2,048 members also departed under that release,
 the directory has a current record and an old archive of unknown senders, exactly like every other archive member's. No reader can separate them.
-A restart does not restore such an archive.
+A restart does not restore such an archive. `abandonedFilesThatTheOldReleaseAdmittedAreNotRead` is expected to fail.
 
 **Cost.** About 10 bytes of view record for each member of the old release, for 32 restarts.
 
 ## Tests
 
-`LegacyHistoryTest`, `ExpiredDepartureTest`, `StatusTableTest`, and `ForeignHistoryTest.restartWaitsUntilTheAbandonedHistoryIsRemoved`.
+`LegacyHistoryTest`, `ExpiredDepartureTest`, `MemberRecordTest`, `StatusTableTest`, and `ForeignHistoryTest.restartWaitsUntilTheAbandonedHistoryIsRemoved`.

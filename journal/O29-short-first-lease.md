@@ -11,7 +11,7 @@ In a provisional generation, a member without a majority terminates at once, bec
 **Fix.** The first lease is as long as every other, 3.5 s. A joiner sends nothing before its promotion, so no refusal comes later.
 
 **Wrong guess.** That the termination made the test miss its 45 s. With 48 members and a build on two CPUs, it missed them without any termination, while the candidate
-still waited for answers. That is [O3](O3-evictions-of-running-members.md): members that get no CPU time for seconds.
+still waited for answers. A status expires after 2.5 s, so this is probably [O3](O3-evictions-of-running-members.md): members that get no CPU time for seconds. That run was not traced.
 
 **Cost.** If the founder crashes just after it has admitted a member, that member rejoins 2.5 s later than before.
 

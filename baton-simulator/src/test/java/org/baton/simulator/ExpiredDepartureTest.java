@@ -1,5 +1,14 @@
 package org.baton.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.baton.core.state.ViewRecord;
+import org.baton.core.state.SoleVoters;
+import org.baton.core.state.Lineage;
+import org.baton.core.archive.MemberRecord;
+import org.baton.api.Peer;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,8 +33,9 @@ import org.junit.jupiter.api.Test;
 
 /** An abandoned directory of release 0.2.0 whose members no view record lists any more. */
 final class ExpiredDepartureTest {
-  @Test
-  void abandonedDirectoryDoesNotJoinAfter256DeparturesSinceTheUpgrade() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedDirectoryDoesNotJoinAfter256Departures(boolean upgradesFirst) {
     SimulatedDisk abandoned = createAbandonedDirectory();
     Outcome outcome =
         new Simulation(1, FIVE_ARCHIVES, null)
@@ -35,8 +45,13 @@ final class ExpiredDepartureTest {
                       awaitFullArchive(cluster);
                       SimulatedMember absent =
                           ForeignHistoryTest.returnToBackup(cluster, abandoned);
-                      upgradeRunningMembers(cluster);
-                      fillDepartures(cluster);
+                      if (upgradesFirst) {
+                        upgradeRunningMembers(cluster);
+                        fillDepartures(cluster);
+                      } else {
+                        fillDepartures(cluster);
+                        upgradeRunningMembers(cluster);
+                      }
 
                       SimulatedMember joiner = cluster.getFaults().restart(absent);
                       awaitCondition(cluster, () -> !joiner.isRunning(), TIMEOUT);
@@ -48,35 +63,47 @@ final class ExpiredDepartureTest {
         .contains("member_failed", "diverges");
   }
 
-  /** The directory equals an old copy, so it joins. */
   @Test
-  void abandonedDirectoryIsNotReadAfter256DeparturesBeforeTheUpgrade() {
-    SimulatedDisk abandoned = createAbandonedDirectory();
-    runScript(
-        FIVE_ARCHIVES,
-        cluster -> {
-          SimulatedMember absent = ForeignHistoryTest.returnToBackup(cluster, abandoned);
-          fillDepartures(cluster);
-          upgradeRunningMembers(cluster);
+  void unverifiedFilesOfUnknownMembersAreNotRead() throws IOException {
+    assertIsNotRead(createDirectoryWithUnrelatedRecord(true));
+  }
 
-          SimulatedMember joiner = cluster.getFaults().restart(absent);
-          awaitFullArchive(cluster);
-          restartAll(cluster);
+  @Test
+  @ExpectedToFail(
+      value = "L6: the files equal the group's own history from before those departures",
+      withExceptions = AssertionError.class)
+  void abandonedFilesThatTheOldReleaseAdmittedAreNotRead() throws IOException {
+    assertIsNotRead(createDirectoryWithUnrelatedRecord(false));
+  }
 
-          assertThatThrownBy(() -> openSecondGeneration(cluster, joiner))
-              .hasMessageContaining("not 2");
-          assertThatNoException()
-              .isThrownBy(() -> openSecondGeneration(cluster, cluster.getMembers().getFirst()));
-        });
+  private static void assertIsNotRead(SimulatedDisk files) {
+    assertThatThrownBy(() -> ArchivedMessages.open(files, Optional.of(2L)))
+        .hasMessageContaining("no archive of its group's history");
+  }
+
+  /** The record has a full list of departures, and none of the archive's members. */
+  private static SimulatedDisk createDirectoryWithUnrelatedRecord(boolean hasUnverifiedFiles)
+      throws IOException {
+    SimulatedDisk files = createAbandonedDirectory();
+    MemberRecord record = MemberRecord.read(files).orElseThrow();
+    List<Peer> departed =
+        LongStream.rangeClosed(1, 256).mapToObj(id -> new Peer(id, "m", "host", "host:1")).toList();
+    ViewRecord view =
+        new ViewRecord(
+            record.view().groupId(),
+            new ViewRecord.Version(3, 1),
+            1000,
+            List.of(),
+            departed,
+            List.of(),
+            Lineage.UNRECORDED,
+            SoleVoters.NONE);
+    LegacyDirectories.writeRecord(files, record, view, Optional.empty(), hasUnverifiedFiles);
+    return files;
   }
 
   private static SimulatedDisk createAbandonedDirectory() {
     return LegacyDirectories.convertDirectory(ForeignHistoryTest.createAbandonedDirectory(1), true);
-  }
-
-  private static ArchivedMessages openSecondGeneration(Cluster cluster, SimulatedMember member)
-      throws IOException {
-    return ArchivedMessages.open(cluster.getDirectories().getFiles(member), Optional.of(2L));
   }
 
   /** Replaces one member until its view record no longer lists the first departure. */

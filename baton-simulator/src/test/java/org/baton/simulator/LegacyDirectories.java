@@ -55,7 +55,7 @@ final class LegacyDirectories {
           target,
           record,
           convertRecord(record.view(), namesViewGenerations),
-          record.forcedRestart().filter(_ -> namesViewGenerations));
+          record.forcedRestart().filter(_ -> namesViewGenerations), false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -82,17 +82,17 @@ final class LegacyDirectories {
               old.formerArchiveMembers(),
               old.lineage(),
               old.soleVoters()),
-          record.forcedRestart());
+          record.forcedRestart(), false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static void writeRecord(
+  static void writeRecord(
       SimulatedDisk disk,
       MemberRecord record,
       ViewRecord view,
-      Optional<MemberRecord.ForcedRestart> forcedRestart)
+      Optional<MemberRecord.ForcedRestart> forcedRestart, boolean hasUnverifiedFiles)
       throws IOException {
     RecordFiles.write(
         disk,
@@ -105,7 +105,7 @@ final class LegacyDirectories {
                 record.promise(),
                 view,
                 forcedRestart,
-                false)));
+                hasUnverifiedFiles)));
   }
 
   private static ViewRecord convertRecord(ViewRecord record, boolean namesViewGenerations) {

@@ -156,7 +156,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
             .lineage()
             .addGeneration(
                 parent, new Generation(restart.generation(), founder.id()), restart.forced());
-    if (fenced.listsAllLegacyVoters()) {
+    if (requireNonNull(lastState).membership().listsAllDepartures()) {
       Stream<Long> departedIds = departures.stream().map(it -> it.member().id());
       lineage =
           lineage.withLegacyMemberIds(

@@ -44,6 +44,11 @@ public record Membership(
         List.of(Node.create(founder).promoteLearner(founder.id()).withPosition(0)));
   }
 
+  /** Tells whether no departure has expired since the founding. */
+  public boolean listsAllDepartures() {
+    return departures.size() < MAX_DEPARTURES;
+  }
+
   /** Returns the voters, then the learners. */
   public List<Peer> listMembers() {
     return Stream.concat(voters.stream(), learners.stream()).toList();
