@@ -118,6 +118,25 @@ final class ArchivePolicy {
     return hasSnapshotMajority(capableIds.size() > 1 ? capableIds : nomineeIds);
   }
 
+  /**
+   * Tells whether every voter is leaving, and no archive has a snapshot or can take one. Waiting
+   * would never end, and a restart needs the former members' files anyway.
+   */
+  boolean isShutdownWithoutSnapshots(
+      List<Long> nomineeIds, Durability durability, Membership membership) {
+    return nomineeIds.stream().allMatch(this::hasFirstSnapshotFailed)
+        && membership.voters().stream()
+            .filter(durability.getArchiveMembers()::contains)
+            .allMatch(it -> hasFirstSnapshotFailed(it.id()))
+        && membership.voters().stream()
+            .allMatch(
+                it ->
+                    statuses
+                        .findFreshReport(it.id())
+                        .filter(ObservedMember::isLeaving)
+                        .isPresent());
+  }
+
   boolean hasSnapshotMajority(List<Long> nomineeIds) {
     Set<Long> completeIds = archives.listMemberIds(State.SYNCED::equals);
 

@@ -13,10 +13,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.baton.core.memory.InProcessNode.NodeThread;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class NodeMemoryTest {
   private static final int CHUNK_BYTES = 1024;
@@ -61,6 +63,32 @@ class NodeMemoryTest {
     reader.close();
     appendAndTruncate(successor, 1000);
     assertThat(readTypes(writer)).containsExactly(1, 2, 4);
+  }
+
+  /** The simulator ends a process at a step, which closes its memory on the calling thread. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void takeoverEndsIfItsMemoryClosesDuringALostRace() {
+    var action = new AtomicReference<Runnable>(() -> {});
+    NodeMemory third =
+        node.attach(
+            1,
+            3,
+            new InProcessNode.NodeThread() {
+              @Override
+              public void onStep() {
+                action.getAndSet(() -> {}).run();
+              }
+            });
+    action.set(
+        () -> {
+          appendRecord(writer, 1, 100);
+          writer.commit();
+          third.close();
+        });
+
+    assertThat(third.tryTakeOver(1)).isNull();
+    assertThat(writer.isDeposed()).isFalse();
   }
 
   @Test
