@@ -1,35 +1,32 @@
 package org.baton.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.baton.core.state.ViewRecord;
-import org.baton.core.state.SoleVoters;
-import org.baton.core.state.Lineage;
-import org.baton.core.archive.MemberRecord;
-import org.baton.api.Peer;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.awaitFullArchive;
 import static org.baton.simulator.RestartScripts.restart;
-import static org.baton.simulator.RestartScripts.restartAll;
-import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
+import org.baton.api.Peer;
 import org.baton.core.archive.ArchivedMessages;
+import org.baton.core.archive.MemberRecord;
+import org.baton.core.state.Lineage;
+import org.baton.core.state.SoleVoters;
+import org.baton.core.state.ViewRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An abandoned directory of release 0.2.0 whose members no view record lists any more. */
 final class ExpiredDepartureTest {

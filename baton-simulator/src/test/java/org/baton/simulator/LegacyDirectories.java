@@ -55,7 +55,8 @@ final class LegacyDirectories {
           target,
           record,
           convertRecord(record.view(), namesViewGenerations),
-          record.forcedRestart().filter(_ -> namesViewGenerations), false);
+          record.forcedRestart().filter(_ -> namesViewGenerations),
+          false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -82,7 +83,8 @@ final class LegacyDirectories {
               old.formerArchiveMembers(),
               old.lineage(),
               old.soleVoters()),
-          record.forcedRestart(), false);
+          record.forcedRestart(),
+          false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -92,7 +94,8 @@ final class LegacyDirectories {
       SimulatedDisk disk,
       MemberRecord record,
       ViewRecord view,
-      Optional<MemberRecord.ForcedRestart> forcedRestart, boolean hasUnverifiedFiles)
+      Optional<MemberRecord.ForcedRestart> forcedRestart,
+      boolean hasUnverifiedFiles)
       throws IOException {
     RecordFiles.write(
         disk,
