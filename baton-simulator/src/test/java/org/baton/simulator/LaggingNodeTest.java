@@ -295,7 +295,8 @@ class LaggingNodeTest {
 
           members.reversed().forEach(member -> assertLeaves(cluster, member));
           // A group with an archive needs a second member to take sends.
-          Scripts.awaitCondition(cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(5));
+          Scripts.awaitCondition(
+              cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(5));
         });
   }
 

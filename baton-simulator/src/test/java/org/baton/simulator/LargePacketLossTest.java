@@ -75,7 +75,12 @@ final class LargePacketLossTest {
           SimulatedMember leader = Scripts.getLeader(cluster);
           SimulatedMember sender = Scripts.listOrdinary(cluster).getFirst();
 
-          long sequence = sendDuringLoss(cluster, sender, Duration.ofSeconds(40), frame -> frame.destination().equals(leader.getSelf()));
+          long sequence =
+              sendDuringLoss(
+                  cluster,
+                  sender,
+                  Duration.ofSeconds(40),
+                  frame -> frame.destination().equals(leader.getSelf()));
 
           assertThat(sender.isActive()).isTrue();
           assertThat(sender.getAcceptedSequence()).isEqualTo(sequence);
@@ -100,10 +105,12 @@ final class LargePacketLossTest {
   }
 
   private static long sendDuringLoss(Cluster cluster, SimulatedMember sender, Duration duration) {
-    return sendDuringLoss(cluster, sender, duration, frame -> frame.source().equals(sender.getProcess()));
+    return sendDuringLoss(
+        cluster, sender, duration, frame -> frame.source().equals(sender.getProcess()));
   }
 
-  private static long sendDuringLoss(Cluster cluster, SimulatedMember sender, Duration duration, Predicate<Frame> isAffected) {
+  private static long sendDuringLoss(
+      Cluster cluster, SimulatedMember sender, Duration duration, Predicate<Frame> isAffected) {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
     network.setInterceptor(
         frame ->

@@ -61,7 +61,9 @@ final class LongRoundTripTest {
   void removesTwoSuccessiveCrashesInOneView() {
     runScript(
         460,
-        cluster -> crashTwoMembers(cluster, Duration.ofMillis(300), Scripts.listOrdinary(cluster).getLast()));
+        cluster ->
+            crashTwoMembers(
+                cluster, Duration.ofMillis(300), Scripts.listOrdinary(cluster).getLast()));
   }
 
   @Test
@@ -71,7 +73,9 @@ final class LongRoundTripTest {
   void removesTwoSuccessiveCrashesWithin5SecondsAtALongerRoundTrip() {
     runScript(
         600,
-        cluster -> crashTwoMembers(cluster, Duration.ofMillis(900), Scripts.listOrdinary(cluster).getLast()));
+        cluster ->
+            crashTwoMembers(
+                cluster, Duration.ofMillis(900), Scripts.listOrdinary(cluster).getLast()));
   }
 
   @Test
@@ -79,7 +83,9 @@ final class LongRoundTripTest {
       value = "O1: an election interrupts the removal, and takes a second and three round trips",
       withExceptions = AssertionError.class)
   void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
-    runScript(300, cluster -> crashTwoMembers(cluster, Duration.ofMillis(1500), Scripts.getLeader(cluster)));
+    runScript(
+        300,
+        cluster -> crashTwoMembers(cluster, Duration.ofMillis(1500), Scripts.getLeader(cluster)));
   }
 
   @ParameterizedTest
@@ -123,7 +129,13 @@ final class LongRoundTripTest {
     runScript(
         2,
         cluster -> {
-          cluster.getMembers().forEach(it -> cluster.getFaults().starve(it, Duration.ofMillis(800), Duration.ofSeconds(20)));
+          cluster
+              .getMembers()
+              .forEach(
+                  it ->
+                      cluster
+                          .getFaults()
+                          .starve(it, Duration.ofMillis(800), Duration.ofSeconds(20)));
           cluster.runFor(Duration.ofSeconds(5));
           assertRemovedInTime(cluster, Scripts.getLeader(cluster));
         });

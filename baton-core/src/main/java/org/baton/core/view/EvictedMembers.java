@@ -25,7 +25,10 @@ final class EvictedMembers {
 
   private final Map<Peer, Schedule> schedules = new HashMap<>();
 
-  /** Returns up to {@code maxCount} members to poll now, the new evictions and then the longest overdue first. */
+  /**
+   * Returns up to {@code maxCount} members to poll now, the new evictions and then the longest
+   * overdue first.
+   */
   List<Peer> takeDueMembers(Membership membership, int maxCount, long nowNanos) {
     List<Peer> evicted =
         membership.listUnreplacedDepartures().reversed().stream()

@@ -141,11 +141,15 @@ final class EvictionPolicy {
             .toList();
   }
 
-  /** Tells whether the silence of {@code node} needs a prepared view, and could not yet be confirmed. */
+  /**
+   * Tells whether the silence of {@code node} needs a prepared view, and could not yet be
+   * confirmed.
+   */
   boolean isEvictionImminent(Peer node) {
     long gapNanos = liveness.getUnansweredNanos(node);
     return gapNanos >= getEvictionTiming().getPreparationGapNanos()
-        && gapNanos < liveness.getTiming().getMaxHealthySilenceNanos() + liveness.getMinRoundTripNanos();
+        && gapNanos
+            < liveness.getTiming().getMaxHealthySilenceNanos() + liveness.getMinRoundTripNanos();
   }
 
   /**

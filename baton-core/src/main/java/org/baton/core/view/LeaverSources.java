@@ -33,7 +33,9 @@ final class LeaverSources {
     Predicate<ObservedMember> isSource =
         it -> getStableSlot(it) <= firstSlot && getExecutedSlot(it) >= lastSlot;
     Set<Long> leaverIds = Set.copyOf(leavers.stream().map(it -> it.report().memberId()).toList());
-    if (voters.stream().filter(isSource).anyMatch(it -> !leaverIds.contains(it.report().memberId()))) {
+    if (voters.stream()
+        .filter(isSource)
+        .anyMatch(it -> !leaverIds.contains(it.report().memberId()))) {
       return leavers;
     }
     List<ObservedMember> selected = new ArrayList<>(leavers);

@@ -140,7 +140,14 @@ final class ViewPlanner {
             preparedIds ->
                 roster.getVoters().stream()
                     .filter(evictionPolicy::isEvictionImminent)
-                    .flatMap(node -> state.membership().findNode(node.id()).orElseThrow().voterIds().stream())
+                    .flatMap(
+                        node ->
+                            state
+                                .membership()
+                                .findNode(node.id())
+                                .orElseThrow()
+                                .voterIds()
+                                .stream())
                     .anyMatch(id -> !preparedIds.contains(id) && !removedIds.contains(id)));
   }
 
@@ -207,14 +214,16 @@ final class ViewPlanner {
         membership.voters().stream()
             .flatMap(it -> statuses.findFreshReport(it.id()).stream())
             .toList();
-    List<ObservedMember> leavers = voters.stream()
-        .filter(ObservedMember::isLeaving)
-        .sorted(
-            Comparator.comparing((ObservedMember it) -> it.report().memberId(),
-              Comparator.<Long, Boolean>comparing(syncedIds::contains)
-                .thenComparing(id -> id == delegateId)))
-        .limit(Math.max(voters.size() - 1, 0))
-        .toList();
+    List<ObservedMember> leavers =
+        voters.stream()
+            .filter(ObservedMember::isLeaving)
+            .sorted(
+                Comparator.comparing(
+                    (ObservedMember it) -> it.report().memberId(),
+                    Comparator.<Long, Boolean>comparing(syncedIds::contains)
+                        .thenComparing(id -> id == delegateId)))
+            .limit(Math.max(voters.size() - 1, 0))
+            .toList();
     return LeaverSources.selectLeaves(leavers, voters, hasLeavingNodes).stream()
         .map(it -> new Removal(it.report().memberId(), true, "it left"))
         .toList();
