@@ -180,7 +180,7 @@ final class DepartureTest {
 
   @Test
   void evictedMemberIsToldPromptlyAfterALongIsolation() {
-    assertEvictedMemberIsTold(false, Duration.ofSeconds(180));
+    assertEvictedMemberIsTold(false, Duration.ofMinutes(3));
   }
 
   private static void assertEvictedMemberIsTold(boolean hasArchive, Duration isolation) {
