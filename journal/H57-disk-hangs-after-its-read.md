@@ -13,6 +13,8 @@ The model needed no change: this is its directory that is damaged at any step.
 Terminating the member was rejected: the hung call keeps the directory locked, so no successor could answer, and a group of three needs that answer.
 
 **The same mistake elsewhere.** If an export failed, and the archive could not even be listed again, the member also kept its inventory. It now rejoins, and reads the directory again.
+The same test also found a candidate that hung while it copied its own unsynced entries, which the timeout of imports covers. The replay and the records have timeouts of their own.
+The deletion of an unused forced generation has none: a member whose disk hangs there stays silent.
 
 The simulator missed this because exports ran on the background executor, which a hung disk does not stop. They now run on the disk executor.
 
