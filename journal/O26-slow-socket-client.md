@@ -17,6 +17,8 @@ covers clients that cannot report: those of versions 1 and 2, and leavers. The b
 | Use the consumed index for the pace too | A program that sends before it reads, or drives several members from one thread, would deadlock. So the report also has `bufferedCount`, which only flow control adds |
 | Count a voter's queued slots as lag | It would evict a client that pauses within the documented 512 KiB. A hung voter is evicted 10 s after that queue is full |
 
+The Python client of version 2 could not connect to a released daemon, which broke two upgrade scripts. It now falls back to each lower version.
+
 `LEFT` does not have the mistake: `TERMINATED` follows the messages in the same stream.
 
 **Cost.** `DeliveryBenchmark` on 3 shared cores, one run each: 200 B fell from 2,020,000 to 645,000 deliveries/s, 2,000 B from 474,000 to 283,000, and 64 KiB from 14,400 to 12,300.

@@ -56,6 +56,15 @@ class _FrameType(IntEnum):
     TERMINATED = 76
 
 
+# The protocol version that added each progress report.
+_REPORT_VERSIONS = {
+    _FrameType.SNAPSHOT_STARTED: 2,
+    _FrameType.SNAPSHOT_CAPTURED: 2,
+    _FrameType.RESTORED: 2,
+    _FrameType.CONSUMED: 3,
+}
+
+
 class BatonError(Exception):
     """The connection has ended. `code` is the daemon's error code, DISCONNECTED or INTERRUPTED."""
 
@@ -202,7 +211,8 @@ class _Connection:
     may change is updated by consecutive statements without either.
     """
 
-    def __init__(self, connected_socket: socket.socket) -> None:
+    def __init__(self, connected_socket: socket.socket, version: int) -> None:
+        self._version = version
         self._socket = connected_socket
         self._poller = select.poll()
         self._poller.register(connected_socket, select.POLLIN)
@@ -234,7 +244,11 @@ class _Connection:
             self._socket.shutdown(socket.SHUT_RDWR)
 
     def queue_frame(self, frame_type: _FrameType, body: bytes) -> None:
-        self.output += _encode_frame(frame_type, body)
+        self.output += self._encode_if_supported(frame_type, body)
+
+    def _encode_if_supported(self, frame_type: _FrameType, body: bytes) -> bytes:
+        is_supported = self._version >= _REPORT_VERSIONS.get(frame_type, 1)
+        return _encode_frame(frame_type, body) if is_supported else b""
 
     def write_frame(self, frame_type: _FrameType, body: bytes) -> None:
         self.queue_frame(frame_type, body)
@@ -275,7 +289,7 @@ class _Connection:
 
     def _flush_with_report(self) -> None:
         self.begin_update()
-        frame = _encode_frame(_FrameType.CONSUMED, _U64.pack(self.message_index))
+        frame = self._encode_if_supported(_FrameType.CONSUMED, _U64.pack(self.message_index))
         if self.message_index > self._reported_index and not self._is_output_ended:
             self.output += frame
         self._reported_index = self.message_index
@@ -331,15 +345,19 @@ class Member:
     """
 
     def __init__(self, path: str | os.PathLike[str], group: str, *, has_state: bool = True) -> None:
-        self._socket = socket.socket(socket.AF_UNIX)
-        try:
-            self._socket.settimeout(None)  # Overrides socket.setdefaulttimeout.
-            self._socket.connect(os.fspath(path))
-            self._connection = _Connection(self._socket)
-            welcome = self._exchange_hello(group, has_state)
-        except BaseException:
-            self.close()
-            raise
+        for version in range(PROTOCOL_VERSION, 0, -1):
+            self._socket = socket.socket(socket.AF_UNIX)
+            try:
+                self._socket.settimeout(None)  # Overrides socket.setdefaulttimeout.
+                self._socket.connect(os.fspath(path))
+                self._connection = _Connection(self._socket, version)
+                welcome = self._exchange_hello(version, group, has_state)
+                break
+            except BaseException as error:
+                self.close()
+                is_refused = isinstance(error, BatonError) and error.code == "UNSUPPORTED_VERSION"
+                if not is_refused or version == 1:
+                    raise
         self.peer = welcome.read_peer()
         self.has_joined = False
         self._buffer_bytes = welcome.read_u32()
@@ -481,8 +499,8 @@ class Member:
         """Disconnect. The member leaves the group."""
         self._socket.close()
 
-    def _exchange_hello(self, group: str, has_state: bool) -> _FieldReader:
-        hello = _U32.pack(PROTOCOL_VERSION) + _encode_string(group) + bytes([has_state])
+    def _exchange_hello(self, version: int, group: str, has_state: bool) -> _FieldReader:
+        hello = _U32.pack(version) + _encode_string(group) + bytes([has_state])
         self._connection.write_frame(_FrameType.HELLO, hello)
         frame = self._connection.read_frame(None)
         assert frame is not None

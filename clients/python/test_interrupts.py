@@ -196,6 +196,30 @@ class InterruptTest(unittest.TestCase):
         self.assertIsNone(member.receive_event(0))
         self.assertEqual(read_frames(daemon), [(FrameType.SNAPSHOT_CAPTURED, request_id)])
 
+    def test_older_daemon_gets_only_the_frames_of_its_version(self):
+        def accept_client(daemon_version):
+            while True:
+                connection, _ = self.listener.accept()
+                if int.from_bytes(connection.recv(1024)[5:9]) <= daemon_version:
+                    connection.sendall(encode_frame(FrameType.WELCOME, bytes(24)))
+                    return connection
+                with connection:
+                    error = baton._encode_string("UNSUPPORTED_VERSION") + bytes(4)
+                    connection.sendall(encode_frame(FrameType.ERROR, error))
+
+        for daemon_version, expected_types in (1, set()), (2, {8, 9, 10}), (3, {8, 9, 10, 11}):
+            accepted = self.executor.submit(accept_client, daemon_version)
+            self.addCleanup(self.listener.shutdown, socket.SHUT_RDWR)
+            member = self.enterContext(baton.Member(self.path, "orders"))
+            daemon = self.enterContext(accepted.result())
+            daemon.sendall(encode_frame(FrameType.RESTORE_END, bytes(8)))
+            daemon.sendall(encode_frame(FrameType.MESSAGE, struct.pack(">QQQ", 1, 7, 1)))
+            daemon.sendall(encode_frame(FrameType.SNAPSHOT_REQUEST, (3).to_bytes(8)))
+
+            self.assertEqual(len(list(iter(lambda: member.receive_event(0), None))), 3)
+            member.close()
+            self.assertEqual({frame_type for frame_type, _ in read_frames(daemon)}, expected_types)
+
     def test_message_is_reported_as_consumed_by_the_next_receive(self):
         member, daemon = self.connect_member()
         daemon.setblocking(False)

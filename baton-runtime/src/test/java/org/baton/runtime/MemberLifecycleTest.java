@@ -1,5 +1,9 @@
 package org.baton.runtime;
 
+import java.io.InputStream;
+import java.io.IOException;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNullPointerException;
@@ -96,6 +100,29 @@ class MemberLifecycleTest extends GroupTestBase {
         });
 
     assertThat(swap.join().state()).isEqualTo(SwapRecord.State.COMPLETED);
+  }
+
+  @Test
+  void waitForASwapBeforeTheFirstViewThrowsAndTheSwapContinues() {
+    var swap = new CompletableFuture<CompletableFuture<SwapRecord>>();
+    var failure = new CompletableFuture<Throwable>();
+    SwapRequest request = SwapRequest.of(ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "swim"));
+    group.startMembers(1);
+
+    group.addMember(
+        new RecordingApplication() {
+          @Override
+          public void restore(long index, InputStream snapshot) throws IOException {
+            swap.complete(getMember().swap(request));
+            failure.complete(catchThrowable(() -> swap.join().get(5, SECONDS)));
+            super.restore(index, snapshot);
+          }
+        });
+
+    assertThat(failure.join())
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("must not wait for the future of swap");
+    assertThat(swap.join().join().state()).isEqualTo(SwapRecord.State.COMPLETED);
   }
 
   @Test

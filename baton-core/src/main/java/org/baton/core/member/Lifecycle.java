@@ -83,6 +83,20 @@ final class Lifecycle {
         });
   }
 
+  /** Creates a future for a call that can complete only once {@code joinStage} has. */
+  <T> CompletableFuture<T> createFutureAfter(CompletableFuture<?> joinStage, String methodName) {
+    return new GuardedFuture<>(
+        () -> {
+          if (platform.getCurrentThreadRole() == Platform.ThreadRole.DELIVERY
+              && !joinStage.isDone()
+              && !hasDeliveredFirstView
+              && termination.get() == null) {
+            throw GuardedFuture.createDeadlockError(methodName);
+          }
+          return null;
+        });
+  }
+
   /** Fails {@code result} if it is still incomplete when the member has terminated. */
   void failOnTermination(CompletableFuture<?> result) {
     var _ = terminated.thenAccept(result::completeExceptionally);

@@ -206,7 +206,9 @@ public final class StackMember implements ManagedMember {
   @Override
   public CompletableFuture<SwapRecord> swap(SwapRequest request) {
     Objects.requireNonNull(request, "request");
-    return driver.getSwapRequests().add(request, lifecycle.whenJoining());
+    CompletableFuture<SwapRecord> result = lifecycle.createFutureAfter(lifecycle.whenJoining(), "swap");
+    driver.getSwapRequests().add(request, lifecycle.whenJoining(), result);
+    return result;
   }
 
   @Override
@@ -217,7 +219,7 @@ public final class StackMember implements ManagedMember {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored")
   public CompletableFuture<Restart> forceRestart() {
-    CompletableFuture<Restart> result = new CompletableFuture<>();
+    CompletableFuture<Restart> result = lifecycle.createFutureAfter(whenJoined(), "forceRestart");
     Consumer<String> refuse =
         reason ->
             lifecycle.completeFuture(

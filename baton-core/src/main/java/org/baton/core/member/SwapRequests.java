@@ -49,14 +49,13 @@ final class SwapRequests {
   }
 
   /** Submits {@code request} once {@code joined} completes. Thread-safe. */
-  synchronized CompletableFuture<SwapRecord> add(SwapRequest request, CompletableFuture<?> joined) {
+  synchronized void add(SwapRequest request, CompletableFuture<?> joined, CompletableFuture<SwapRecord> future) {
     if (terminationError != null) {
-      return CompletableFuture.failedFuture(terminationError);
+      future.completeExceptionally(terminationError);
+      return;
     }
-    CompletableFuture<SwapRecord> future = new CompletableFuture<>();
     openFutures.add(future);
     var _ = joined.thenRunAsync(() -> authorize(request, future), platform.getBackgroundExecutor());
-    return future;
   }
 
   private void authorize(SwapRequest request, CompletableFuture<SwapRecord> future) {
