@@ -8,7 +8,7 @@
 The same blindness made a snapshot request fail that was only queued behind a slow client's messages, and let the pace of slow clients advance in steps of 256 KiB.
 
 **Fix.** Version 3 of the local socket has `CONSUMED`, and a member reports that index. A snapshot request waits while it advances.
-For all versions, each write of 32 frames frees its part of the queue, and the socket's buffer holds about two such writes. That smooths the pace, and
+For a client that cannot report, and for 10 s after a write has waited for 100 ms, each write of 32 frames frees its part of the queue, and the socket's buffer holds about two such writes. That smooths the pace, and
 covers clients that cannot report: those of versions 1 and 2, and leavers. The buffer grows again for the last frames, so that `TERMINATED` needs no read.
 
 | Rejected on paper | Why |
@@ -21,9 +21,10 @@ The Python client of version 2 could not connect to a released daemon, which bro
 
 `LEFT` does not have the mistake: `TERMINATED` follows the messages in the same stream.
 
-**Cost.** `DeliveryBenchmark` on 3 shared cores, one run each: 200 B fell from 2,020,000 to 645,000 deliveries/s, 2,000 B from 474,000 to 283,000, and 64 KiB from 14,400 to 12,300.
+**Cost.** `DeliveryBenchmark` on 3 shared cores, one run each. For clients before version 3, 200 B fell from 2,020,000 to 645,000 deliveries/s, 2,000 B from 474,000 to 283,000, and 64 KiB from 14,400 to 12,300.
+The first version used small writes for every client. Version 3 now gets 1,840,000, 394,000 and 15,900.
 The shared memory has format 5. The benchmark itself had been failing on `ACCEPTED` frames.
 
-**What remains.** A client that cannot report must read about 64 messages in 10 s, or 4 KiB of smaller ones.
+**What remains.** A client that cannot report must read about 64 messages in 10 s, or 4 KiB of smaller ones. `verySlowClientOfVersion2IsNotEvicted` is the expected failure.
 
 **Tests.** `ClientProgressTest.slowClientIsNotEvictedAndKeepsItsTimeForASnapshot`, and `FrameWriterTest`, which was the expected failure.

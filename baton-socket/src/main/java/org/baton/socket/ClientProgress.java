@@ -14,6 +14,10 @@ final class ClientProgress {
     consumedIndex = reportsConsumption ? 0 : UNREPORTED;
   }
 
+  boolean isReporting() {
+    return consumedIndex != UNREPORTED;
+  }
+
   long getConsumedIndex() {
     return consumedIndex;
   }

@@ -26,8 +26,8 @@ final class SocketBuffer {
   }
 
   /** Rounds {@code byteCount} down to a power of two, so that few calls change the size. */
-  synchronized void resize(int byteCount) {
-    int newSizeBytes = Integer.highestOneBit(Math.min(byteCount, MAX_BYTES));
+  synchronized void resize(long byteCount) {
+    int newSizeBytes = Integer.highestOneBit((int) Math.min(byteCount, MAX_BYTES));
     if (!isMaximized && newSizeBytes != sizeBytes) {
       sizeBytes = newSizeBytes;
       try {

@@ -98,6 +98,22 @@ class ClientProgressTest extends SocketTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "O26: a client before version 3 shows progress only in steps of the socket's buffer",
+      withExceptions = AssertionError.class)
+  void verySlowClientOfVersion2IsNotEvicted() throws Exception {
+    protocolVersion = 2;
+    joinAsThirdMember();
+    sendMessages(30_000);
+
+    for (int i = 0; i < 120; i++) {
+      client.skipTo(FrameType.MESSAGE);
+      Thread.sleep(250);
+      assertThat(founder.getStatus().departures()).isEmpty();
+    }
+  }
+
+  @Test
   void clientCanSendBeforeItReads() throws Exception {
     startFounderSession();
 

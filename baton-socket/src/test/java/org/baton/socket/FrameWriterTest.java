@@ -42,7 +42,7 @@ class FrameWriterTest {
       var _ =
           executor.submit(
               () -> {
-                writer.writeTo(sink, _ -> {});
+                writer.writeTo(sink, () -> 32, _ -> {});
                 return true;
               });
       addMessages(MESSAGES_PER_QUEUE);
