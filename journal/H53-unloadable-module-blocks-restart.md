@@ -6,7 +6,7 @@
 **Cause.** The candidate waited for a second host's fault. A learner that cannot load a module terminated instead of reporting one, so that
 a misconfigured joiner could cause no rollback. L23's test had only a module that loads and then throws.
 
-**Fix.** In a provisional generation, such a learner stays and reports its fault. It terminates once the others have a first view with the module.
+**Fix.** In a provisional generation, such a learner stays and reports its fault. Since [H58](H58-unloadable-module-blocks-sole-node.md), it also enters the first view.
 
 **Cost.** In a restart, two hosts that cannot load a module roll it back, even if the candidate can.
 

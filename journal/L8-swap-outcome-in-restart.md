@@ -22,6 +22,9 @@ cover the other events. Keeping them in the replicated state fails for a snapsho
 
 A snapshot that ad1cc13 wrote in such a restart lacks the event, and nothing can recover it.
 
+On starved CPUs, the script of this find once gave no verdict. It waited for three snapshots before it watched for the first view, which needs only two,
+and so it missed that view. Every application had received the abort.
+
 ## Test
 
 `RestartEventTest.interruptedRestartStillReportsTheAbortedSwap`.

@@ -7,4 +7,7 @@
 
 **Fix.** It compares their cost, as the window does.
 
-**Test.** `TrialBurstTest`.
+**Test.** `TrialBurstTest`. On three real processes at that round trip, the commit before the fix aborted 5 of 6 dry runs. The fixed build aborted none, and
+neither did ad1cc13, which has no such rule.
+
+**Limit.** An echo that doubles once per round trip is still small when a trial ends. At 40 ms, one passed its trial. In another run, the group rolled it back 3.9 s after it began.

@@ -66,6 +66,31 @@ final class RestartJarTest {
         });
   }
 
+  /** The first view needs both hosts, whichever of them has the candidate. */
+  @ParameterizedTest
+  @CsvSource({"2, host0", "2, host1", "4, host0", "4, host1"})
+  void restartIncludesAHostThatCannotLoadTheModule(int memberCount, String faultyHost) {
+    Scripts.assertPasses(
+        1,
+        RestartScripts.createSettings(memberCount).withHostCount(2),
+        cluster -> {
+          ModuleSpec module = installJar(cluster);
+          List<SimulatedMember> members = cluster.listActive();
+          losePower(cluster, members);
+
+          var catalogWithoutJar = new ModuleCatalog(cluster.getWorld().splitRandom());
+          List<SimulatedMember> restarted = restart(cluster, members);
+          restarted.stream()
+              .filter(it -> it.getSelf().host().equals(faultyHost))
+              .forEach(it -> it.getProcess().setModuleLoader(catalogWithoutJar));
+
+          awaitCondition(cluster, () -> cluster.listActive().size() >= memberCount / 2 + 1, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(10));
+          assertThat(cluster.listActive()).isEqualTo(restarted);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+        });
+  }
+
   /** With {@code deletesJar}, no directory has the jar. Otherwise no member can load it. */
   @ParameterizedTest
   @CsvSource({"3, false", "3, true", "1, false", "1, true"})

@@ -16,7 +16,7 @@ import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This member's results of loading the modules that the group retains. A failure is known only
+ * This member's results of loading the modules that the group retains. A failure's reason is known only
  * during the {@code onResult} that reports it, because its cause may pass.
  */
 final class LoadedModules implements ModuleLibrary.Results {
@@ -31,6 +31,7 @@ final class LoadedModules implements ModuleLibrary.Results {
   private final Timer retryTimer;
   private final Backoff retryBackoff = new Backoff(MAX_RETRY_DELAY_NANOS);
   private final Set<ModuleSpec> recentlyFailedModules = new HashSet<>();
+  private final Set<ModuleSpec> failedModules = new HashSet<>();
   private final Set<ModuleSpec> requestedModules = new HashSet<>();
   private final Map<ModuleSpec, ModuleFactory> factories = new HashMap<>();
   private final Map<ModuleSpec, String> failures = new HashMap<>();
@@ -60,6 +61,11 @@ final class LoadedModules implements ModuleLibrary.Results {
     return factories.get(spec);
   }
 
+  /** Tells whether the last completed attempt to load {@code spec} has failed. */
+  boolean hasFailed(ModuleSpec spec) {
+    return failedModules.contains(spec);
+  }
+
   /** Returns why loading has just failed, once. A later {@link #findFactory} tries again. */
   @Nullable String takeFailure(ModuleSpec spec) {
     return failures.remove(spec);
@@ -83,6 +89,7 @@ final class LoadedModules implements ModuleLibrary.Results {
   /** Forgets all other modules, so that their class loaders can be collected. */
   void retainOnly(Set<ModuleSpec> retained) {
     requestedModules.retainAll(retained);
+    failedModules.retainAll(retained);
     factories.keySet().retainAll(retained);
   }
 
@@ -95,6 +102,7 @@ final class LoadedModules implements ModuleLibrary.Results {
   public void onLoaded(ModuleSpec spec, ModuleFactory factory) {
     if (requestedModules.contains(spec)) {
       factories.put(spec, factory);
+      failedModules.remove(spec);
       retryBackoff.reset();
       onResult.run();
     }
@@ -104,6 +112,7 @@ final class LoadedModules implements ModuleLibrary.Results {
   public void onLoadFailed(ModuleSpec spec, String reason) {
     if (requestedModules.contains(spec)) {
       failures.put(spec, reason);
+      failedModules.add(spec);
       onResult.run();
       failures.remove(spec);
       requestedModules.remove(spec);

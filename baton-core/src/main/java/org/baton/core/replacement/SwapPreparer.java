@@ -102,6 +102,10 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
             .anyMatch(swap -> swap.id().equals(swapId));
   }
 
+  /**
+   * In a restart, a failed load counts too, because the first view may need this member. It then
+   * votes with the module stopped, as the candidate would.
+   */
   public boolean hasLoadedModules() {
     return hasLoadedModules;
   }
@@ -125,7 +129,7 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     for (Installation installation : current.deployment().installations()) {
       loaded.preload(installation.fallback());
       if (!loaded.preload(installation.spec())) {
-        hasLoadedModules = false;
+        hasLoadedModules &= current.isProvisional() && loaded.hasFailed(installation.spec());
         if (current.membership().learners().contains(self)
             && !awaitsSecondFault(current, installation)) {
           terminateIfUnloadable(installation.spec());

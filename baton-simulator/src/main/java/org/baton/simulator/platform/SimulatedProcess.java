@@ -48,7 +48,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final int nodeIndex;
   private final Peer self;
   private final String name;
-  private final ModuleLoader loader;
+  private ModuleLoader loader;
   private final @Nullable NodeDisk disk;
   private final long clockOriginNanos;
   private final TrackingAllocator allocator = new TrackingAllocator();
@@ -451,6 +451,10 @@ public final class SimulatedProcess implements Platform, Network {
   @Override
   public long getMaxHeapBytes() {
     return maxHeapBytes;
+  }
+
+  public void setModuleLoader(ModuleLoader newLoader) {
+    loader = newLoader;
   }
 
   public void setTemporaryDirectoryFull(boolean isFull) {
