@@ -84,7 +84,8 @@ final class RestartJarTest {
               .filter(it -> it.getSelf().host().equals(faultyHost))
               .forEach(it -> it.getProcess().setModuleLoader(catalogWithoutJar));
 
-          awaitCondition(cluster, () -> cluster.listActive().size() >= memberCount / 2 + 1, TIMEOUT);
+          awaitCondition(
+              cluster, () -> cluster.listActive().size() >= memberCount / 2 + 1, TIMEOUT);
           cluster.runFor(Duration.ofSeconds(10));
           assertThat(cluster.listActive()).isEqualTo(restarted);
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);

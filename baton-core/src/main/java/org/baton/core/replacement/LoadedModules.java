@@ -16,8 +16,8 @@ import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This member's results of loading the modules that the group retains. A failure's reason is known only
- * during the {@code onResult} that reports it, because its cause may pass.
+ * This member's results of loading the modules that the group retains. A failure's reason is known
+ * only during the {@code onResult} that reports it, because its cause may pass.
  */
 final class LoadedModules implements ModuleLibrary.Results {
   private static final long FIRST_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
