@@ -156,6 +156,11 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
+  public boolean hasAnsweredSinceStall(Peer node) {
+    return table.hasAnsweredSinceStall(node);
+  }
+
+  @Override
   public List<Peer> listResponsiveNodes() {
     return table.listNodes(table::isResponsive);
   }

@@ -32,6 +32,12 @@ public interface PeerLiveness {
   /** Tells whether a round trip with {@code node} has ended within the stall timeout. */
   boolean isResponsive(Peer node);
 
+  /**
+   * Tells whether {@code node} has answered a probe from after this node's last pause or loss of a
+   * majority. For a while after either, a node that has crashed meanwhile is still responsive.
+   */
+  boolean hasAnsweredSinceStall(Peer node);
+
   /** Returns the responsive nodes, which include this one. */
   List<Peer> listResponsiveNodes();
 

@@ -14,6 +14,7 @@ import org.baton.core.flow.Flow;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
+import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Removal;
@@ -29,6 +30,7 @@ final class LearnerPolicy {
   private final Archives archives;
   private final Flow flow;
   private final Statuses statuses;
+  private final PeerLiveness liveness;
   private final LaggardPolicy laggardPolicy;
   private final Map<Long, Long> readySinceNanos = new HashMap<>();
   private final Map<Long, LearnerProgress> progressById = new HashMap<>();
@@ -39,6 +41,7 @@ final class LearnerPolicy {
     this.archives = context.require(Archives.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
   }
 
   List<Removal> listRemovals(Membership membership) {
@@ -100,6 +103,7 @@ final class LearnerPolicy {
           .findFreshReport(learner.id())
           .filter(it -> it.isReady() && !removedIds.contains(learner.id()))
           .filter(this::isPromotable)
+          .filter(it -> liveness.hasAnsweredSinceStall(it.node()))
           .ifPresent(learners::add);
     }
     return learners;
