@@ -44,6 +44,50 @@ final class LongRoundTripTest {
     removesACrashWithin5Seconds(740);
   }
 
+  /** In these runs, the leader's last decision reaches the standbys only by repair. */
+  @ParameterizedTest
+  @ValueSource(longs = {4, 5, 9, 15})
+  void removesACrashedLeaderWhoseLastDecisionArrivesLate(long seed) {
+    runScript(
+        seed,
+        400,
+        cluster -> {
+          cluster.runFor(Duration.ofMillis(37 * (seed - 1)));
+          assertRemovedInTime(cluster, Scripts.getLeader(cluster));
+        });
+  }
+
+  @Test
+  void removesTwoSuccessiveCrashesInOneView() {
+    runScript(
+        460,
+        cluster ->
+            crashTwoMembers(
+                cluster, Duration.ofMillis(300), Scripts.listOrdinary(cluster).getLast()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O1: the first removal waits for the silence of the second member",
+      withExceptions = AssertionError.class)
+  void removesTwoSuccessiveCrashesWithin5SecondsAtALongerRoundTrip() {
+    runScript(
+        600,
+        cluster ->
+            crashTwoMembers(
+                cluster, Duration.ofMillis(900), Scripts.listOrdinary(cluster).getLast()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O1: an election interrupts the removal, and takes a second and three round trips",
+      withExceptions = AssertionError.class)
+  void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
+    runScript(
+        300,
+        cluster -> crashTwoMembers(cluster, Duration.ofMillis(1500), Scripts.getLeader(cluster)));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {500, 740})
   void pausesOfOneSecondEvictNobody(int roundTripMillis) {
@@ -57,6 +101,43 @@ final class LongRoundTripTest {
           cluster.runFor(Duration.ofSeconds(5));
 
           assertThat(cluster.getIncarnations()).hasSize(5).allMatch(SimulatedMember::isActive);
+        });
+  }
+
+  /** TCP retransmits after 0.7 s, and then after another 1.4 s. */
+  @Test
+  @ExpectedToFail(
+      value = "O3: the retransmission follows the eviction silence, which the deadline limits",
+      withExceptions = AssertionError.class)
+  void packetLossOfOneSecondEvictsNobody() {
+    runScript(
+        500,
+        cluster -> {
+          SimulatedMember member = Scripts.listOrdinary(cluster).getFirst();
+          cluster.getFaults().partition(List.of(member), false, Duration.ofMillis(2100));
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(member.isActive()).as("the member is in the view").isTrue();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O1: each step of a removal waits for the CPU, as it does for a long round trip",
+      withExceptions = AssertionError.class)
+  void removesACrashedLeaderWithin5SecondsOnSaturatedCpus() {
+    runScript(
+        2,
+        cluster -> {
+          cluster
+              .getMembers()
+              .forEach(
+                  it ->
+                      cluster
+                          .getFaults()
+                          .starve(it, Duration.ofMillis(800), Duration.ofSeconds(20)));
+          cluster.runFor(Duration.ofSeconds(5));
+          assertRemovedInTime(cluster, Scripts.getLeader(cluster));
         });
   }
 
@@ -79,9 +160,20 @@ final class LongRoundTripTest {
         cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofSeconds(5));
   }
 
+  /** The checker applies the deadline to the first crash. */
+  private static void crashTwoMembers(Cluster cluster, Duration interval, SimulatedMember second) {
+    cluster.getFaults().crash(Scripts.listOrdinary(cluster).getFirst(), true);
+    cluster.runFor(interval);
+    assertRemovedInTime(cluster, second);
+  }
+
   private static void runScript(int roundTripMillis, Consumer<Cluster> script) {
+    runScript(1, roundTripMillis, script);
+  }
+
+  private static void runScript(long seed, int roundTripMillis, Consumer<Cluster> script) {
     Scripts.assertPasses(
-        1,
+        seed,
         ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(5, 8 << 20)),
         cluster -> {
           cluster.forbidEvictions();

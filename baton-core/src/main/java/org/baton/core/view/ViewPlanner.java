@@ -20,6 +20,7 @@ import org.baton.core.liveness.PeerLiveness;
 import org.baton.core.log.RepeatedCommand;
 import org.baton.core.node.NodeMembers;
 import org.baton.core.state.Command;
+import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Joiner;
@@ -81,13 +82,14 @@ final class ViewPlanner {
     removalGuard.setRequests(List.of());
   }
 
-  void changeView(GroupState state, Roster roster) {
+  /** {@code hasLeavingNodes} tells whether a node that has left may still need the log. */
+  void changeView(GroupState state, Roster roster, boolean hasLeavingNodes) {
     if (!liveness.hasMajority()) {
       return;
     }
     Membership membership = state.membership();
     EvictionPolicy.Assessment assessment = evictionPolicy.assessMembers(membership, roster);
-    List<Removal> leaves = listLeaveRequests(membership);
+    List<Removal> leaves = listLeaveRequests(membership, hasLeavingNodes);
     List<Removal> evictions = listEvictionRequests(membership, assessment.removals(), leaves);
     removalGuard.setRequests(
         selectRemovalsOf(
@@ -110,6 +112,9 @@ final class ViewPlanner {
     } else if (!liveness.hasMajorityWithout(List.copyOf(removals.keySet()))) {
       return;
     }
+    if (!removals.isEmpty() && awaitsPreparedRemoval(state, roster, removals.keySet())) {
+      return;
+    }
     addLeaves(membership, leaves, removals);
     var change =
         new Command.ChangeView(
@@ -122,6 +127,28 @@ final class ViewPlanner {
             evictionPolicy.listImpendingRemovals(membership, roster), state)) {
       viewChanger.run(change, state);
     }
+  }
+
+  /**
+   * Tells whether the prepared view also omits a node that is about to be evicted. Waiting for that
+   * is shorter than preparing a view with the node, and then another without it.
+   */
+  private boolean awaitsPreparedRemoval(GroupState state, Roster roster, Set<Long> removedIds) {
+    return state.durability().flatMap(Durability::getPreparedView).stream()
+        .map(view -> DurableView.collectIds(view.voters()))
+        .anyMatch(
+            preparedIds ->
+                roster.getVoters().stream()
+                    .filter(evictionPolicy::isEvictionImminent)
+                    .flatMap(
+                        node ->
+                            state
+                                .membership()
+                                .findNode(node.id())
+                                .orElseThrow()
+                                .voterIds()
+                                .stream())
+                    .anyMatch(id -> !preparedIds.contains(id) && !removedIds.contains(id)));
   }
 
   /** A laggard's sources stay until it has caught up, or is evicted. */
@@ -180,21 +207,25 @@ final class ViewPlanner {
    * If all leave, one stays as the only voter. It has a complete archive, because a leaver's
    * application may be unable to take a snapshot. If possible, it is the leader's delegate.
    */
-  private List<Removal> listLeaveRequests(Membership membership) {
+  private List<Removal> listLeaveRequests(Membership membership, boolean hasLeavingNodes) {
     long delegateId = ownMembers.getDelegateId();
     Set<Long> syncedIds = archives.listMemberIds(ArchiveMember.State.SYNCED::equals);
     List<ObservedMember> voters =
         membership.voters().stream()
             .flatMap(it -> statuses.findFreshReport(it.id()).stream())
             .toList();
-    return voters.stream()
-        .filter(ObservedMember::isLeaving)
-        .map(it -> it.report().memberId())
-        .sorted(
-            Comparator.<Long, Boolean>comparing(syncedIds::contains)
-                .thenComparing(id -> id == delegateId))
-        .limit(Math.max(voters.size() - 1, 0))
-        .map(id -> new Removal(id, true, "it left"))
+    List<ObservedMember> leavers =
+        voters.stream()
+            .filter(ObservedMember::isLeaving)
+            .sorted(
+                Comparator.comparing(
+                    (ObservedMember it) -> it.report().memberId(),
+                    Comparator.<Long, Boolean>comparing(syncedIds::contains)
+                        .thenComparing(id -> id == delegateId)))
+            .limit(Math.max(voters.size() - 1, 0))
+            .toList();
+    return LeaverSources.selectLeaves(leavers, voters, hasLeavingNodes).stream()
+        .map(it -> new Removal(it.report().memberId(), true, "it left"))
         .toList();
   }
 }
