@@ -28,7 +28,8 @@ final class CrashedLearnerTest {
           cluster.getFaults().blockConsumer(learner, Duration.ofMillis(400));
           AtomicBoolean isRestored = new AtomicBoolean();
           cluster.addObserver(
-              (milestone, _) -> isRestored.compareAndSet(false, milestone == Milestone.SNAPSHOT_RESTORED));
+              (milestone, _) ->
+                  isRestored.compareAndSet(false, milestone == Milestone.SNAPSHOT_RESTORED));
           for (int count = 0; count < 1_000_000 && !isRestored.get(); count++) {
             cluster.runEvents(1, PAUSE);
           }
