@@ -1,5 +1,7 @@
 package org.baton.simulator;
 
+import java.util.Comparator;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -155,6 +157,30 @@ final class ResendTest {
 
           // The few runs for a writer that becomes a leaf go to another one.
           assertThat(cluster.sumCounter("runs_resent")).isLessThanOrEqualTo(6);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H15: the runs for a writer that becomes a leaf go to another one without a probe",
+      withExceptions = AssertionError.class)
+  void queuedRunsAreNotRepeatedForANewLeaf() {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(12),
+        cluster -> {
+          cluster.getWorkload().start(Workload.Settings.steady(1000));
+          cluster.runFor(Duration.ofSeconds(1));
+          SimulatedMember writer =
+              Scripts.listOrdinary(cluster).stream()
+                  .max(Comparator.comparing(it -> it.getStatus().counters().get("blocks_written")))
+                  .orElseThrow();
+
+          cluster.getWorld().getNetwork().setBulkDelay(writer.getIndex(), 500_000_000);
+          cluster.runFor(Duration.ofSeconds(2));
+          cluster.getWorld().getNetwork().setBulkDelay(writer.getIndex(), 0);
+
+          assertThat(cluster.sumCounter("runs_resent")).isZero();
         });
   }
 

@@ -1,5 +1,6 @@
 package org.baton.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -197,6 +198,62 @@ class SharedMemoryDeadlockTest {
           assertThat(observer.getApplication().getLastIndex() - index).isLessThanOrEqualTo(3);
           cluster.getWorld().getNetwork().setExtraDelay(fullDelegate.getIndex(), 0);
           awaitAcceptance(cluster, senders, 1);
+        });
+  }
+
+  @Test
+  void pausedFollowerOfAFullMinorityNodeIsEvictedAlone() {
+    runWithFullMinorityNode(
+        cluster -> {
+          SimulatedMember follower = cluster.getMembers().getLast();
+          cluster.runFor(Duration.ofSeconds(15));
+
+          assertThat(cluster.getMembers())
+              .filteredOn(it -> Scripts.isRemoved(cluster, it))
+              .containsExactly(follower);
+        });
+  }
+
+  @Test
+  void groupEvictsThePausedFollowerOfAFullNodeAfterAnotherHostCrashes() {
+    runWithFullMinorityNode(
+        cluster -> {
+          SimulatedMember follower = cluster.getMembers().getLast();
+          cluster.runFor(Duration.ofMillis(1500));
+
+          List.of(1, 4, 7).forEach(it -> cluster.getFaults().crash(cluster.getMembers().get(it), true));
+
+          Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, follower), TIMEOUT);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H4: the leader orders nothing for a full node until it has evicted the holder",
+      withExceptions = AssertionError.class)
+  void pausedFollowerOfAFullMinorityNodeDelaysNoOtherHost() {
+    runWithFullMinorityNode(
+        cluster -> {
+          SimulatedMember observer = cluster.getMembers().getFirst();
+          for (int interval = 0; interval < 10; interval++) {
+            long index = observer.getApplication().getLastIndex();
+            cluster.runFor(Duration.ofMillis(500));
+            assertThat(observer.getApplication().getLastIndex()).isGreaterThan(index);
+          }
+        });
+  }
+
+  /** The last member is paused. Its host is one of three, and fills up within a second. */
+  private static void runWithFullMinorityNode(Consumer<Cluster> script) {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(9).withHostCount(3),
+        cluster -> {
+          fillDirectories(cluster, 1);
+          cluster.getWorkload().start(new Workload.Settings(300, 1, 1, 200_000, 0, 0));
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.getFaults().pause(cluster.getMembers().getLast(), Duration.ofMinutes(1));
+          script.accept(cluster);
         });
   }
 
