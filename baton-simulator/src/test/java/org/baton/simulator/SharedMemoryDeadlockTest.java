@@ -1,6 +1,5 @@
 package org.baton.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shared memory runs out on the first of three hosts, which has three of the five members. */
 class SharedMemoryDeadlockTest {
@@ -221,7 +221,8 @@ class SharedMemoryDeadlockTest {
           SimulatedMember follower = cluster.getMembers().getLast();
           cluster.runFor(Duration.ofMillis(1500));
 
-          List.of(1, 4, 7).forEach(it -> cluster.getFaults().crash(cluster.getMembers().get(it), true));
+          List.of(1, 4, 7)
+              .forEach(it -> cluster.getFaults().crash(cluster.getMembers().get(it), true));
 
           Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, follower), TIMEOUT);
         });
