@@ -1,17 +1,17 @@
 package org.baton.runtime;
 
-import java.io.InputStream;
-import java.io.IOException;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNullPointerException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.baton.runtime.LocalGroup.TIMEOUT;
 import static org.baton.runtime.LocalGroup.blockUntil;
 import static org.baton.runtime.LocalGroup.sendMessages;
 import static org.baton.runtime.LocalGroup.waitUntil;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -235,7 +235,9 @@ public final class ClientSession implements Application {
 
   /** Small writes cost throughput, but show progress, and let the pace follow a slow client. */
   private int getFramesPerWrite() {
-    return progress.isReporting() && !output.isClientSlow() ? Integer.MAX_VALUE : FRAMES_PER_SMALL_WRITE;
+    return progress.isReporting() && !output.isClientSlow()
+        ? Integer.MAX_VALUE
+        : FRAMES_PER_SMALL_WRITE;
   }
 
   private void writeFrames() {

@@ -125,7 +125,8 @@ final class FrameWriter {
    * @param frameLimit is asked before each write for its maximum number of frames
    * @param bufferSizer then gets the size of that many such frames
    */
-  void writeTo(WritableByteChannel channel, IntSupplier frameLimit, LongConsumer bufferSizer) throws IOException {
+  void writeTo(WritableByteChannel channel, IntSupplier frameLimit, LongConsumer bufferSizer)
+      throws IOException {
     try {
       for (ByteBuffer bytes = takeBatch(); bytes.hasRemaining(); bytes = takeBatch()) {
         isWriting = true;
@@ -141,7 +142,8 @@ final class FrameWriter {
   }
 
   private void writeNextFrames(
-      ByteBuffer frames, WritableByteChannel channel, int maxFrameCount, LongConsumer bufferSizer) throws IOException {
+      ByteBuffer frames, WritableByteChannel channel, int maxFrameCount, LongConsumer bufferSizer)
+      throws IOException {
     int byteCount = 0;
     int frameCount = 0;
     while (byteCount < Math.min(frames.remaining(), MAX_BYTES_PER_WRITE)

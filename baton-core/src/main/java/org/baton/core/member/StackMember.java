@@ -206,7 +206,8 @@ public final class StackMember implements ManagedMember {
   @Override
   public CompletableFuture<SwapRecord> swap(SwapRequest request) {
     Objects.requireNonNull(request, "request");
-    CompletableFuture<SwapRecord> result = lifecycle.createFutureAfter(lifecycle.whenJoining(), "swap");
+    CompletableFuture<SwapRecord> result =
+        lifecycle.createFutureAfter(lifecycle.whenJoining(), "swap");
     driver.getSwapRequests().add(request, lifecycle.whenJoining(), result);
     return result;
   }

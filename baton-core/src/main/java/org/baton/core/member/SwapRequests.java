@@ -49,7 +49,8 @@ final class SwapRequests {
   }
 
   /** Submits {@code request} once {@code joined} completes. Thread-safe. */
-  synchronized void add(SwapRequest request, CompletableFuture<?> joined, CompletableFuture<SwapRecord> future) {
+  synchronized void add(
+      SwapRequest request, CompletableFuture<?> joined, CompletableFuture<SwapRecord> future) {
     if (terminationError != null) {
       future.completeExceptionally(terminationError);
       return;
