@@ -72,4 +72,4 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | `LongRoundTripTest` | Restored from 300 to 400 ms; see [its entry](O1-long-round-trips.md) |
 | `KnownFailureTest`, a pause that ends in a view change | The original timing is restored beside the changed one. It passes if the dead member shared its host, and is otherwise an [expected failure](O3-rejecting-firewall.md) |
 | `SlowConsumerHostTest` | Its first version [filled 93% of a link](O10-slow-members-of-one-host.md), and is back as an expected failure. The one with a faster link runs six seeds, which all fail without the fix |
-| `ScaledOverloadTest` | Demands 70% again, of the median of nine seeds. Release 0.2.0 passed by its seed, and [a cause is fixed](O30-leaf-overloads-one-writer.md) |
+| `ScaledOverloadTest` | Still weaker: it demands 70% of three of nine seeds, and of all as an expected failure. Release 0.2.0 passed by its seed, and reaches it with three of eight. [One cause is fixed](O30-leaf-overloads-one-writer.md) |
