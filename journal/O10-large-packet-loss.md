@@ -12,7 +12,8 @@ A node is spared if it lags, if shared memory limits the ordering, or if half of
 
 **Cost.** A status has one more field. A host whose link needs over 30 s for one message is evicted.
 
-**An idle group.** The first fix counted only slots with messages, so a lone sender stayed pending. We had feared to blame it for a leader that receives no large frames. A test shows that
-its message is accepted in that case, so checkpoints now count too. The fault was not run on real sockets.
+**An idle group.** The first fix counted only slots with messages, so a lone sender stayed pending. Checkpoints now count too. That blamed the sender for a leader
+that receives no large frames: `leaderThatReceivesNoLargeFramesCostsNoSenderItsMembership` passed at first, and failed after unrelated changes. So a leader resigns once a stall
+has lasted for 15 s of its leadership. If its successor has the same fault, the sender is still evicted. The fault was not run on real sockets.
 
 **Test.** `LargePacketLossTest`. Both cases of the eviction, and `onlySenderOfAnIdleGroupGetsAResult`, failed without the fixes.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.baton.api.Peer;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.Status;
@@ -39,8 +40,7 @@ final class EvictionPolicy {
       3 * TimingConfig.DEFAULT.getProgressTimeoutNanos();
 
   /**
-   * @param isLeaderFaulty most observers reach a node that is silent to the leader, which should
-   *     therefore resign
+   * @param isLeaderFaulty the leader should resign, because most observers reach a node that is silent to it, or because it may be the one that loses a node's messages
    */
   record Assessment(List<Removal> removals, boolean isLeaderFaulty) {}
 
@@ -68,7 +68,8 @@ final class EvictionPolicy {
     this.statuses = context.require(Statuses.SERVICE);
   }
 
-  Assessment assessMembers(Membership membership, Roster roster) {
+  /** {@code leadershipNanos} is the time for which this node has led. */
+  Assessment assessMembers(Membership membership, Roster roster, long leadershipNanos) {
     TimingConfig timing = liveness.getTiming();
     Map<Peer, Status> reports = statuses.getFreshStatuses();
     List<Peer> responsiveVoters = roster.getVoters().stream().filter(reports::containsKey).toList();
@@ -100,6 +101,10 @@ final class EvictionPolicy {
       failedNodes.forEach(node -> removals.addAll(listRemovals(node, membership, roster)));
     }
     removals.addAll(listUnorderedSenders(membership, reports));
+    // Before a sender is blamed, a second leader must fail to order its messages too.
+    isLeaderFaulty |=
+        selectStalledSenders(reports, MAX_ORDERING_STALL_NANOS / 2)
+            .anyMatch(it -> it.getValue().orderingStallNanos() < leadershipNanos);
     return new Assessment(removals, isLeaderFaulty);
   }
 
@@ -111,17 +116,21 @@ final class EvictionPolicy {
     String reason =
         "its host's messages do not reach the group, although its heartbeats do; check the MTU";
     List<Removal> removals =
-        reports.entrySet().stream()
-            .filter(it -> it.getValue().orderingStallNanos() >= MAX_ORDERING_STALL_NANOS)
-            .filter(
-                it ->
-                    flow.getLag(it.getValue().executedSlot(), clock.getNanos()).nanos()
-                        < liveness.getTiming().getRecoveryTimeoutNanos())
+        selectStalledSenders(reports, MAX_ORDERING_STALL_NANOS)
             .flatMap(
                 it -> membership.findNode(it.getKey().id()).orElseThrow().listMemberIds().stream())
             .map(memberId -> new Removal(memberId, false, reason))
             .toList();
     return 2 * removals.size() < membership.voters().size() ? removals : List.of();
+  }
+
+  private Stream<Map.Entry<Peer, Status>> selectStalledSenders(Map<Peer, Status> reports, long minStallNanos) {
+    return reports.entrySet().stream()
+        .filter(it -> it.getValue().orderingStallNanos() >= minStallNanos)
+        .filter(
+            it ->
+                flow.getLag(it.getValue().executedSlot(), clock.getNanos()).nanos()
+                    < liveness.getTiming().getRecoveryTimeoutNanos());
   }
 
   /**
