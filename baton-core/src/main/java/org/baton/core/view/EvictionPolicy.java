@@ -40,7 +40,8 @@ final class EvictionPolicy {
       3 * TimingConfig.DEFAULT.getProgressTimeoutNanos();
 
   /**
-   * @param isLeaderFaulty the leader should resign, because most observers reach a node that is silent to it, or because it may be the one that loses a node's messages
+   * @param isLeaderFaulty the leader should resign, because most observers reach a node that is
+   *     silent to it, or because it may be the one that loses a node's messages
    */
   record Assessment(List<Removal> removals, boolean isLeaderFaulty) {}
 
@@ -124,7 +125,8 @@ final class EvictionPolicy {
     return 2 * removals.size() < membership.voters().size() ? removals : List.of();
   }
 
-  private Stream<Map.Entry<Peer, Status>> selectStalledSenders(Map<Peer, Status> reports, long minStallNanos) {
+  private Stream<Map.Entry<Peer, Status>> selectStalledSenders(
+      Map<Peer, Status> reports, long minStallNanos) {
     return reports.entrySet().stream()
         .filter(it -> it.getValue().orderingStallNanos() >= minStallNanos)
         .filter(

@@ -88,7 +88,8 @@ final class ViewPlanner {
       return;
     }
     Membership membership = state.membership();
-    EvictionPolicy.Assessment assessment = evictionPolicy.assessMembers(membership, roster, clock.getNanos() - leaderSinceNanos);
+    EvictionPolicy.Assessment assessment =
+        evictionPolicy.assessMembers(membership, roster, clock.getNanos() - leaderSinceNanos);
     List<Removal> leaves = listLeaveRequests(membership, hasLeavingNodes);
     List<Removal> evictions = listEvictionRequests(membership, assessment.removals(), leaves);
     removalGuard.setRequests(
