@@ -152,10 +152,13 @@ class SwapTest extends GroupTestBase {
     // The abandoned threads resume now, and must not touch their members.
     sendMessages(sender, 1000, 100);
     assertSameDeliveries(members, 3000);
+    // In a single node, only the delegate and its successor have run the module.
+    assertThat(members)
+        .filteredOn(it -> it.getMember().getStatus().counters().get("threads_abandoned") > 0)
+        .hasSize(sharesMemory ? 2 : 3)
+        .contains(members.getFirst());
     for (RecordingApplication member : members) {
       MemberStatus status = member.getMember().getStatus();
-      assertThat(status.counters().get("threads_abandoned") > 0)
-          .isEqualTo(!sharesMemory || member.equals(members.getFirst()));
       assertThat(status.modules()).doesNotContain(BlockingSequencer.SPEC);
       assertThat(status.departures()).isEmpty();
     }
