@@ -1,5 +1,8 @@
 package org.baton.simulator;
 
+import java.util.function.UnaryOperator;
+import org.baton.simulator.platform.SimulatedNetwork;
+import org.baton.simulator.disk.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -149,6 +152,52 @@ final class RestartJarTest {
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
           assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(module));
           cluster.getDirectories().getFiles(members.get(1)).setCapacityBytes(Long.MAX_VALUE);
+        });
+  }
+
+  /**
+   * The first directory has the longest archive and a corrupt jar, and the third has no jar. The
+   * second has the only intact one. It crashes after its promise, or starts with an empty directory.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartWaitsForTheOnlyIntactCopyOfAnActiveJar(boolean crashesAfterPromise) {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember holder = members.get(1);
+          cluster.getFaults().hangDisk(members.getLast(), FOREVER);
+          ModuleSpec module = installJar(cluster);
+          cluster.getFaults().hangDisk(holder, FOREVER);
+          cluster.runFor(Duration.ofMillis(300));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          cluster.getDirectories().flipBit(members.getFirst(), getFileName(module), 500);
+          SimulatedDisk intactFiles = cluster.getDirectories().copyDirectory(holder);
+          if (!crashesAfterPromise) {
+            cluster.getDirectories().emptyDirectory(holder);
+          }
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  frame.source().getNodeIndex() == holder.getIndex() && frame.getByteCount() > 10_000
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+
+          List<SimulatedMember> restarted = restart(cluster, members);
+          cluster.runFor(Duration.ofSeconds(crashesAfterPromise ? 2 : 10));
+          losePower(cluster, List.of(restarted.get(1)));
+          RestartScripts.assertNoGroupForms(
+              cluster, List.of(restarted.getFirst(), restarted.getLast()));
+
+          network.setInterceptor(UnaryOperator.identity());
+          if (!crashesAfterPromise) {
+            cluster.getDirectories().restoreDirectory(holder, intactFiles);
+          }
+          restart(cluster, List.of(restarted.get(1)));
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
   }
 

@@ -158,7 +158,7 @@ final class Candidacy {
     }
   }
 
-  /** Starts again with a new ballot if the end of the available history has changed. */
+  /** Starts again with a new ballot if the end of the available history has changed, or a jar is gone. */
   private Optional<Decision> advanceProposal(Proposal original, StatusTable table) {
     ViewRecord record = original.record();
     long generation = record.version().generation();
@@ -169,6 +169,9 @@ final class Candidacy {
             .filter(
                 it ->
                     it.generation().equals(original.history().generation()) && it.end().equals(end))
+            .filter(
+                it ->
+                    original.history().listMissingJarHashes().containsAll(it.listMissingJarHashes()))
             .orElse(null);
     if (history == null || table.getFencedGeneration() > generation) {
       ballot = null;

@@ -99,12 +99,29 @@ record PooledHistory(
 
   /** A directory may also have jars that the group has dropped, or never accepted. */
   List<String> listRequiredJarHashes() {
+    return getRequiredJars().hashes();
+  }
+
+  /** Returns the required jars that no source has. */
+  List<String> listMissingJarHashes() {
+    return listRequiredJarHashes().stream()
+        .filter(hash -> sources.stream().noneMatch(it -> it.inventory().jarHashes().contains(hash)))
+        .toList();
+  }
+
+  /** Returns a missing jar of an active module, which a replay would roll back. */
+  Optional<String> findMissingActiveJar() {
+    return listMissingJarHashes().stream()
+        .filter(getRequiredJars().activeHashes()::contains)
+        .findFirst();
+  }
+
+  private RequiredJars getRequiredJars() {
     return selectExtents()
         .map(Extent::requiredJars)
         .filter(it -> it.slotIndex() <= end.slotIndex())
         .max(Comparator.comparingLong(RequiredJars::slotIndex))
-        .orElse(RequiredJars.UNKNOWN)
-        .hashes();
+        .orElse(RequiredJars.UNKNOWN);
   }
 
   private List<Offer> listNewestSnapshots() {

@@ -11,9 +11,13 @@ import org.baton.core.archive.storage.InspectionObserver;
 import org.baton.core.state.GroupState;
 import org.baton.spi.codec.MalformedMessageException;
 
-/** The jars that a restart needs if the last state of its history is that of {@code slotIndex}. */
-record RequiredJars(long slotIndex, List<String> hashes) {
-  static final RequiredJars UNKNOWN = new RequiredJars(-1, List.of());
+/**
+ * The jars that a restart needs if the last state of its history is that of {@code slotIndex}.
+ *
+ * @param activeHashes those of {@code hashes} whose loss rolls a module back
+ */
+record RequiredJars(long slotIndex, List<String> hashes, List<String> activeHashes) {
+  static final RequiredJars UNKNOWN = new RequiredJars(-1, List.of(), List.of());
 
   /** Follows the states of one archive during its inspection. */
   static final class Tracker implements InspectionObserver {
@@ -51,7 +55,8 @@ record RequiredJars(long slotIndex, List<String> hashes) {
     private void recordState(ArchivePosition position, GroupState state) {
       latest =
           new RequiredJars(
-              position.slotIndex(), List.copyOf(state.deployment().getAcceptedJarHashes()));
+              position.slotIndex(), List.copyOf(state.deployment().getAcceptedJarHashes()),
+              List.copyOf(state.deployment().getActiveJarHashes()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.baton.core.state;
 
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -98,7 +99,11 @@ public record Deployment(
     return collectJarHashes(getAcceptedModules());
   }
 
-  private static Set<String> collectJarHashes(Set<ModuleSpec> modules) {
+  public Set<String> getActiveJarHashes() {
+    return collectJarHashes(getModules());
+  }
+
+  private static Set<String> collectJarHashes(Collection<ModuleSpec> modules) {
     return modules.stream()
         .filter(ModuleSpec::hasArtifact)
         .map(ModuleSpec::artifactHash)
