@@ -1,8 +1,5 @@
 package org.baton.simulator;
 
-import java.util.function.UnaryOperator;
-import org.baton.simulator.platform.SimulatedNetwork;
-import org.baton.simulator.disk.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -14,6 +11,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
@@ -21,7 +19,9 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,7 +157,8 @@ final class RestartJarTest {
 
   /**
    * The first directory has the longest archive and a corrupt jar, and the third has no jar. The
-   * second has the only intact one. It crashes after its promise, or starts with an empty directory.
+   * second has the only intact one. It crashes after its promise, or starts with an empty
+   * directory.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -181,7 +182,8 @@ final class RestartJarTest {
           SimulatedNetwork network = cluster.getWorld().getNetwork();
           network.setInterceptor(
               frame ->
-                  frame.source().getNodeIndex() == holder.getIndex() && frame.getByteCount() > 10_000
+                  frame.source().getNodeIndex() == holder.getIndex()
+                          && frame.getByteCount() > 10_000
                       ? Scripts.dropFrame(frame)
                       : frame);
 

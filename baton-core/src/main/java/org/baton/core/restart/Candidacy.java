@@ -158,7 +158,10 @@ final class Candidacy {
     }
   }
 
-  /** Starts again with a new ballot if the end of the available history has changed, or a jar is gone. */
+  /**
+   * Starts again with a new ballot if the end of the available history has changed, or a jar is
+   * gone.
+   */
   private Optional<Decision> advanceProposal(Proposal original, StatusTable table) {
     ViewRecord record = original.record();
     long generation = record.version().generation();
@@ -171,7 +174,10 @@ final class Candidacy {
                     it.generation().equals(original.history().generation()) && it.end().equals(end))
             .filter(
                 it ->
-                    original.history().listMissingJarHashes().containsAll(it.listMissingJarHashes()))
+                    original
+                        .history()
+                        .listMissingJarHashes()
+                        .containsAll(it.listMissingJarHashes()))
             .orElse(null);
     if (history == null || table.getFencedGeneration() > generation) {
       ballot = null;

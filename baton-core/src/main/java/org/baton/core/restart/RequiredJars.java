@@ -55,7 +55,8 @@ record RequiredJars(long slotIndex, List<String> hashes, List<String> activeHash
     private void recordState(ArchivePosition position, GroupState state) {
       latest =
           new RequiredJars(
-              position.slotIndex(), List.copyOf(state.deployment().getAcceptedJarHashes()),
+              position.slotIndex(),
+              List.copyOf(state.deployment().getAcceptedJarHashes()),
               List.copyOf(state.deployment().getActiveJarHashes()));
     }
   }
