@@ -46,6 +46,18 @@ which `runsThatWereLostWithAConnectionAreRepeatedAtOnce` demands.
 
 **Cost.** A lost small run waits for a probe's round trip, and one for a silent writer waits two timeouts in place of one.
 
+## A regression: one bad link was never bypassed
+
+A model-run test of that fix dropped the large packets from a sender to its writer. The probe waited behind the lost frame on every new connection, and the pings were answered.
+A message of 5 kB got no result for 30 s, and its node was evicted. b3c22d47 accepted it within 0.7 s.
+
+**Fix.** After 1 s without progress the outbox probes up to three other nodes. If one answers and the writer does not, its runs take another route. That time then doubles.
+Without the comparison, the slow uplink of `smallRunsAreNotRepeatedWhileTheyAreQueued` repeated 708 runs.
+
+**Test.** `runsBypassAWriterWhoseBulkConnectionIsStalled`, which fails without the fix. `LargePacketLossTest` had missed it, because its probes overtake the lost frames.
+
+**Cost.** Such a sender waits 1 to 2 s.
+
 ## The runs for a new leaf (open)
 
 On real processes, four members had uplinks of 2 Mbit/s, and the leader sent 60 messages of 10 kB. With two queue lengths, b3c22d47 repeated 2,041 and 586 runs, and this fix 81 and 95.

@@ -1,5 +1,7 @@
 package org.baton.simulator;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.baton.core.platform.Network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -181,6 +183,46 @@ final class ResendTest {
           cluster.getWorld().getNetwork().setBulkDelay(writer.getIndex(), 0);
 
           assertThat(cluster.sumCounter("runs_resent")).isZero();
+        });
+  }
+
+  /** As over TCP, the probes wait behind the frame that is lost. The control frames pass. */
+  @ParameterizedTest(name = "{0} messages")
+  @ValueSource(ints = {1, 50})
+  void runsBypassAWriterWhoseBulkConnectionIsStalled(int messageCount) {
+    Scripts.assertPasses(
+        12,
+        cluster -> {
+          cluster.forbidEvictions();
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          SimulatedMember sender =
+              cluster.listActive().stream()
+                  .filter(it -> it.getStatus().counters().get("blocks_written") == 0)
+                  .findFirst()
+                  .orElseThrow();
+          var writer = new AtomicReference<Peer>();
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame -> {
+                if (!frame.source().equals(sender.getProcess())
+                    || frame.priority() != Network.Priority.BULK) {
+                  return frame;
+                }
+                writer.compareAndSet(null, frame.destination());
+                return frame.destination().equals(writer.get()) ? Scripts.dropFrame(frame) : frame;
+              });
+
+          long sequence = sender.getAcceptedSequence() + messageCount;
+          for (int index = 0; index < messageCount; index++) {
+            sender.send(new byte[5000]);
+            cluster.runFor(Duration.ofMillis(10));
+          }
+
+          Scripts.awaitCondition(
+              cluster, () -> sender.getAcceptedSequence() == sequence, Duration.ofMillis(1500));
+          network.setInterceptor(frame -> frame);
         });
   }
 

@@ -378,6 +378,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         && !transit.isUnreachable(writerPeer, pingTimeoutNanos);
   }
 
+  @Override
+  public boolean pollLinkStalled(Peer writerPeer, long sentNanos) {
+    return transit.pollLinkStalled(writerPeer, sentNanos);
+  }
+
   /** Returns the shared size of the written blocks that are not ordered yet. */
   public long getUnorderedOwnBytes() {
     return unorderedOwnBytes;

@@ -81,6 +81,12 @@ public interface Lanes {
   boolean pollRunsInTransit(Peer writer, long sentNanos, long pingTimeoutNanos);
 
   /**
+   * Tells whether the frames sent up to {@code sentNanos} may still be queued for {@code writer},
+   * but not for some other node. This node's uplink is then not the cause. Each call may send probes.
+   */
+  boolean pollLinkStalled(Peer writer, long sentNanos);
+
+  /**
    * Totals since this member started.
    *
    * @param writtenPosition the last block of this member's lane

@@ -1,6 +1,7 @@
 package org.baton.core.block;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.baton.api.Peer;
@@ -21,6 +22,7 @@ import org.baton.spi.service.Clock;
 final class TransitTracker {
   private static final long PROBE_INTERVAL_NANOS = TimingConfig.DEFAULT.getResponseTimeoutNanos();
   private static final long NEVER = Long.MIN_VALUE / 2;
+  private static final int REFERENCE_NODE_COUNT = 3;
   private static final byte[] NO_BODY = {};
 
   sealed interface Message {}
@@ -45,6 +47,8 @@ final class TransitTracker {
   private final Channel<Message> channel;
   private final Map<Peer, Destination> destinations = new HashMap<>();
 
+  private List<Peer> referenceNodes = List.of();
+
   TransitTracker(ModuleContext context, BulkChannel<BlockFrame> bulkChannel) {
     this.clock = context.require(Clock.SERVICE);
     this.bulkChannel = bulkChannel;
@@ -54,6 +58,11 @@ final class TransitTracker {
 
   void updateRoster(Roster roster) {
     destinations.keySet().removeIf(node -> roster.getRank(node.id()) < 0);
+    referenceNodes =
+        roster.getVoters().stream()
+            .filter(node -> !node.equals(roster.getSelf()))
+            .limit(REFERENCE_NODE_COUNT)
+            .toList();
   }
 
   /**
@@ -86,6 +95,12 @@ final class TransitTracker {
     Destination destination = destinations.get(node);
     return destination != null
         && destination.unansweredSinceNanos < clock.getNanos() - timeoutNanos;
+  }
+
+  /** See {@link Lanes#pollLinkStalled}. */
+  boolean pollLinkStalled(Peer node, long sentNanos) {
+    return pollWrittenPosition(node, sentNanos).isEmpty()
+        && referenceNodes.stream().anyMatch(it -> pollWrittenPosition(it, sentNanos).isPresent());
   }
 
   void answerProbe(Peer source, BlockFrame.Probe probe, long writtenPosition) {

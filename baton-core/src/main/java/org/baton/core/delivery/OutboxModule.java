@@ -43,6 +43,12 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   /** Copies of this size cost less than the round trip of a probe. */
   private static final int MAX_UNPROBED_BYTES = 16 << 10;
 
+  /**
+   * A probe waits behind a frame that its link never carries. So small runs take another route
+   * after this long without progress, and after each doubling of that time.
+   */
+  private static final long MIN_REROUTE_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
+
   private static final long MIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
   private static final class SentBatch {
@@ -57,6 +63,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
 
     /** See {@link Outbox#getStallNanos}. */
     long stallNanos;
+
+    long rerouteStallNanos = MIN_REROUTE_NANOS;
 
     /** Set if the batch may be lost. It repeats the batch once no copy is in transit. */
     @Nullable Consumer<Run> pendingRoute;
@@ -197,10 +205,16 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       // This thread is awake anyway, and the batch can still make the next slot.
       timer.schedule(0);
     }
-    if (timeout.recordSlot(describeOldestBatch(), clock.getNanos())
-        && (isOvertaken(unorderedBatches.element())
-            || !pollInTransit(unorderedBatches.element(), getPingTimeoutNanos()))) {
-      resendOverdueBatches(unorderedBatches.element());
+    boolean isOverdue = timeout.recordSlot(describeOldestBatch(), clock.getNanos());
+    SentBatch oldest = unorderedBatches.peek();
+    if (oldest == null) {
+      return;
+    }
+    if (pollWriterStalled(oldest)) {
+      oldest.rerouteStallNanos = 2 * oldest.stallNanos;
+      resendOverdueBatches(oldest, true);
+    } else if (isOverdue && (isOvertaken(oldest) || !pollInTransit(oldest, getPingTimeoutNanos()))) {
+      resendOverdueBatches(oldest, false);
     }
   }
 
@@ -243,6 +257,14 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     return oldest == null ? null : new ResendTimeout.OldestRun(oldest.sequence, oldest.sentNanos);
   }
 
+  private boolean pollWriterStalled(SentBatch oldest) {
+    Peer writer = oldest.batch.getWriter();
+    return oldest.stallNanos > oldest.rerouteStallNanos
+        && writer != null
+        && !areCopiesCostly()
+        && lanes.pollLinkStalled(writer, oldest.lastSentNanos);
+  }
+
   private boolean pollInTransit(SentBatch sent, long pingTimeoutNanos) {
     Peer writer = sent.batch.getWriter();
     return writer != null && lanes.pollRunsInTransit(writer, sent.lastSentNanos, pingTimeoutNanos);
@@ -251,9 +273,11 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
   /** A writer that pauses is left at once, unless further copies would be costly. */
   private long getPingTimeoutNanos() {
     long maxNanos = TimingConfig.DEFAULT.toleratedPauseNanos();
-    return group.isMemoryLimited() || unorderedBatches.stream().anyMatch(OutboxModule::isLarge)
-        ? maxNanos
-        : Math.min(timeout.getBaseNanos(), maxNanos);
+    return areCopiesCostly() ? maxNanos : Math.min(timeout.getBaseNanos(), maxNanos);
+  }
+
+  private boolean areCopiesCostly() {
+    return group.isMemoryLimited() || unorderedBatches.stream().anyMatch(OutboxModule::isLarge);
   }
 
   private static boolean isLarge(SentBatch sent) {
@@ -276,7 +300,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     resend(writer -> writer != null && !writer.equals(self) && newLeaves.contains(writer));
   }
 
-  private void resendOverdueBatches(SentBatch oldest) {
+  /** {@code isWriterStalled} also repeats the batches that are in transit to the same writer. */
+  private void resendOverdueBatches(SentBatch oldest, boolean isWriterStalled) {
     boolean toAllWriters = timeout.precedesOutage(oldest.sequence);
     timeout.backOff();
     Peer overdueWriter = oldest.batch.getWriter();
@@ -290,11 +315,13 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
       toAllWriters = true;
     }
     for (SentBatch sent : unorderedBatches) {
-      if (toAllWriters || Objects.equals(sent.batch.getWriter(), overdueWriter)) {
+      boolean hasSameWriter = Objects.equals(sent.batch.getWriter(), overdueWriter);
+      if (sent.equals(oldest) || (hasSameWriter && isWriterStalled)) {
+        resendBatch(sent, route);
+      } else if (hasSameWriter || toAllWriters) {
         sent.pendingRoute = route;
       }
     }
-    resendBatch(oldest, route);
     pollBackoff.reset();
     resendLostBatches();
   }
