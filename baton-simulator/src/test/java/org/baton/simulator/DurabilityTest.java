@@ -345,6 +345,24 @@ final class DurabilityTest {
   }
 
   @Test
+  void snapshotFreesASegmentThatFillsTheDiskBeforeItsSizeLimit() {
+    runScript(
+        ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 64 << 20)),
+        cluster -> {
+          cluster
+              .listActive()
+              .forEach(it -> cluster.getDirectories().limitCapacity(it, 2_000_000));
+          SimulatedMember sender = cluster.listActive().getFirst();
+          for (int count = 0; count < 100; count++) {
+            long sequence = sender.send(new SeededRandom(count).nextBytes(50_000));
+            awaitCondition(cluster, () -> sender.getAcceptedSequence() >= sequence, TIMEOUT);
+          }
+          assertThat(cluster.sumCounter("archive_failures")).isZero();
+          assertRestartKeepsDeliveries(cluster);
+        });
+  }
+
+  @Test
   void slotsThatEachFillMostOfTheDiskAreArchivedOneAtATime() {
     runScript(
         withFrequentSnapshots(3),

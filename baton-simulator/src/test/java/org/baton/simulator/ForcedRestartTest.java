@@ -2,6 +2,7 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FIVE_ARCHIVES;
+import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
 import static org.baton.simulator.RestartScripts.getPendingRestart;
 import static org.baton.simulator.RestartScripts.losePower;
@@ -12,15 +13,20 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forced restarts that complete, and that a crash interrupts. */
 final class ForcedRestartTest {
@@ -90,6 +96,82 @@ final class ForcedRestartTest {
 
           assertThat(cluster.await(startAlone(cluster, first).forceRestart()).missingArchives())
               .containsAll(others);
+        });
+  }
+
+  @Test
+  void restartNamesTheDirectoryThatHasLostEveryViewOfItsForcedGeneration() {
+    runScript(
+        3,
+        cluster -> {
+          losePower(cluster, cluster.listRunning());
+          SimulatedMember founder = startAlone(cluster, cluster.getMembers().getFirst());
+          Restart forced = cluster.await(founder.forceRestart());
+          awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
+          losePower(cluster, List.of(founder));
+          SimulatedDisk intact = cluster.getDirectories().copyDirectory(founder);
+          String segment =
+              intact.listFiles().stream()
+                  .filter(it -> it.endsWith(".segment"))
+                  .max(Comparator.naturalOrder())
+                  .orElseThrow();
+          cluster.getDirectories().truncateFile(founder, segment, 100);
+          cluster.getDirectories().deleteFile(founder, "view");
+
+          List<SimulatedMember> waiting = restart(cluster, List.copyOf(cluster.getMembers()));
+
+          RestartScripts.assertNoGroupForms(cluster, waiting);
+          assertThat(waiting)
+              .allSatisfy(
+                  it ->
+                      assertThat(getPendingRestart(it).unmetRequirement())
+                          .startsWith(
+                              "no intact view record of generation %d on %s,"
+                                  .formatted(forced.generation(), waiting.getFirst().getSelf())));
+          losePower(cluster, waiting);
+          cluster.getDirectories().restoreDirectory(founder, intact);
+          restartAll(cluster);
+        });
+  }
+
+  /** The others' restart is interrupted, so their view still needs the founder's answer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskThatHangsInTheDeletionOfAnUnusedGenerationAnswersForItsMember(boolean recovers) {
+    runScript(
+        FIVE_ARCHIVES,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          losePower(cluster, members);
+          SimulatedMember founder = startAlone(cluster, members.getLast());
+          // The first view is stored, but never delivered.
+          cluster.addObserver(
+              (milestone, member) -> {
+                if (milestone == Milestone.SNAPSHOT_TAKEN && member.equals(founder)) {
+                  member.getProcess().getDeliveryExecutor().suspend();
+                }
+              });
+          cluster.getFaults().forceRestart(founder);
+          cluster.runFor(Duration.ofSeconds(4));
+          losePower(cluster, List.of(founder));
+          List<SimulatedMember> others = restart(cluster, members.subList(0, 4));
+          others.forEach(it -> it.getProcess().getDeliveryExecutor().suspend());
+          cluster.runFor(Duration.ofSeconds(4));
+          losePower(cluster, others);
+          SimulatedMember hung = startAlone(cluster, founder);
+          cluster.getFaults().hangDisk(hung, recovers ? Duration.ofSeconds(32) : FOREVER);
+
+          SimulatedMember first = restart(cluster, others.subList(0, 3)).getFirst();
+
+          RestartScripts.assertNoGroupForms(cluster, cluster.listRunning());
+          awaitCondition(cluster, () -> cluster.listActive().size() >= 3, TIMEOUT);
+          assertThat(cluster.getMembers().get(first.getIndex()).getStatus().archive().restart())
+              .hasValueSatisfying(it -> assertThat(it.forced()).isFalse());
+          cluster.getFaults().liftAll();
+          cluster.getFaults().restart(others.getLast());
+          awaitCondition(cluster, () -> cluster.listActive().size() == 5, TIMEOUT);
         });
   }
 

@@ -112,6 +112,15 @@ final class ArchiveFiles {
     return new Commit(end, disk.getSegmentBytes() - earlierBytes);
   }
 
+  /** Ends the segment before its size limit, and frees it if the newest snapshot covers it. */
+  ArchiveFiles releaseSegment(long requiredBytes) throws IOException {
+    writer.endSegment();
+    retireObsoleteFiles();
+    freeSpace(requiredBytes);
+    measureSpace();
+    return this;
+  }
+
   /** Returns the size of the snapshot, and retires the files that it makes obsolete. */
   long writeSnapshot(PendingSnapshot pending, Runnable onProgress) throws IOException {
     CountingOutputStream counted = null;

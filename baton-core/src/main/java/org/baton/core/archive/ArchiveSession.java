@@ -33,6 +33,9 @@ final class ArchiveSession {
   /** An estimate of what an entry adds to its blocks. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
+  /** Room for the header of a new segment, and for the end of the previous one. */
+  private static final long MIN_SEGMENT_RELEASE_BYTES = 8 << 10;
+
   private record QueuedEntry(ArchivePosition position, PendingEntry entry, long byteCount) {}
 
   private final LocalMember local;
@@ -55,6 +58,7 @@ final class ArchiveSession {
   private @Nullable ArchivePosition maxPosition;
   private ArchivePosition durablePosition = ArchivePosition.ORIGIN;
   private ArchivePosition snapshotPosition = ArchivePosition.ORIGIN;
+  private ArchivePosition releasedPosition = ArchivePosition.ORIGIN;
   private int unsyncedJarCount;
   private long backlogBytes;
   private long bytesUntilSnapshot;
@@ -260,6 +264,7 @@ final class ArchiveSession {
         roomNanos = clock.getNanos();
       }
       startCommit(open);
+      startSegmentRelease(open);
       startSnapshot(open);
       startAudit(open);
     }
@@ -338,6 +343,24 @@ final class ArchiveSession {
     counters.syncs().increment();
     counters.bytes().add(commit.entryBytes());
     continueWork();
+  }
+
+  /** A disk can fill before its last segment does, and only a segment that has ended is freed. */
+  private void startSegmentRelease(ArchiveFiles open) {
+    boolean hasSnapshotAtEnd =
+        hasSnapshot
+            && !takingSnapshot
+            && !lastSnapshotFailed
+            && snapshotPosition.equals(syncedPosition);
+    if (isFull()
+        && hasSnapshotAtEnd
+        && snapshotPosition.isAfter(releasedPosition)
+        && open.getUsableBytes() >= MIN_SEGMENT_RELEASE_BYTES
+        && !entryQueue.isBusy()) {
+      releasedPosition = snapshotPosition;
+      long requiredBytes = reserve.getRequiredBytes(entries.element().byteCount());
+      entryQueue.run(() -> open.releaseSegment(requiredBytes), _ -> continueWork(), this::fail);
+    }
   }
 
   /** A snapshot makes the archive sufficient for a restart, so the jars must be on disk first. */

@@ -192,9 +192,14 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     return replaying ? Phase.REPLAYING : Phase.WAITING;
   }
 
-  /** Returns null until this member has a record on disk. */
+  /** The record of an abandoned forced restart would outrank those of the other members. */
+  private Optional<MemberRecord> findValidRecord() {
+    return records.getSynced().filter(_ -> !startup.isDirectoryBusy());
+  }
+
+  /** Returns null unless this member has a valid record on disk. */
   private @Nullable StatusTable updateStatuses() {
-    MemberRecord record = records.getSynced().orElse(null);
+    MemberRecord record = findValidRecord().orElse(null);
     if (record == null) {
       return null;
     }
@@ -216,8 +221,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     Optional<StatusTable> soleVoterTable = Optional.ofNullable(statuses).filter(this::isSoleVoter);
     return new RestartStatus(
         getPhase(),
-        records
-            .getSynced()
+        findValidRecord()
             .map(
                 it ->
                     new RestartStatus.Known(
@@ -226,8 +230,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
                         it.findOwner(),
                         it.findHasState(),
                         it.view().findCommittedHead())),
-        records
-            .getSynced()
+        findValidRecord()
             .filter(_ -> !records.hasFailed() && !isHung)
             .map(
                 it ->
@@ -478,7 +481,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
         }
       }
       case RestartMessage.Proposal proposal -> {
-        if (getPhase() == Phase.WAITING && !startup.isReadingDirectory()) {
+        if (getPhase() == Phase.WAITING && !startup.isDirectoryBusy()) {
           candidacy.acceptProposal(proposal);
         }
       }
@@ -511,10 +514,10 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     }
     if (getPhase() == Phase.WAITING) {
       startup.awaitGroup(OptionalLong.empty());
-      inquiry.ballot().ifPresent(records::promise);
+      inquiry.ballot().filter(_ -> !startup.isDirectoryBusy()).ifPresent(records::promise);
     }
     Optional<ViewRecord> record =
-        records.getSynced().map(MemberRecord::view).filter(it -> it.version().isAfter(highest));
+        findValidRecord().map(MemberRecord::view).filter(it -> it.version().isAfter(highest));
     channel.send(source, new RestartMessage.Answer(createStatus(), record, inquiry.seedAddress()));
   }
 
@@ -561,11 +564,14 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       return false;
     }
     participating = false;
-    startup.abandonForcedRestart(
-        forced.generation(),
-        copier.getInventory(),
+    String reason =
         "%s has restarted without the unused forced generation %d"
-            .formatted(source, forced.generation()));
+            .formatted(source, forced.generation());
+    startup.abandonForcedRestart(forced.generation(), copier.getInventory(), reason);
+    withdraw(reason);
+    statuses = null;
+    candidate = Optional.empty();
+    copier.setInventory(Inventory.EMPTY);
     return true;
   }
 }

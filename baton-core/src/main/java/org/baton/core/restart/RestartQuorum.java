@@ -80,7 +80,13 @@ record RestartQuorum(
   private Optional<String> findConflict() {
     ViewRecord record = table.getRecord();
     if (record.views().isEmpty()) {
-      return Optional.of("no data directory with an intact view record has answered");
+      // The record is from the first snapshot of a founded or forced generation.
+      List<Peer> holders =
+          table.listMembers(
+              it -> it.known().filter(known -> known.version().equals(record.version())).isPresent());
+      return Optional.of(
+          "no intact view record of generation %d on %s, which may have accepted messages in it; restore that directory, or force the restart"
+              .formatted(record.version().generation(), formatNames(holders)));
     }
     Predicate<RestartStatus> knowsLaterRecord =
         it -> it.known().filter(known -> known.version().isAfter(record.version())).isPresent();

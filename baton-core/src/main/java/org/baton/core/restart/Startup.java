@@ -43,8 +43,10 @@ public final class Startup {
   private final OwnNode node;
   private final DiskQueue diskQueue;
   private final DirectoryReader directoryReader;
+  private final DiskWatchdog deletionWatchdog;
+  private Runnable onDirectoryHung = () -> {};
   private boolean awaitingGroup;
-  private boolean readingDirectory;
+  private boolean directoryBusy;
   private boolean knowsOfGroup;
   private Optional<Restart> replayedRestart = Optional.empty();
   private volatile @Nullable String abandonmentReason;
@@ -68,22 +70,24 @@ public final class Startup {
     this.directoryReader = new DirectoryReader(context, local, protocolExecutor);
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
+    this.deletionWatchdog = new DiskWatchdog(context, this::reportHungDeletion);
     this.node = context.require(OwnNode.SERVICE);
   }
 
   /**
-   * With a used data directory, even a founder joins. {@code onReadHung} may precede {@code
-   * onDirectoryRead}.
+   * With a used data directory, even a founder joins. {@code onHung} runs if a task
+   * hangs while {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
    */
-  void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onReadHung) {
+  void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onHung) {
     if (local.platform().getDisk().isEmpty()) {
       startAfresh(founder);
       return;
     }
-    readingDirectory = true;
+    directoryBusy = true;
+    onDirectoryHung = onHung;
     directoryReader.readContents(
         contents -> {
-          readingDirectory = false;
+          directoryBusy = false;
           onDirectoryRead.accept(contents);
           if (contents.used() || knowsOfGroup) {
             awaitGroup(contents.record().stream().mapToLong(it -> it.view().groupId()).findFirst());
@@ -92,18 +96,21 @@ public final class Startup {
           }
         },
         this::onDirectoryFailed,
-        onReadHung);
+        onHung);
   }
 
-  /** Until the read has ended, this member must not write to its directory or enter a group. */
-  boolean isReadingDirectory() {
-    return readingDirectory;
+  /**
+   * True during the first read, and from {@link #abandonForcedRestart} on. This member then has no
+   * valid record, and must not write one or enter a group.
+   */
+  boolean isDirectoryBusy() {
+    return directoryBusy;
   }
 
   /** Applies for admission without a timeout, and never founds a group. Idempotent. */
   void awaitGroup(OptionalLong groupId) {
     knowsOfGroup = true;
-    if (!awaitingGroup && !readingDirectory) {
+    if (!awaitingGroup && !directoryBusy) {
       awaitingGroup = true;
       joinClient.joinFromUsedDirectory(groupId);
     }
@@ -185,6 +192,9 @@ public final class Startup {
   void abandonForcedRestart(long generation, Inventory inventory, String reason) {
     DataDirectory directory = new DataDirectory(local.platform().getDisk().orElseThrow());
     joinClient.stopApplying();
+    directoryBusy = true;
+    // Either result terminates this member, so the task needs no end.
+    var _ = deletionWatchdog.startTask();
     diskQueue.run(
         () -> {
           directory.deleteGeneration(generation, inventory);
@@ -192,6 +202,14 @@ public final class Startup {
         },
         this::terminateToRejoin,
         this::onDirectoryFailed);
+  }
+
+  private void reportHungDeletion() {
+    LOG.error(
+        "{} answers a restart without its data directory, because deleting its unused forced generation has not ended in {} s",
+        local.self(),
+        DiskWatchdog.TIMEOUT_SECONDS);
+    onDirectoryHung.run();
   }
 
   void terminateToRejoin(String detail) {

@@ -56,7 +56,14 @@ public final class ArchiveWriter implements Closeable {
 
   /** Starts the next segment if this one is full. Only then can a snapshot make it obsolete. */
   public void endFullSegment() throws IOException {
-    if (segment.getSize() >= segmentBytes && end.isAfter(segmentStart)) {
+    if (segment.getSize() >= segmentBytes) {
+      endSegment();
+    }
+  }
+
+  /** Starts the next segment, unless this one has no entry. */
+  public void endSegment() throws IOException {
+    if (end.isAfter(segmentStart)) {
       guard.runWrite(this::startNextSegment);
     }
   }
