@@ -8,16 +8,24 @@ The member with the longest archive started first, and then its disk hung. The o
 
 **Fix.** `DiskWatchdog` times every task of a restart on the directory: the first read, each export and each import. While one has made no progress for 30 s, the member
 answers like a directory whose first read hangs. It lists no files but its end marks, and counts as the one faulty directory. The candidate sees a shorter history, and checks the quorum again under a new ballot.
-The model needed no change: this is its directory that is damaged at any step.
 
 Terminating the member was rejected: the hung call keeps the directory locked, so no successor could answer, and a group of three needs that answer.
 
 **The same mistake elsewhere.** If an export failed, and the archive could not even be listed again, the member also kept its inventory. It now rejoins, and reads the directory again.
 The same test also found a candidate that hung while it copied its own unsynced entries, which the timeout of imports covers. The replay and the records have timeouts of their own.
-The deletion of an unused forced generation has none: a member whose disk hangs there stays silent.
+
+The deletion of an unused forced generation had none, and its member stayed silent. After 30 s it now answers like a member whose first read hangs.
+It must hide its record too, whose forced generation would outrank the others' and make them wait. A deletion that fails still ends the member as `FAILED`.
+The first version of that test let the forced view be delivered. The checker then rejected the next restart, because it takes every generation
+above a forced one for its descendant, and a reverted directory keeps its promise. The test now stops before that delivery, and the checker is unchanged.
+
+**Model.** The first fix left `model/restart.pml` unchanged, on the argument that its faulty disk covers a hung one. It does not: another disk can hang in each restart,
+several can at once, and each returns with its state and without the promise. `UNREADABLE` adds that, and finds no violation. It finds a loss if a hung disk counts as intact,
+or as a holder of the proposal. A further row shows the cost: a hung disk beside an old copy loses a message. With two hung former archives, a restart waits although every member has answered.
 
 The simulator missed this because exports ran on the background executor, which a hung disk does not stop. They now run on the disk executor.
 
 **Cost.** As for [hung reads](H5-faulty-archives-block-restart.md#hung-reads): the hung disk uses up the one fault that a restart tolerates.
 
-**Test.** `FaultyMemberRestartTest.longestArchiveWhoseDiskHangsAfterItsReadAnswersForItsMember`.
+**Tests.** `FaultyMemberRestartTest.longestArchiveWhoseDiskHangsAfterItsReadAnswersForItsMember`, and
+`ForcedRestartTest.diskThatHangsInTheDeletionOfAnUnusedGenerationAnswersForItsMember`.

@@ -12,4 +12,7 @@ Forcing at once was rejected: a force that races with the last missing member wo
 
 **Cost.** A force on a candidate whose proposal only needs a long copy now ends as a forced restart. It recovers the same index.
 
+**Model.** With `FORCE_ANSWERS`, other disks answer a force that follows a partly stored proposal. If they are a quorum, it keeps every delivered message, also beside a faulty or hung disk.
+`BUG_FORCE_WITHOUT_DOWNLOAD` replays only what the candidate has copied so far, and loses one.
+
 **Test.** `FaultyMemberRestartTest.forceEndsARestartThatTooFewDisksCanStore`.

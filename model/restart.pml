@@ -36,8 +36,14 @@
  * With FOREIGN_FILES, the faulty disk may also have entries of another history with the same
  * generation number, which their founder's id tells apart.
  *
- * With FORCED, the last disk alone forces that generation, and crashes after any of its writes before
- * its first view is delivered. Other restarts have lower and higher generations.
+ * Each restart may find any of the disks in UNREADABLE hung. Such a disk answers without a promise or
+ * files, and with or without its record. It keeps its state, and may write again at any time. So it may
+ * also hang after it has answered, copied or stored a proposal. The next restart is then the new ballot
+ * of the same candidate, or of another if the hung disk was the candidate's.
+ *
+ * With FORCED, the last disk forces that generation, and crashes after any of its writes before its
+ * first view is delivered. Other restarts have lower and higher generations, so a proposal may be partly
+ * stored. The disks in FORCE_ANSWERS may answer too. If they are a quorum, the force must lose nothing.
  *
  * model/check sets the bounds below. Each BUG_ switch breaks one rule, and must violate a property.
  */
@@ -49,9 +55,6 @@
 #endif
 #ifndef ALIASES
 #define ALIASES 0
-#endif
-#ifndef ALL_SNAPSHOTS
-#define ALL_SNAPSHOTS 0 /* 1 bounds the states: no archive of a first view is late. */
 #endif
 #ifndef MARKERS
 #define MARKERS 0 /* A subset of disks 1 and 2. */
@@ -76,6 +79,12 @@
 #endif
 #ifndef FORCED
 #define FORCED NONE
+#endif
+#ifndef FORCE_ANSWERS
+#define FORCE_ANSWERS 0
+#endif
+#ifndef UNREADABLE
+#define UNREADABLE 0
 #endif
 #ifndef CONTINUING
 #define CONTINUING 15 /* The set of generations that take steps after their replay. */
@@ -145,6 +154,7 @@ typedef Generation {
   unsigned log : 3;
   unsigned delivered : 3; /* Includes the replay. */
   unsigned record : 5;
+  unsigned isLossless : 1; /* It is forced, although a quorum has answered. */
   unsigned currentView : 3 = NONE
 }
 
@@ -156,10 +166,10 @@ byte viewChangeCount, messageCount;
 byte replacedRecord; /* What the forcing disk keeps along with the forced record. */
 
 /* The parameters of one step. They are 0 between steps, so that they add no states. */
-byte selectedDisks, faultyRecord, faultyLength, foreignEntries;
+byte selectedDisks, faultyRecord, faultyLength, foreignEntries, unreadableDisks, unreadRecords;
 
 /* Scratch variables, which are valid within one d_step. */
-hidden byte i, j, members, holders, isEnabled, highestRecord, viewSet, source, history, newView;
+hidden byte i, j, members, holders, isEnabled, isQuorum, highestRecord, viewSet, source, history, newView;
 hidden byte deliveredSurvives, singleGroup, restartCompletes, ownHistory;
 
 #define check(property, condition) property = (condition); assert(property)
@@ -175,7 +185,7 @@ inline checkSafety() {
   for (i : 1 .. RESTARTS) {
     for (j : 0 .. i - 1) {
       if
-      :: i != FORCED && j != FORCED && generations[i].delivered != 0 ->
+      :: (i != FORCED || generations[i].isLossless) && j != FORCED && generations[i].delivered != 0 ->
         holders = (disks[0].fence <= j) | (disks[1].fence <= j) << 1 | (disks[2].fence <= j) << 2 |
           (disks[3].fence <= j) << 3;
         check(singleGroup, !isEstablished(i) || !isEstablished(j) || (LAST_LEAVER && j == 0) ||
@@ -227,8 +237,16 @@ inline issueRecord(view, stage) {
 #define MARGIN 1
 #endif
 #define getSilent(set) ((set) & ~members)
+#ifdef BUG_UNREADABLE_IS_INTACT
+#define getUnreadable(set) 0
+#else
+#define getUnreadable(set) ((set) & unreadableDisks)
+#endif
+#define countFaults(set) (getUnreadable(set) != 0 -> countElements(getUnreadable(set)) : MARGIN)
 #define hasAnswered(set) \
-  (getSilent(set) == 0 || countElements(getSilent(set)) + MARGIN < getMajority(set))
+  ((getSilent(set) | getUnreadable(set)) == 0 || \
+   countElements(getSilent(set)) + countFaults(set) < getMajority(set))
+#define readableDisks (selectedDisks & ~unreadableDisks)
 
 #ifdef BUG_ANY_SECOND_MEMBER
 #define hasLastLeaver(set) true
@@ -251,8 +269,8 @@ inline readRecords() {
     j = (getGeneration(j) == FORCED -> replacedRecord : j);
 #endif
     if
-    :: contains(selectedDisks, i) ->
-      isEnabled = isEnabled && disks[i].fence < _pid;
+    :: contains(selectedDisks & ~unreadRecords, i) ->
+      isEnabled = isEnabled && (contains(unreadableDisks, i) -> getGeneration(j) : disks[i].fence) < _pid;
       highestRecord = (getRank(j) > getRank(highestRecord) -> j : highestRecord)
     :: else
     fi
@@ -270,20 +288,20 @@ inline readRecords() {
   viewSet = viewSet & ~((getStage(highestRecord) == PREPARED) << getView(highestRecord));
 #endif
   findSource();
+  isQuorum = true;
   for (i : 0 .. VIEW_COUNT - 1) {
 #ifdef BUG_IGNORE_ARCHIVE_QUORUM
     j = true;
 #else
     j = views[i].generation != source || hasAnswered(views[i].archivers);
 #endif
-    isEnabled = isEnabled &&
-      (_pid == FORCED || !contains(viewSet, i) || (j && hasAnswered(views[i].voters)))
+    isQuorum = isQuorum && (!contains(viewSet, i) || (j && hasAnswered(views[i].voters)))
   }
-  isEnabled = isEnabled && hasLastLeaver(selectedDisks) &&
+  isEnabled = isEnabled && (isQuorum || _pid == FORCED) && hasLastLeaver(selectedDisks) &&
     (!LAST_LEAVER || !contains(viewSet, 0) || !isOutdated)
 }
 
-/* Sets history to the gapless prefix that selectedDisks hold between them. */
+/* Sets history to the gapless prefix that readableDisks hold between them. */
 inline poolArchives() {
 #ifdef BUG_CHOOSE_NEWEST_ARCHIVE
   for (i : 0 .. DISK_COUNT * _pid - 1) {
@@ -296,7 +314,12 @@ inline poolArchives() {
   history = history | foreignEntries;
 #endif
   for (i : 0 .. DISK_COUNT - 1) {
-    history = history | (contains(selectedDisks, i) -> getStored(i) : 0)
+#ifdef BUG_FORCE_WITHOUT_DOWNLOAD
+    j = _pid != FORCED || i == FORCING_DISK;
+#else
+    j = true;
+#endif
+    history = history | (j && contains(readableDisks, i) -> getStored(i) : 0)
   }
   for (i : 0 .. MESSAGES) {
     history = (contains(generations[source].log & ~history, i) -> history & ((1 << i) - 1) : history)
@@ -313,22 +336,28 @@ inline proposeRestart() {
     j = j | (contains(viewSet, i) && views[i].generation == source -> views[i].minHistory : 0)
   }
 #endif
-  check(restartCompletes, !isEnabled || selectedDisks != ALL_DISKS || (j & ~history) == 0);
+  check(restartCompletes,
+    !isEnabled || selectedDisks != ALL_DISKS || countElements(unreadableDisks) > 1 || (j & ~history) == 0);
   if
   :: isEnabled && (j & ~history) == 0 ->
     for (i : 0 .. DISK_COUNT - 1) {
-      disks[i].fence = (contains(selectedDisks & ~FAULTY, i) -> _pid : disks[i].fence)
+      disks[i].fence = (contains(readableDisks & ~FAULTY, i) -> _pid : disks[i].fence)
     }
     self.log = history;
     views[_pid].generation = _pid;
     if
     :: _pid == FORCED ->
-      replacedRecord = highestRecord;
+      replacedRecord = disks[FORCING_DISK].record;
       self.record = toRecord(_pid, PROPOSED);
-      self.delivered = history
+      self.delivered = history;
+      self.isLossless = isQuorum;
+      checkSafety()
     :: else ->
       views[_pid].baseViews = viewSet;
-      issueRecord(_pid, PROPOSED)
+      issueRecord(_pid, PROPOSED);
+#ifdef BUG_UNREADABLE_STORES_PROPOSAL
+      views[_pid].syncedDisks = unreadableDisks
+#endif
     fi
   :: else
   fi
@@ -446,8 +475,7 @@ inline prepareView() {
   for (i : 0 .. DISK_COUNT - 1) {
     holders = holders | (disks[i].archives[_pid] != 0) << i
   }
-  isEnabled = isEstablished(_pid) ||
-    (ALL_SNAPSHOTS -> (members & ~holders) == 0 : isMajority(holders, members));
+  isEnabled = isEstablished(_pid) || isMajority(holders, members);
 #endif
   if
   :: isEnabled ->
@@ -494,6 +522,18 @@ inline selectUpTo(parameter, maximum) {
   skip
 }
 
+#define selectElement(subset, set, element) \
+  if \
+  :: contains(set, element) -> subset = subset | 1 << element \
+  :: skip \
+  fi
+inline selectSubset(subset, set) {
+  selectElement(subset, set, 0);
+  selectElement(subset, set, 1);
+  selectElement(subset, set, 2);
+  selectElement(subset, set, 3)
+}
+
 active [GENERATION_COUNT] proctype runGeneration() {
   d_step {
     _pid == 0 || isEstablished(0) ->
@@ -535,9 +575,15 @@ active [GENERATION_COUNT] proctype runGeneration() {
     self.log == 0 ->
     faultyRecord = COMMITTED;
     if
-    :: _pid == FORCED -> selectedDisks = 1 << FORCING_DISK
+    :: _pid == FORCED ->
+      selectedDisks = 1 << FORCING_DISK;
+      selectSubset(selectedDisks, FORCE_ANSWERS)
     :: else -> selectUpTo(selectedDisks, ALL_DISKS)
     fi;
+#if UNREADABLE
+    selectSubset(unreadableDisks, selectedDisks & UNREADABLE & ~((_pid == FORCED) << FORCING_DISK));
+    selectSubset(unreadRecords, unreadableDisks);
+#endif
     if
     :: selectedDisks & FAULTY ->
       selectUpTo(faultyRecord, (LAST_LEAVER -> COMMITTED : 3 * VIEW_COUNT - 1));
@@ -550,7 +596,11 @@ active [GENERATION_COUNT] proctype runGeneration() {
 #endif
     :: else
     fi;
-    d_step { proposeRestart(); selectedDisks = 0; faultyRecord = 0; faultyLength = 0; foreignEntries = 0 }
+    d_step {
+      proposeRestart();
+      selectedDisks = 0; faultyRecord = 0; faultyLength = 0; foreignEntries = 0;
+      unreadableDisks = 0; unreadRecords = 0
+    }
   }
 
   :: atomic {
