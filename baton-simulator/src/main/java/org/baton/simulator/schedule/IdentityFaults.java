@@ -20,6 +20,10 @@ final class IdentityFaults {
   private static final Duration RESTART_TIME = Duration.ofSeconds(5);
 
   private static final int MAX_CLONE_COUNT = 3;
+  private static final int MAX_LOAD_MILLIS = 2000;
+
+  /** Too short for another voter to replace an archive that has lost power. */
+  private static final int MAX_UNREPLACED_MILLIS = 700;
 
   private final Cluster cluster;
   private final FaultInjector faults;
@@ -58,14 +62,14 @@ final class IdentityFaults {
   private void restartClonesAlone(List<SimulatedMember> originals) {
     List<SimulatedMember> clones = originals.stream().map(directories::joinWithClone).toList();
     new ProgressCheck(cluster).awaitConvergence();
-    runUnderLoad();
+    runUnderLoad(MAX_LOAD_MILLIS);
     List<SimulatedMember> current =
         clones.stream().map(it -> cluster.getMembers().get(it.getIndex())).toList();
     losePower(current);
     faults.partition(current, false, RESTART_TIME.multipliedBy(2));
     current.forEach(faults::restart);
     cluster.runFor(RESTART_TIME);
-    runUnderLoad();
+    runUnderLoad(MAX_LOAD_MILLIS);
   }
 
   /** Either the old copy is of a late directory, or an early directory gets its address. */
@@ -73,8 +77,11 @@ final class IdentityFaults {
       SimulatedMember restored, List<SimulatedMember> stale, List<SimulatedMember> late) {
     boolean reusesAddress = random.nextBoolean(0.5);
     SimulatedDisk backup = directories.copyDirectory(reusesAddress ? restored : late.getFirst());
+    // Matching one to one does not stop a voter without an archive, which fits no other archive.
+    List<SimulatedMember> nonArchiving =
+        cluster.listActive().stream().filter(it -> reusesAddress && !it.isArchiveMember()).toList();
     losePower(stale);
-    runUnderLoad();
+    runUnderLoad(nonArchiving.isEmpty() ? MAX_LOAD_MILLIS : MAX_UNREPLACED_MILLIS);
     losePower(cluster.listRunning());
     directories.restoreDirectory(restored, backup);
     List<SimulatedMember> absent = new ArrayList<>(late);
@@ -83,6 +90,7 @@ final class IdentityFaults {
           random.choose(
               cluster.getMembers().stream()
                   .filter(it -> it.getIndex() != restored.getIndex() && !late.contains(it))
+                  .filter(it -> nonArchiving.isEmpty() || nonArchiving.stream().anyMatch(other -> other.getIndex() == it.getIndex()))
                   .toList());
       directories.swapAddresses(moved, late.getFirst());
       absent.set(0, moved);
@@ -93,9 +101,9 @@ final class IdentityFaults {
     cluster.runFor(RESTART_TIME);
   }
 
-  private void runUnderLoad() {
+  private void runUnderLoad(int maxMillis) {
     cluster.getWorkload().start(workload);
-    cluster.runFor(Duration.ofNanos(random.nextNanos(300, 2000)));
+    cluster.runFor(Duration.ofNanos(random.nextNanos(300, maxMillis)));
     cluster.getWorkload().stop();
   }
 

@@ -85,6 +85,8 @@ enum PlantedBug {
       "Set<Peer> matchedProcesses = new HashSet<>(); entries.forEach(entry -> members.stream()"
           + ".filter(it -> entry.status().getMemberIds().contains(it.id()) || isSuccessor(entry.member(), it))"
           + ".forEach(it -> matches.putIfAbsent(it, entry)));"),
+  DIRECTORY_ANSWERS_FOR_REUSED_NAME(
+      "restart/DirectoryMatching", "|| hasOtherDirectory(owner, entry)", "|| true"),
   TRUNCATED_FILE_COUNTS_AS_SYNCED(
       "archive/storage/RecordWriter", "actualSize != appendedSize", "false"),
   PROVISIONAL_STATE_IS_FINAL("archive/DurabilityGate", "!state.isProvisional()", "true"),
@@ -107,6 +109,7 @@ enum PlantedBug {
           DELIVERY_BEFORE_DURABILITY,
           MINORITY_OF_ARCHIVES_SUFFICES ->
           Search.ARCHIVE_SEEDS;
+      case DIRECTORY_ANSWERS_FOR_REUSED_NAME -> Search.NON_ARCHIVING_VOTER_SEEDS;
       case PROVISIONAL_STATE_IS_FINAL -> Search.FOUR_ARCHIVE_SEEDS;
       case SUCCESSOR_FORGETS_PROMISE -> Search.TAKEOVER_AFTER_PROMISE;
       case COMMIT_IGNORES_TERM -> Search.TAKEOVER_AT_EACH_STEP;

@@ -2,6 +2,7 @@ package org.baton.simulator.mutation;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.baton.simulator.Scripts;
 import org.baton.simulator.TakeoverScripts;
 import org.baton.simulator.TakeoverSituation;
@@ -19,6 +20,7 @@ enum Search {
   HARSH_SEEDS,
   ARCHIVE_SEEDS,
   FOUR_ARCHIVE_SEEDS,
+  NON_ARCHIVING_VOTER_SEEDS,
   TAKEOVER_SEEDS,
   POWER_LOSS_AFTER_TAKEOVER,
   TAKEOVER_IN_TRIAL,
@@ -37,7 +39,9 @@ enum Search {
       case LEADER_CHURN_SEEDS -> runProfile(seed, settings, Profile.LEADER_CHURN);
       case HARSH_SEEDS -> runProfile(seed, settings, Profile.HARSH);
       case ARCHIVE_SEEDS -> runProfile(seed, settings.withArchive(seed), Profile.HARSH);
-      case FOUR_ARCHIVE_SEEDS -> runWithFourArchives(seed);
+      // A restart needs all of up to three archives, so only a fourth can miss one.
+      case FOUR_ARCHIVE_SEEDS -> runWithFourMembers(seed, count -> count >= 4);
+      case NON_ARCHIVING_VOTER_SEEDS -> runWithFourMembers(seed, count -> count == 3);
       case TAKEOVER_SEEDS -> runProfile(seed, drawSharedNodes(seed), Profile.LEADER_CHURN);
       case POWER_LOSS_AFTER_TAKEOVER ->
           runScript(
@@ -55,10 +59,10 @@ enum Search {
     };
   }
 
-  /** A restart needs all of up to three archives, so only a fourth can miss one. */
-  private static List<Violation> runWithFourArchives(long seed) {
+  /** Skips the seeds whose number of archives does not meet {@code archiveCountFilter}. */
+  private static List<Violation> runWithFourMembers(long seed, IntPredicate archiveCountFilter) {
     RunSettings settings = RunSettings.draw(seed, 4).withMembersPerHost(1).withArchive(seed);
-    return settings.cluster().archive().orElseThrow().memberCount() >= 4
+    return archiveCountFilter.test(settings.cluster().archive().orElseThrow().memberCount())
         ? runProfile(seed, settings, Profile.HARSH)
         : List.of();
   }
@@ -95,7 +99,7 @@ enum Search {
 
   int getMaxSeed() {
     return switch (this) {
-      case LEADER_CHURN_SEEDS, HARSH_SEEDS, ARCHIVE_SEEDS, TAKEOVER_SEEDS, FOUR_ARCHIVE_SEEDS ->
+      case LEADER_CHURN_SEEDS, HARSH_SEEDS, ARCHIVE_SEEDS, TAKEOVER_SEEDS, FOUR_ARCHIVE_SEEDS, NON_ARCHIVING_VOTER_SEEDS ->
           2000;
       case TAKEOVER_AT_EACH_STEP -> 200;
       case TAKEOVER_IN_TRIAL,
