@@ -11,6 +11,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.baton.api.Artifact;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
@@ -18,7 +19,9 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +66,32 @@ final class RestartJarTest {
           assertThat(Scripts.getLeader(cluster).getStatus().modules())
               .isNotEmpty()
               .doesNotContain(module);
+        });
+  }
+
+  /** The first view needs both hosts, whichever of them has the candidate. */
+  @ParameterizedTest
+  @CsvSource({"2, host0", "2, host1", "4, host0", "4, host1"})
+  void restartIncludesAHostThatCannotLoadTheModule(int memberCount, String faultyHost) {
+    Scripts.assertPasses(
+        1,
+        RestartScripts.createSettings(memberCount).withHostCount(2),
+        cluster -> {
+          ModuleSpec module = installJar(cluster);
+          List<SimulatedMember> members = cluster.listActive();
+          losePower(cluster, members);
+
+          var catalogWithoutJar = new ModuleCatalog(cluster.getWorld().splitRandom());
+          List<SimulatedMember> restarted = restart(cluster, members);
+          restarted.stream()
+              .filter(it -> it.getSelf().host().equals(faultyHost))
+              .forEach(it -> it.getProcess().setModuleLoader(catalogWithoutJar));
+
+          awaitCondition(
+              cluster, () -> cluster.listActive().size() >= memberCount / 2 + 1, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(10));
+          assertThat(cluster.listActive()).isEqualTo(restarted);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
   }
 
@@ -123,6 +152,54 @@ final class RestartJarTest {
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
           assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(module));
           cluster.getDirectories().getFiles(members.get(1)).setCapacityBytes(Long.MAX_VALUE);
+        });
+  }
+
+  /**
+   * The first directory has the longest archive and a corrupt jar, and the third has no jar. The
+   * second has the only intact one. It crashes after its promise, or starts with an empty
+   * directory.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartWaitsForTheOnlyIntactCopyOfAnActiveJar(boolean crashesAfterPromise) {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember holder = members.get(1);
+          cluster.getFaults().hangDisk(members.getLast(), FOREVER);
+          ModuleSpec module = installJar(cluster);
+          cluster.getFaults().hangDisk(holder, FOREVER);
+          cluster.runFor(Duration.ofMillis(300));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          cluster.getDirectories().flipBit(members.getFirst(), getFileName(module), 500);
+          SimulatedDisk intactFiles = cluster.getDirectories().copyDirectory(holder);
+          if (!crashesAfterPromise) {
+            cluster.getDirectories().emptyDirectory(holder);
+          }
+          SimulatedNetwork network = cluster.getWorld().getNetwork();
+          network.setInterceptor(
+              frame ->
+                  frame.source().getNodeIndex() == holder.getIndex()
+                          && frame.getByteCount() > 10_000
+                      ? Scripts.dropFrame(frame)
+                      : frame);
+
+          List<SimulatedMember> restarted = restart(cluster, members);
+          cluster.runFor(Duration.ofSeconds(crashesAfterPromise ? 2 : 10));
+          losePower(cluster, List.of(restarted.get(1)));
+          RestartScripts.assertNoGroupForms(
+              cluster, List.of(restarted.getFirst(), restarted.getLast()));
+
+          network.setInterceptor(UnaryOperator.identity());
+          if (!crashesAfterPromise) {
+            cluster.getDirectories().restoreDirectory(holder, intactFiles);
+          }
+          restart(cluster, List.of(restarted.get(1)));
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
   }
 
