@@ -349,9 +349,7 @@ final class DurabilityTest {
     runScript(
         ClusterSettings.of(3).withArchive(new ClusterSettings.Archive(3, 64 << 20)),
         cluster -> {
-          cluster
-              .listActive()
-              .forEach(it -> cluster.getDirectories().limitCapacity(it, 2_000_000));
+          cluster.listActive().forEach(it -> cluster.getDirectories().limitCapacity(it, 2_000_000));
           SimulatedMember sender = cluster.listActive().getFirst();
           for (int count = 0; count < 100; count++) {
             long sequence = sender.send(new SeededRandom(count).nextBytes(50_000));

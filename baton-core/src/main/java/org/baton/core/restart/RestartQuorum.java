@@ -84,7 +84,8 @@ record RestartQuorum(
       // The record is from the first snapshot of a founded or forced generation.
       List<Peer> holders =
           table.listMembers(
-              it -> it.known().filter(known -> known.version().equals(record.version())).isPresent());
+              it ->
+                  it.known().filter(known -> known.version().equals(record.version())).isPresent());
       return Optional.of(
           "no intact view record of generation %d on %s, which may have accepted messages in it; restore that directory, or force the restart"
               .formatted(record.version().generation(), formatNames(holders)));

@@ -75,8 +75,8 @@ public final class Startup {
   }
 
   /**
-   * With a used data directory, even a founder joins. {@code onHung} runs if a task
-   * hangs while {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
+   * With a used data directory, even a founder joins. {@code onHung} runs if a task hangs while
+   * {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
    */
   void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onHung) {
     if (local.platform().getDisk().isEmpty()) {

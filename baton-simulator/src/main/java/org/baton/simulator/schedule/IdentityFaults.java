@@ -90,7 +90,11 @@ final class IdentityFaults {
           random.choose(
               cluster.getMembers().stream()
                   .filter(it -> it.getIndex() != restored.getIndex() && !late.contains(it))
-                  .filter(it -> nonArchiving.isEmpty() || nonArchiving.stream().anyMatch(other -> other.getIndex() == it.getIndex()))
+                  .filter(
+                      it ->
+                          nonArchiving.isEmpty()
+                              || nonArchiving.stream()
+                                  .anyMatch(other -> other.getIndex() == it.getIndex()))
                   .toList());
       directories.swapAddresses(moved, late.getFirst());
       absent.set(0, moved);

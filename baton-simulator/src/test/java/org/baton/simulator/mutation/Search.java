@@ -99,7 +99,12 @@ enum Search {
 
   int getMaxSeed() {
     return switch (this) {
-      case LEADER_CHURN_SEEDS, HARSH_SEEDS, ARCHIVE_SEEDS, TAKEOVER_SEEDS, FOUR_ARCHIVE_SEEDS, NON_ARCHIVING_VOTER_SEEDS ->
+      case LEADER_CHURN_SEEDS,
+          HARSH_SEEDS,
+          ARCHIVE_SEEDS,
+          TAKEOVER_SEEDS,
+          FOUR_ARCHIVE_SEEDS,
+          NON_ARCHIVING_VOTER_SEEDS ->
           2000;
       case TAKEOVER_AT_EACH_STEP -> 200;
       case TAKEOVER_IN_TRIAL,
