@@ -82,7 +82,8 @@ public interface Lanes {
 
   /**
    * Tells whether the frames sent up to {@code sentNanos} may still be queued for {@code writer},
-   * but not for some other node. This node's uplink is then not the cause. Each call may send probes.
+   * but not for some other node. This node's uplink is then not the cause. Each call may send
+   * probes.
    */
   boolean pollLinkStalled(Peer writer, long sentNanos);
 

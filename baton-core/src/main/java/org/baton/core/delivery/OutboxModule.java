@@ -213,7 +213,8 @@ public final class OutboxModule implements ProtocolModule, Outbox, Group.Events 
     if (pollWriterStalled(oldest)) {
       oldest.rerouteStallNanos = 2 * oldest.stallNanos;
       resendOverdueBatches(oldest, true);
-    } else if (isOverdue && (isOvertaken(oldest) || !pollInTransit(oldest, getPingTimeoutNanos()))) {
+    } else if (isOverdue
+        && (isOvertaken(oldest) || !pollInTransit(oldest, getPingTimeoutNanos()))) {
       resendOverdueBatches(oldest, false);
     }
   }
