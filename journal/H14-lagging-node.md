@@ -34,10 +34,16 @@ They are a minority of five, but the group stopped for good. The simulator showe
 | Case | Choice | Why not the obvious one |
 | --- | --- | --- |
 | The current majority needs the laggard | The removal waits | The laggard catches up before it votes, so its eviction would only shrink the group |
-| A voter's status is old or missing | The removal waits until that voter answers, or is evicted too | An old status would evict a paused member. Ignoring it would leave the window open |
-| A checkpoint has passed the last admission | No status is needed | Otherwise a new leader would wait for every silent node |
+| A voter is silent, and its last status showed no lag | It is no laggard | Its old epoch would evict a paused member |
+| The leader has no status of a voter | It is neither a source nor a laggard | See below |
 
-**Cost.** While a node has not executed the last admission, a second silent node can delay a removal by up to 1.5 s, and a laggard's eviction by one round trip.
+**Failed attempt.** The first version waited for every missing status, unless a checkpoint had passed the last admission. But a crashed node also stops the checkpoints. In seed 1030969, all
+coordinators crashed during a removal, which then waited for their silence, and was 18 ms late. The test is `EvictionTest.removalAfterAnAdmissionDoesNotWaitForCoordinatorsThatCrashedLater`.
+
+**Limit.** If the laggard is silent from before the leader's first probe until the removal, it is evicted only once it answers. The group then stops if the remaining sources crash first.
+With the silent laggard, they are no minority. The model assumes a report of every voter.
+
+**Cost.** A laggard's eviction delays the removal by one round trip.
 
 **Tests.** `LaggingNodeTest.minorityMayCrashRightAfterTheEvictionOfASource` failed in all three cases without the fix. `laggingNodeThatTheMajorityNeedsIsNotEvictedWithASource`
 passes without it too, and guards the first row. The window lasts milliseconds on a local network, so it was not run on real processes.

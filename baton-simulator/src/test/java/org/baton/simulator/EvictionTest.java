@@ -103,6 +103,24 @@ final class EvictionTest {
    * Every slot needs every survivor's vote, although half of the relays and repair neighbors have
    * crashed. The 100 Mbit/s links expose a leader that resends its undecided slots.
    */
+  /** The new leader has no status of its predecessors, and no checkpoint has passed the admission. */
+  @Test
+  void removalAfterAnAdmissionDoesNotWaitForCoordinatorsThatCrashedLater() {
+    Scripts.assertPasses(
+        9,
+        cluster -> {
+          SimulatedMember member = Scripts.listOrdinary(cluster).getLast();
+          cluster.getFaults().crash(member, true);
+          cluster.runFor(Duration.ofMillis(500));
+          cluster.getFaults().join();
+          cluster.runFor(Duration.ofMillis(1400));
+
+          cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
+
+          Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofMillis(1400));
+        });
+  }
+
   @Test
   void removesTheLargestMinorityOfALargeGroupWithin5Seconds() {
     int memberCount = 151;

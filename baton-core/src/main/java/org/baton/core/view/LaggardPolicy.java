@@ -2,17 +2,18 @@ package org.baton.core.view;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import org.baton.core.delivery.EpochStart;
-import org.baton.core.delivery.Group;
+import org.baton.core.flow.Flow;
 import org.baton.core.health.Status;
 import org.baton.core.health.Statuses;
 import org.baton.core.state.Membership;
 import org.baton.core.state.Node;
 import org.baton.core.state.Removal;
+import org.baton.core.timing.TimingConfig;
 import org.baton.spi.ModuleContext;
 
 /**
@@ -21,51 +22,35 @@ import org.baton.spi.ModuleContext;
  * model/promotion.pml.
  */
 final class LaggardPolicy {
-  private final Group group;
-  private final Statuses statuses;
-  private Set<Long> nodeIds = Set.of();
+  private static final long MIN_LAG_NANOS = TimingConfig.DEFAULT.getProbationNanos();
 
-  /** No node was admitted after this slot. */
-  private long lastAdmissionSlot;
+  private final Flow flow;
+  private final Statuses statuses;
 
   LaggardPolicy(ModuleContext context) {
-    this.group = context.require(Group.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
     this.statuses = context.require(Statuses.SERVICE);
   }
 
-  void recordEpochStart(EpochStart start) {
-    Set<Long> previousIds = nodeIds;
-    nodeIds = start.state().membership().nodes().stream().map(Node::id).collect(Collectors.toSet());
-    if (!previousIds.containsAll(nodeIds)) {
-      lastAdmissionSlot = start.slotIndex();
-    }
-  }
-
-  /** Tells whether every majority is known to have a source after this change of the voters. */
+  /** Tells whether every majority has a source after this change, or the voters stay the same. */
   boolean keepsSources(Membership membership, List<Long> promotedIds, Collection<Long> removedIds) {
-    return hasNoLaggards()
-        || (promotedIds.isEmpty()
+    return (promotedIds.isEmpty()
             && membership.voters().stream().noneMatch(it -> removedIds.contains(it.id())))
-        || findSources(membership, promotedIds, removedIds)
-            .filter(CatchUpSources::hasSourceInEveryMajority)
-            .isPresent();
+        || estimateSources(membership, promotedIds, removedIds).hasSourceInEveryMajority();
   }
 
   /**
-   * Returns the evictions that this change of the voters needs. There are none if the current
+   * Returns the evictions that the voters after this change need. There are none if the current
    * majority needs a laggard, because it then catches up before any change is decided.
    */
   List<Removal> listRemovals(
       Membership membership, List<Long> promotedIds, Collection<Long> removedIds) {
-    if (keepsSources(membership, promotedIds, removedIds)) {
+    CatchUpSources sources = estimateSources(membership, promotedIds, removedIds);
+    if (sources.hasSourceInEveryMajority()) {
       return List.of();
     }
     List<Long> laggardIds =
-        findSources(membership, promotedIds, removedIds).stream()
-            .flatMap(it -> it.listLaggards().stream())
-            .map(CatchUpSources.Voter::memberId)
-            .filter(this::isReporting)
-            .toList();
+        sources.listLaggards().stream().map(CatchUpSources.Voter::memberId).toList();
     long otherCount =
         membership.voters().stream()
             .filter(it -> isReporting(it.id()) && !laggardIds.contains(it.id()))
@@ -77,32 +62,60 @@ final class LaggardPolicy {
         : List.of();
   }
 
-  /** The result is empty unless the node of every next voter has sent a status. */
-  Optional<CatchUpSources> findSources(
+  /** The result is empty unless the node of every remaining voter has sent a status. */
+  Optional<CatchUpSources> findSources(Membership membership, Set<Long> removedIds) {
+    Map<Long, Optional<Status>> statusesById = collectStatuses(membership, List.of(), removedIds);
+    return statusesById.containsValue(Optional.empty())
+        ? Optional.empty()
+        : Optional.of(
+            new CatchUpSources(
+                statusesById.entrySet().stream()
+                    .map(it -> CatchUpSources.Voter.of(it.getKey(), it.getValue().orElseThrow()))
+                    .toList()));
+  }
+
+  /**
+   * A removal has a deadline, so it cannot wait for the status of a silent voter. Such a voter is a
+   * laggard only if it lagged at its last report. Without any status, it counts as a new node.
+   */
+  private CatchUpSources estimateSources(
       Membership membership, List<Long> promotedIds, Collection<Long> removedIds) {
+    Map<Long, Optional<Status>> statusesById = collectStatuses(membership, promotedIds, removedIds);
+    long maxEntryEpoch =
+        statusesById.values().stream().flatMap(Optional::stream).mapToLong(Status::entryEpoch).max().orElse(0);
     List<CatchUpSources.Voter> voters = new ArrayList<>();
+    statusesById.forEach(
+        (id, status) -> {
+          long epoch =
+              status
+                  .map(Status::epoch)
+                  .filter(it -> it < maxEntryEpoch && (isReporting(id) || hasReportedLag(id)))
+                  .orElse(maxEntryEpoch);
+          voters.add(new CatchUpSources.Voter(id, status.map(Status::entryEpoch).orElse(maxEntryEpoch), epoch));
+        });
+    return new CatchUpSources(voters);
+  }
+
+  /** Returns the last status of each next voter's node, by member id. */
+  private Map<Long, Optional<Status>> collectStatuses(
+      Membership membership, List<Long> promotedIds, Collection<Long> removedIds) {
+    Map<Long, Optional<Status>> statusesById = new LinkedHashMap<>();
     for (Node node : membership.nodes()) {
-      Status status = statuses.findLastStatus(node.toPeer()).orElse(null);
-      for (long memberId : node.listMemberIds()) {
-        if (removedIds.contains(memberId)
-            || !(node.voterIds().contains(memberId) || promotedIds.contains(memberId))) {
-          continue;
-        }
-        if (status == null) {
-          return Optional.empty();
-        }
-        voters.add(CatchUpSources.Voter.of(memberId, status));
-      }
+      Optional<Status> status = statuses.findLastStatus(node.toPeer());
+      node.voterIds().forEach(id -> statusesById.put(id, status));
+      promotedIds.stream().filter(node::contains).forEach(id -> statusesById.put(id, status));
     }
-    return Optional.of(new CatchUpSources(voters));
+    removedIds.forEach(statusesById::remove);
+    return statusesById;
   }
 
-  /** This needs no status, so a new leader can remove a crashed node beside a silent one. */
-  private boolean hasNoLaggards() {
-    return group.getStableSlot() > lastAdmissionSlot;
+  private boolean hasReportedLag(long memberId) {
+    return statuses
+        .findLastReport(memberId)
+        .filter(it -> flow.getLag(it.nodeStatus().executedSlot(), it.receivedNanos()).nanos() > MIN_LAG_NANOS)
+        .isPresent();
   }
 
-  /** An old status may show a lag that has ended. */
   private boolean isReporting(long memberId) {
     return statuses.findFreshReport(memberId).isPresent();
   }

@@ -61,7 +61,7 @@ final class LearnerPolicy {
     CatchUpSources sources =
         learners.isEmpty()
             ? null
-            : laggardPolicy.findSources(membership, List.of(), removedIds).orElse(null);
+            : laggardPolicy.findSources(membership, removedIds).orElse(null);
     if (sources == null) {
       return List.of();
     }

@@ -60,7 +60,7 @@ public final class ViewModule implements ProtocolModule, Group.Events {
 
   @Override
   public void onEpoch(EpochStart start) {
-    planner.recordEpochStart(start);
+    planner.recordEpochStart();
   }
 
   @Override

@@ -12,7 +12,6 @@ import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.admission.PendingJoiners;
 import org.baton.core.archive.Archives;
-import org.baton.core.delivery.EpochStart;
 import org.baton.core.flow.Flow;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.health.Statuses;
@@ -72,8 +71,7 @@ final class ViewPlanner {
     this.resignation = new RepeatedCommand(context);
   }
 
-  void recordEpochStart(EpochStart start) {
-    laggardPolicy.recordEpochStart(start);
+  void recordEpochStart() {
     epochStartNanos = clock.getNanos();
   }
 
