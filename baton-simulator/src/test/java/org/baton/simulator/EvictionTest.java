@@ -103,7 +103,9 @@ final class EvictionTest {
    * Every slot needs every survivor's vote, although half of the relays and repair neighbors have
    * crashed. The 100 Mbit/s links expose a leader that resends its undecided slots.
    */
-  /** The new leader has no status of its predecessors, and no checkpoint has passed the admission. */
+  /**
+   * The new leader has no status of its predecessors, and no checkpoint has passed the admission.
+   */
   @Test
   void removalAfterAnAdmissionDoesNotWaitForCoordinatorsThatCrashedLater() {
     Scripts.assertPasses(
@@ -117,7 +119,8 @@ final class EvictionTest {
 
           cluster.listCoordinators().forEach(it -> cluster.getFaults().crash(it, true));
 
-          Scripts.awaitCondition(cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofMillis(1400));
+          Scripts.awaitCondition(
+              cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofMillis(1400));
         });
   }
 

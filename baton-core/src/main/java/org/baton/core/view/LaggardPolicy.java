@@ -82,7 +82,11 @@ final class LaggardPolicy {
       Membership membership, List<Long> promotedIds, Collection<Long> removedIds) {
     Map<Long, Optional<Status>> statusesById = collectStatuses(membership, promotedIds, removedIds);
     long maxEntryEpoch =
-        statusesById.values().stream().flatMap(Optional::stream).mapToLong(Status::entryEpoch).max().orElse(0);
+        statusesById.values().stream()
+            .flatMap(Optional::stream)
+            .mapToLong(Status::entryEpoch)
+            .max()
+            .orElse(0);
     List<CatchUpSources.Voter> voters = new ArrayList<>();
     statusesById.forEach(
         (id, status) -> {
@@ -91,7 +95,9 @@ final class LaggardPolicy {
                   .map(Status::epoch)
                   .filter(it -> it < maxEntryEpoch && (isReporting(id) || hasReportedLag(id)))
                   .orElse(maxEntryEpoch);
-          voters.add(new CatchUpSources.Voter(id, status.map(Status::entryEpoch).orElse(maxEntryEpoch), epoch));
+          voters.add(
+              new CatchUpSources.Voter(
+                  id, status.map(Status::entryEpoch).orElse(maxEntryEpoch), epoch));
         });
     return new CatchUpSources(voters);
   }
@@ -112,7 +118,10 @@ final class LaggardPolicy {
   private boolean hasReportedLag(long memberId) {
     return statuses
         .findLastReport(memberId)
-        .filter(it -> flow.getLag(it.nodeStatus().executedSlot(), it.receivedNanos()).nanos() > MIN_LAG_NANOS)
+        .filter(
+            it ->
+                flow.getLag(it.nodeStatus().executedSlot(), it.receivedNanos()).nanos()
+                    > MIN_LAG_NANOS)
         .isPresent();
   }
 

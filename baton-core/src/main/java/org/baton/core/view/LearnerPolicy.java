@@ -59,9 +59,7 @@ final class LearnerPolicy {
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
     List<ObservedMember> learners = listReadyLearners(membership, removedIds);
     CatchUpSources sources =
-        learners.isEmpty()
-            ? null
-            : laggardPolicy.findSources(membership, removedIds).orElse(null);
+        learners.isEmpty() ? null : laggardPolicy.findSources(membership, removedIds).orElse(null);
     if (sources == null) {
       return List.of();
     }
