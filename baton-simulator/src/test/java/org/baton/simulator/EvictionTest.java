@@ -100,10 +100,6 @@ final class EvictionTest {
   }
 
   /**
-   * Every slot needs every survivor's vote, although half of the relays and repair neighbors have
-   * crashed. The 100 Mbit/s links expose a leader that resends its undecided slots.
-   */
-  /**
    * The new leader has no status of its predecessors, and no checkpoint has passed the admission.
    */
   @Test
@@ -124,6 +120,10 @@ final class EvictionTest {
         });
   }
 
+  /**
+   * Every slot needs every survivor's vote, although half of the relays and repair neighbors have
+   * crashed. The 100 Mbit/s links expose a leader that resends its undecided slots.
+   */
   @Test
   void removesTheLargestMinorityOfALargeGroupWithin5Seconds() {
     int memberCount = 151;
