@@ -25,10 +25,11 @@ The first draft defined "no backlog" by slots only. In an idle group, a follower
 A model-run test of this fix had three Python clients hang in their first message. All were promoted, and nothing was accepted
 for the 32 s observed. A daemon's `onMessage` returned once `FrameWriter` had queued the message, so 512 KiB and the socket's buffer counted as consumed.
 
-**Fix.** The client [reports its consumed index](O26-slow-socket-client.md). Until its first view, the last `onMessage` of each slot waits for that report, so its consumed slots are exact too.
+**Fix.** The client [reports its consumed index](O26-slow-socket-client.md). `LearnerProgress` counts a slot as consumed once that index has passed it.
 With the same three clients, the view keeps its two members, and sends are accepted.
 
-**Cost.** A joiner, or a replay of the archive, takes one round trip on the socket for each slot.
+**A regression.** The first version made the last `onMessage` of each slot wait for the report, until the first view. A model-run attempt to break it used a client that commits for 20 ms whenever its
+input is empty. It got one slot for each commit, so a replay took 7 times as long as the archived traffic, and a joiner never caught up. Nothing blocks now: `joinerReceivesLaterSlotsBeforeItReportsEarlierOnes`.
 
 **Test.** `ClientProgressTest.joinerThatHangsInItsFirstMessageIsEvictedWithoutEnteringTheView`. It replaces an expected failure that only showed the cause in `FrameWriter`.
 

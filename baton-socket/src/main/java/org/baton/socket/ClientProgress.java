@@ -44,22 +44,10 @@ final class ClientProgress {
           "CONSUMED has index %d, expected %d to %d".formatted(index, consumedIndex, queuedIndex));
     }
     consumedIndex = index;
-    notifyAll();
   }
 
   /** Called when no further report can arrive. */
   synchronized void close() {
     consumedIndex = UNREPORTED;
-    notifyAll();
-  }
-
-  synchronized void awaitConsumed(long index) {
-    try {
-      while (consumedIndex < index) {
-        wait();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
   }
 }

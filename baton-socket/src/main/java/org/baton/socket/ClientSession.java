@@ -58,7 +58,6 @@ public final class ClientSession implements Application {
   private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
   private final CompletableFuture<Boolean> outputEnded = new CompletableFuture<>();
   private volatile boolean hasSuccessor;
-  private boolean hasJoined;
   private volatile @Nullable RestoreEnd restoreEnd;
   private final Thread writerThread =
       Thread.ofPlatform().daemon().name("baton-socket-writer").unstarted(this::writeFrames);
@@ -118,15 +117,10 @@ public final class ClientSession implements Application {
   public void onMessage(Message message) {
     progress.recordQueued(message.index());
     getOutput().addMessage(message);
-    if (!hasJoined && message.isEndOfBatch()) {
-      // A learner is promoted for its consumed slots, so none of them may only be queued.
-      progress.awaitConsumed(message.index());
-    }
   }
 
   @Override
   public void onView(View view) {
-    hasJoined |= view.members().contains(attachedMember.join().getSelf());
     var frame = new FrameBuilder(FrameType.VIEW);
     frame.putLong(view.id()).putLong(view.index()).putInt(view.members().size());
     view.members().forEach(frame::putPeer);
@@ -148,7 +142,7 @@ public final class ClientSession implements Application {
   public Snapshot takeSnapshot() {
     attachedMember.join();
     SnapshotPipe pipe = snapshots.requestSnapshot(reportsProgress);
-    pipe.awaitCapture(progress::getConsumedIndex);
+    pipe.awaitCapture();
     return pipe;
   }
 

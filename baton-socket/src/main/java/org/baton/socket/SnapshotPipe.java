@@ -7,7 +7,6 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.baton.api.Snapshot;
 import org.baton.core.transfer.SnapshotDelay;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ final class SnapshotPipe implements Snapshot {
 
   private static final int CHUNK_OVERHEAD_BYTES = 32;
 
-  /** A client that neither reaches the request nor consumes a message in this time may hang. */
+  /** A client that has not reached the request by then may hang, which must not be excused. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration CAPTURE_TIMEOUT = Duration.ofNanos(SnapshotDelay.MAX_NANOS);
@@ -77,25 +76,10 @@ final class SnapshotPipe implements Snapshot {
     notifyAll();
   }
 
-  /**
-   * Waits while the client consumes the earlier messages, and captures its state. After a timeout,
-   * the snapshot can still succeed.
-   */
-  synchronized void awaitCapture(LongSupplier consumedIndex) {
-    if (reportsProgress && awaitStart(consumedIndex)) {
+  /** Waits while the client captures its state. After a timeout, the snapshot can still succeed. */
+  synchronized void awaitCapture() {
+    if (reportsProgress && waitUntil(() -> started, START_TIMEOUT)) {
       var _ = waitUntil(() -> captured, CAPTURE_TIMEOUT);
-    }
-  }
-
-  private boolean awaitStart(LongSupplier consumedIndex) {
-    while (true) {
-      long previousIndex = consumedIndex.getAsLong();
-      if (waitUntil(() -> started, START_TIMEOUT)) {
-        return true;
-      }
-      if (consumedIndex.getAsLong() == previousIndex) {
-        return false;
-      }
     }
   }
 

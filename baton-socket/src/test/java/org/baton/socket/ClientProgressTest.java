@@ -51,12 +51,30 @@ class ClientProgressTest extends SocketTestBase {
     assertHungJoinerIsEvicted();
   }
 
-  private void assertHungJoinerIsEvicted() throws Exception {
+  @Test
+  void joinerReceivesLaterSlotsBeforeItReportsEarlierOnes() throws Exception {
+    restoreWithBacklog(3);
+
+    for (int index = 1; index <= 30; index++) {
+      assertThat(client.skipTo(FrameType.MESSAGE).getLong()).isEqualTo(index);
+    }
+    reportConsumed(30);
+
+    assertThat(member.whenJoined()).succeedsWithin(TIMEOUT);
+  }
+
+  private void restoreWithBacklog(int slotCount) throws Exception {
     startSession(application -> joinGroup(founder, application));
     snapshotTaken.join();
-    sendMessages(10);
+    for (int i = 0; i < slotCount; i++) {
+      sendMessages(10);
+    }
     snapshotReleased.complete(true);
     acknowledgeRestore();
+  }
+
+  private void assertHungJoinerIsEvicted() throws Exception {
+    restoreWithBacklog(1);
     client.skipTo(FrameType.MESSAGE);
 
     await()
@@ -79,7 +97,7 @@ class ClientProgressTest extends SocketTestBase {
 
   /** The client takes longer than the group's timeout for what one socket read returns. */
   @Test
-  void slowClientIsNotEvictedAndKeepsItsTimeForASnapshot() throws Exception {
+  void slowClientIsNotEvictedAndHoldsNoJoinerAsItsDonor() throws Exception {
     joinAsThirdMember();
     sendMessages(1000);
     await().atMost(TIMEOUT).until(() -> member.getStatus().orderedIndex() == 1000);
@@ -94,7 +112,7 @@ class ClientProgressTest extends SocketTestBase {
     }
 
     assertThat(founder.getStatus().departures()).isEmpty();
-    assertThat(snapshot).isNotDone();
+    assertThat(snapshot).succeedsWithin(Duration.ofSeconds(3));
   }
 
   @Test

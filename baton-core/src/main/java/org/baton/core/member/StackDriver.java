@@ -205,11 +205,13 @@ final class StackDriver implements Network.Receiver {
 
   /** Thread-safe. */
   private MemberReport createReport() {
+    // The slot is read first, so that the index covers its messages.
+    long consumedSlot = deliveryQueue.getConsumedSlot();
     long deliveredIndex = deliveryQueue.getConsumedIndex();
     long consumedIndex = Math.min(deliveredIndex, externalConsumedIndex.getAsLong());
     return new MemberReport(
         local.self().id(),
-        deliveryQueue.getConsumedSlot(),
+        consumedSlot,
         deliveryQueue.getBacklog().getReleasedSlot(),
         consumedIndex,
         deliveryQueue.getSnapshotDelayNanos(),

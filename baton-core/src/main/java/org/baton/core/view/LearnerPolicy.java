@@ -117,7 +117,7 @@ final class LearnerPolicy {
     long readyNanos = getReadyNanos(learner);
     long idleNanos = updateProgress(learner).getIdleNanos();
     boolean isConsuming = idleNanos < TIMING.getProbationNanos();
-    boolean hasConsumedAllSlots = learner.getConsumedSlot() >= learner.nodeStatus().executedSlot();
+    boolean hasConsumedAllSlots = updateProgress(learner).getConsumedSlot() >= learner.nodeStatus().executedSlot();
     if (getLagNanos(learner) < TIMING.getGracePeriodNanos()) {
       return hasConsumedAllSlots
           || isConsuming
@@ -161,7 +161,7 @@ final class LearnerPolicy {
   }
 
   private long getLagNanos(ObservedMember member) {
-    return flow.getLag(member.getConsumedSlot(), member.receivedNanos()).nanos();
+    return flow.getLag(updateProgress(member).getConsumedSlot(), member.receivedNanos()).nanos();
   }
 
   private LearnerProgress updateProgress(ObservedMember learner) {

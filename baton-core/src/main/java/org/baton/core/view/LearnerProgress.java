@@ -1,5 +1,6 @@
 package org.baton.core.view;
 
+import java.util.ArrayDeque;
 import org.baton.core.health.ObservedMember;
 import org.baton.core.timing.TimingConfig;
 
@@ -8,6 +9,11 @@ final class LearnerProgress {
   /** After a longer interval, as between two leaderships, the time of a change is unknown. */
   private static final long MAX_REPORT_INTERVAL_NANOS = TimingConfig.DEFAULT.getProbationNanos();
 
+  /** The callbacks have passed {@code slotIndex}, and the messages up to {@code lastIndex}. */
+  private record BufferedSlot(long slotIndex, long lastIndex) {}
+
+  private final ArrayDeque<BufferedSlot> bufferedSlots = new ArrayDeque<>();
+  private long consumedSlot;
   private ObservedMember last;
   private long messageNanos = Long.MIN_VALUE / 2;
   private long advanceNanos;
@@ -18,6 +24,8 @@ final class LearnerProgress {
   }
 
   void recordReport(ObservedMember next) {
+    long previousSlot = consumedSlot;
+    updateConsumedSlot(next);
     boolean isComparable =
         last.report().restored()
             && next.receivedNanos() - last.receivedNanos() <= MAX_REPORT_INTERVAL_NANOS;
@@ -27,11 +35,28 @@ final class LearnerProgress {
     }
     if (!isComparable
         || hasConsumedMessage
-        || next.getConsumedSlot() > last.getConsumedSlot()
+        || consumedSlot > previousSlot
         || next.report().snapshotDelayNanos() > last.report().snapshotDelayNanos()) {
       advanceNanos = next.receivedNanos();
     }
     last = next;
+  }
+
+  private void updateConsumedSlot(ObservedMember next) {
+    long consumedIndex = next.report().consumedIndex();
+    long lastIndex = consumedIndex + next.report().bufferedCount();
+    if (!bufferedSlots.isEmpty() && bufferedSlots.getLast().lastIndex() == lastIndex) {
+      bufferedSlots.removeLast();
+    }
+    bufferedSlots.add(new BufferedSlot(next.getConsumedSlot(), lastIndex));
+    while (!bufferedSlots.isEmpty() && bufferedSlots.getFirst().lastIndex() <= consumedIndex) {
+      consumedSlot = bufferedSlots.removeFirst().slotIndex();
+    }
+  }
+
+  /** Excludes the slots whose messages wait in the buffer of a socket client. */
+  long getConsumedSlot() {
+    return consumedSlot;
   }
 
   /**
