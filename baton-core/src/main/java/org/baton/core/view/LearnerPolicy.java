@@ -117,7 +117,8 @@ final class LearnerPolicy {
     long readyNanos = getReadyNanos(learner);
     long idleNanos = updateProgress(learner).getIdleNanos();
     boolean isConsuming = idleNanos < TIMING.getProbationNanos();
-    boolean hasConsumedAllSlots = updateProgress(learner).getConsumedSlot() >= learner.nodeStatus().executedSlot();
+    boolean hasConsumedAllSlots =
+        updateProgress(learner).getConsumedSlot() >= learner.nodeStatus().executedSlot();
     if (getLagNanos(learner) < TIMING.getGracePeriodNanos()) {
       return hasConsumedAllSlots
           || isConsuming
