@@ -56,7 +56,7 @@ Without the comparison, the slow uplink of `smallRunsAreNotRepeatedWhileTheyAreQ
 
 **Test.** `runsBypassAWriterWhoseBulkConnectionIsStalled`, which fails without the fix. `LargePacketLossTest` had missed it, because its probes overtake the lost frames.
 
-**Cost.** Such a sender waits 1 to 2 s.
+**Cost.** In one run of each script, such a sender waited 2.3 and 2.1 s. The slow uplinks of the next section then gave 198 repetitions, in one run.
 
 ## The runs for a new leaf (open)
 
