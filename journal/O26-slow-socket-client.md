@@ -5,11 +5,9 @@
 **How it showed.** A Python client consumed 150 messages/s of a burst of 15,000 small ones. It was evicted with "it lags by 19181 ms" while it was catching up.
 
 **Cause.** `FrameWriter` freed its queue only after a whole batch of 256 KiB. Below about 26 kB/s, one `onMessage` therefore blocked for over 10 s, and `LagPolicy` saw no progress.
-The same blindness let the pace of slow clients advance in steps of 256 KiB.
 
 **Fix.** Version 3 of the local socket has `CONSUMED`, and a member reports that index.
-For a client that cannot report, and for 10 s after a write has waited for 100 ms, each write of 32 frames frees its part of the queue, and the socket's buffer holds about two such writes. That smooths the pace, and
-covers clients that cannot report: those of versions 1 and 2, and leavers. The buffer grows again for the last frames, so that `TERMINATED` needs no read.
+Each write of 64 KiB also frees its part of the queue.
 
 | Rejected on paper | Why |
 | --- | --- |
@@ -24,10 +22,12 @@ The Python client of version 2 could not connect to a released daemon, which bro
 **A regression.** The first version also let `takeSnapshot` wait for as long as the client consumed the messages before the request. That counted as a slow snapshot, and a model-run test saw a joiner wait for such
 a donor for 60 s. It was undone: a client that is over 10 s behind loses the joiner to another donor, and its snapshot fails 30 s later.
 
-**Cost.** `DeliveryBenchmark` on 3 shared cores, one run each. For clients before version 3, 200 B fell from 2,020,000 to 645,000 deliveries/s, 2,000 B from 474,000 to 283,000, and 64 KiB from 14,400 to 12,300.
-The first version used small writes for every client. Version 3 now gets 1,840,000, 394,000 and 15,900.
-The shared memory has format 5. The benchmark itself had been failing on `ACCEPTED` frames.
+**A second failed attempt.** For clients that cannot report, the daemon wrote 32 frames at a time into a socket buffer of about 64 messages. A version 1 client at 150 messages/s then stayed in the view.
+But `DeliveryBenchmark` fell from 2,020,000 to 645,000 deliveries/s of 200 B. Worse, a model-run test used an unchanged client that commits for 100 ms whenever its input is empty, and it fell from 15,600 to 1,200 messages/s.
+Shrinking the buffer only after a slow write cannot tell that client from a slow reader, and comes after the full buffer that causes the eviction. The socket has its default buffer again.
 
-**What remains.** A client that cannot report must read about 64 messages in 10 s, or 4 KiB of smaller ones. `verySlowClientOfVersion2IsNotEvicted` is the expected failure.
+**Cost.** The shared memory has format 5. The benchmark itself had been failing on `ACCEPTED` frames.
+
+**What remains.** A client that cannot report, because it is older or is leaving, must still read about 26 kB/s. If most clients are slow, the pace advances in steps of the socket's buffer. `verySlowClientOfVersion2IsNotEvicted` is the expected failure.
 
 **Tests.** `ClientProgressTest.slowClientIsNotEvictedAndHoldsNoJoinerAsItsDonor`, and `FrameWriterTest`, which was the expected failure.

@@ -14,10 +14,6 @@ final class ClientProgress {
     consumedIndex = reportsConsumption ? 0 : UNREPORTED;
   }
 
-  boolean isReporting() {
-    return consumedIndex != UNREPORTED;
-  }
-
   long getConsumedIndex() {
     return consumedIndex;
   }

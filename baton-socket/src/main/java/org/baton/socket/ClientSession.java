@@ -35,7 +35,6 @@ public final class ClientSession implements Application {
   private static final Logger LOG = PlainTextLogger.getLogger(ClientSession.class);
   private static final int READ_BUFFER_BYTES = 64 << 10;
   private static final int RESTORE_CHUNK_BYTES = 256 << 10;
-  private static final int FRAMES_PER_SMALL_WRITE = 32;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
   // The first protocol versions in which a client reports its snapshot work, and consumed messages.
@@ -227,18 +226,9 @@ public final class ClientSession implements Application {
     }
   }
 
-  /** Small writes cost throughput, but show progress, and let the pace follow a slow client. */
-  private int getFramesPerWrite() {
-    return progress.isReporting() && !output.isClientSlow()
-        ? Integer.MAX_VALUE
-        : FRAMES_PER_SMALL_WRITE;
-  }
-
   private void writeFrames() {
-    var socketBuffer = new SocketBuffer(channel);
-    var _ = output.whenEnded().thenRun(socketBuffer::maximize);
     try (channel) {
-      output.writeTo(channel, this::getFramesPerWrite, socketBuffer::resize);
+      output.writeTo(channel);
     } catch (IOException e) {
       LOG.debug("Cannot write to the client", e);
     } finally {

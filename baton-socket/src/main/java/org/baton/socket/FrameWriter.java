@@ -4,13 +4,9 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.IntSupplier;
-import java.util.function.LongConsumer;
 import org.baton.api.Message;
 
 /**
@@ -25,11 +21,8 @@ final class FrameWriter {
   /** Includes the unwritten part of the batch. */
   private static final int MAX_QUEUED_BYTES = 512 << 10;
 
-  /** Each write frees its part of the queue, and ends with the frame that reaches this size. */
+  /** Each write frees its part of the queue. */
   private static final int MAX_BYTES_PER_WRITE = 64 << 10;
-
-  private static final Duration SLOW_WRITE = Duration.ofMillis(100);
-  private static final Duration SLOW_PERIOD = Duration.ofSeconds(10);
 
   /** Holds the 1,024 unanswered requests that a client may have. */
   private static final int MAX_QUEUED_REPLY_BYTES = 64 << 10;
@@ -45,9 +38,7 @@ final class FrameWriter {
   private volatile long acceptedSequence;
   private long reportedSequence;
   private boolean ended;
-  private final CompletableFuture<Boolean> endedFuture = new CompletableFuture<>();
   private final AtomicLong writtenBytes = new AtomicLong();
-  private volatile long slowEndNanos = System.nanoTime();
   private volatile boolean isWriting;
   private volatile long lastWriteNanos = System.nanoTime();
 
@@ -114,24 +105,13 @@ final class FrameWriter {
         });
   }
 
-  /** Completes when no further frame is queued. */
-  CompletableFuture<?> whenEnded() {
-    return endedFuture.copy();
-  }
-
-  /**
-   * Writes batches until the last frame is written or {@code channel} fails.
-   *
-   * @param frameLimit is asked before each write for its maximum number of frames
-   * @param bufferSizer then gets the size of that many such frames
-   */
-  void writeTo(WritableByteChannel channel, IntSupplier frameLimit, LongConsumer bufferSizer)
-      throws IOException {
+  /** Writes batches until the last frame is written or {@code channel} fails. */
+  void writeTo(WritableByteChannel channel) throws IOException {
     try {
       for (ByteBuffer bytes = takeBatch(); bytes.hasRemaining(); bytes = takeBatch()) {
         isWriting = true;
         while (bytes.hasRemaining()) {
-          writeNextFrames(bytes, channel, frameLimit.getAsInt(), bufferSizer);
+          writeNextBytes(bytes, channel);
         }
         isWriting = false;
       }
@@ -141,36 +121,17 @@ final class FrameWriter {
     }
   }
 
-  private void writeNextFrames(
-      ByteBuffer frames, WritableByteChannel channel, int maxFrameCount, LongConsumer bufferSizer)
-      throws IOException {
-    int byteCount = 0;
-    int frameCount = 0;
-    while (byteCount < Math.min(frames.remaining(), MAX_BYTES_PER_WRITE)
-        && frameCount < maxFrameCount) {
-      byteCount += Frame.HEADER_BYTES + frames.getInt(frames.position() + byteCount);
-      frameCount++;
-    }
-    bufferSizer.accept((long) (byteCount / frameCount) * maxFrameCount);
-    long startNanos = System.nanoTime();
-    for (var part = frames.slice(frames.position(), byteCount); part.hasRemaining(); ) {
-      writtenBytes.addAndGet(channel.write(part));
-    }
-    frames.position(frames.position() + byteCount);
+  private void writeNextBytes(ByteBuffer bytes, WritableByteChannel channel) throws IOException {
+    int maxBytes = Math.min(bytes.remaining(), MAX_BYTES_PER_WRITE);
+    int byteCount = channel.write(bytes.slice(bytes.position(), maxBytes));
+    bytes.position(bytes.position() + byteCount);
+    writtenBytes.addAndGet(byteCount);
     lastWriteNanos = System.nanoTime();
-    if (lastWriteNanos - startNanos > SLOW_WRITE.toNanos()) {
-      slowEndNanos = lastWriteNanos + SLOW_PERIOD.toNanos();
-    }
     updateQueue(
         () -> {
-          unwrittenBatchBytes = frames.remaining();
+          unwrittenBatchBytes -= byteCount;
           notFull.signalAll();
         });
-  }
-
-  /** Tells whether a recent write has waited long for the client. */
-  boolean isClientSlow() {
-    return System.nanoTime() - slowEndNanos < 0;
   }
 
   /** Tells whether a batch is in a write, which blocks until the client has read earlier ones. */
@@ -193,7 +154,6 @@ final class FrameWriter {
           ended = true;
           notFull.signalAll();
         });
-    endedFuture.complete(true);
   }
 
   /** Returns an empty buffer after the last frame. */

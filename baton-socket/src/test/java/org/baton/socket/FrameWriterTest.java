@@ -42,7 +42,7 @@ class FrameWriterTest {
       var _ =
           executor.submit(
               () -> {
-                writer.writeTo(sink, () -> 32, _ -> {});
+                writer.writeTo(sink);
                 return true;
               });
       addMessages(MESSAGES_PER_QUEUE);
