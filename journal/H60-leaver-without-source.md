@@ -15,6 +15,10 @@ only lagging voters kept their sources. The same happened if the laggard and its
 | The oldest node stays while any leaver runs | It would wait although a younger node holds the backlog too |
 | A removed node keeps serving the leavers | It knows neither their positions nor the other sources, and two such nodes could wait for each other |
 
+**A host of several members.** A model-run test of this fix replaced both members of the last source in turn. The node stayed, but the leaver knew only its former members, and a new
+delegate announces itself only to the view. A report now names the member's entry slot, and a member that the leaver knows stays too. Announcing each takeover to all former
+leavers was rejected on paper: it would connect to up to 2,048 addresses. `lastOldMemberOfASourceStaysForALaggingLeaver` failed without this.
+
 **Cost.** That leave lasts until the leaver has its backlog, or has been silent for 2.5 s. A crash or an eviction of the last source still ends the leaver as `EVICTED`.
 
 **Test.** `LaggingNodeTest.lastSourceOfALaggingLeaverStaysBesideNewerNodes`. All four cases failed without the fix.

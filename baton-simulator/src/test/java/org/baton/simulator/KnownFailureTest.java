@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.baton.api.MemberStatus;
 import org.baton.api.Refusal;
 import org.baton.api.Termination;
@@ -69,34 +69,34 @@ final class KnownFailureTest {
   }
 
   @Test
+  void pausedMemberResumesBesideAMemberThatHasJustDied() {
+    assertThat(measureRemovalAfterAPause(ClusterSettings.of(5))).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
   @ExpectedToFail(
       value =
           "O3: a killed member that is alone on its host is removed after 1.5 s, because a firewall's resets look the same",
       withExceptions = AssertionError.class)
   void pausedMemberResumesIntoTheRemovalOfAMemberThatHasJustDied() {
-    crashAtTheEndOfAPause(
-        ClusterSettings.of(5), cluster -> Scripts.listOrdinary(cluster).getLast());
+    assertThat(measureRemovalAfterAPause(ClusterSettings.of(5))).isLessThanOrEqualTo(Duration.ofSeconds(1));
   }
 
   @Test
   void pausedMemberResumesIntoTheRemovalOfAFollowerThatHasJustDied() {
-    crashAtTheEndOfAPause(
-        ClusterSettings.of(5).withHostCount(4), cluster -> cluster.getMembers().getLast());
+    assertThat(measureRemovalAfterAPause(ClusterSettings.of(5).withHostCount(4))).isLessThanOrEqualTo(Duration.ofSeconds(1));
   }
 
-  private static void crashAtTheEndOfAPause(
-      ClusterSettings settings, Function<Cluster, SimulatedMember> selectVictim) {
+  /** Kills a member 10 ms before a sender's pause ends. Returns the time until its removal, and at least 1 s. */
+  private static Duration measureRemovalAfterAPause(ClusterSettings settings) {
+    AtomicLong removalNanos = new AtomicLong();
     Scripts.assertPasses(
         1,
         settings,
         cluster -> {
           cluster.forbidEvictions();
-          SimulatedMember victim = selectVictim.apply(cluster);
-          SimulatedMember sender =
-              Scripts.listOrdinary(cluster).stream()
-                  .filter(it -> !it.equals(victim))
-                  .findFirst()
-                  .orElseThrow();
+          List<SimulatedMember> ordinary = Scripts.listOrdinary(cluster);
+          SimulatedMember sender = ordinary.getFirst();
           SeededRandom random = cluster.getWorld().splitRandom();
           long lastSequence = 0;
           for (int count = 0; count < 200; count++) {
@@ -104,11 +104,14 @@ final class KnownFailureTest {
           }
           cluster.getFaults().pause(sender, Duration.ofSeconds(1));
           cluster.runFor(Duration.ofMillis(990));
-          cluster.getFaults().crash(victim, false);
+          cluster.getFaults().crash(ordinary.getLast(), false);
+          long crashNanos = cluster.getWorld().getNanos();
           cluster.runFor(Duration.ofSeconds(1));
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(lastSequence);
-          assertThat(sender.getApplication().getView().members()).hasSize(4);
+          Scripts.awaitCondition(cluster, () -> sender.getApplication().getView().members().size() == 4, REMOVAL_TIMEOUT);
+          removalNanos.set(cluster.getWorld().getNanos() - crashNanos);
         });
+    return Duration.ofNanos(removalNanos.get());
   }
 
   @Test

@@ -300,6 +300,35 @@ class LaggingNodeTest {
         });
   }
 
+  /** The leaver knows no newer member of that host, so it could not reach the node. */
+  @Test
+  void lastOldMemberOfASourceStaysForALaggingLeaver() {
+    DepartureTest.assertNoViolations(
+        1,
+        ClusterSettings.of(4).withHostCount(3),
+        cluster -> {
+          List<SimulatedMember> members = List.copyOf(cluster.getMembers());
+          SimulatedMember leaver = members.get(2);
+          cluster.getWorkload().stop();
+          sendPeriodically(cluster, members.get(1), 2000);
+          delayBlocks(cluster, leaver);
+          dropBlocks(cluster, leaver);
+          cluster.getFaults().leave(leaver);
+          endDelay(cluster, leaver);
+
+          for (SimulatedMember member : List.of(members.get(1), members.getFirst())) {
+            cluster.getFaults().leave(member);
+            assertLeaves(cluster, member);
+            Scripts.awaitCondition(
+                cluster, cluster.getFaults().restart(member)::isActive, Duration.ofSeconds(5));
+          }
+          cluster.getFaults().leave(members.getLast());
+
+          assertLeaves(cluster, leaver);
+          assertLeaves(cluster, members.getLast());
+        });
+  }
+
   @Test
   void takeoverOnTheLeadingHostRestoresNoLaggingNode() {
     Scripts.assertPasses(

@@ -88,6 +88,24 @@ final class LongRoundTripTest {
         cluster -> crashTwoMembers(cluster, Duration.ofMillis(1500), Scripts.getLeader(cluster)));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "O1: each pause of another member changes the prepared view, which takes two round trips",
+      withExceptions = AssertionError.class)
+  void removesACrashWithin5SecondsWhileAnotherMemberPauses() {
+    runScript(
+        560,
+        cluster -> {
+          SimulatedMember paused = Scripts.listOrdinary(cluster).getLast();
+          for (int index = 0; index < 5; index++) {
+            cluster.schedule(
+                Duration.ofMillis(1200L * index).toNanos(),
+                () -> cluster.getFaults().pause(paused, Duration.ofMillis(950)));
+          }
+          assertRemovedInTime(cluster, Scripts.listOrdinary(cluster).getFirst());
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {500, 740})
   void pausesOfOneSecondEvictNobody(int roundTripMillis) {

@@ -38,15 +38,16 @@ public record MemberReport(
    *
    * @param settledEpoch on the leader's delegate, its epoch once the nodes that left before it have
    *     terminated or fallen silent; otherwise 0
+   * @param entrySlot the slot that admitted the member
    */
   public record Details(
       boolean modulesLoaded,
       boolean leaving,
       DiskStatus disk,
       Optional<SwapPreparation> swap,
-      long settledEpoch) {
+      long settledEpoch, long entrySlot) {
     public static final Details INITIAL =
-        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0);
+        new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0);
   }
 
   public boolean hasDroppedSlots() {

@@ -30,8 +30,14 @@ final class LeaverSources {
             .min()
             .orElseThrow();
     long lastSlot = voters.stream().mapToLong(LeaverSources::getStableSlot).max().orElseThrow();
-    Predicate<ObservedMember> isSource =
+    Predicate<ObservedMember> holdsBacklog =
         it -> getStableSlot(it) <= firstSlot && getExecutedSlot(it) >= lastSlot;
+    // A leaver knows no newer member of a node. If all are newer, it most likely knows the oldest.
+    long maxEntrySlot =
+        Math.max(
+            firstSlot,
+            voters.stream().filter(holdsBacklog).mapToLong(LeaverSources::getEntrySlot).min().orElse(0));
+    Predicate<ObservedMember> isSource = holdsBacklog.and(it -> getEntrySlot(it) <= maxEntrySlot);
     Set<Long> leaverIds = Set.copyOf(leavers.stream().map(it -> it.report().memberId()).toList());
     if (voters.stream()
         .filter(isSource)
@@ -46,6 +52,10 @@ final class LeaverSources {
   /** The member's node holds the slots after this one. */
   private static long getStableSlot(ObservedMember member) {
     return member.nodeStatus().retention().stableSlot();
+  }
+
+  private static long getEntrySlot(ObservedMember member) {
+    return member.report().details().entrySlot();
   }
 
   private static long getExecutedSlot(ObservedMember member) {

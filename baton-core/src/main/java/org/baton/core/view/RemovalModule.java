@@ -77,6 +77,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private final EvictedMembers evictedMembers = new EvictedMembers();
   private final Deque<String> unaskedAddresses = new ArrayDeque<>();
   private @Nullable GroupState state;
+  private long entrySlot;
   private long epochBoundarySlot;
   private long epochStartNanos;
   private boolean isInLeadingNode;
@@ -109,6 +110,11 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     return isLeadingDelegate() && leavingNodes.isEmpty() ? requireNonNull(state).getEpoch() : 0;
   }
 
+  /** See {@link MemberReport.Details#entrySlot}. */
+  public long getEntrySlot() {
+    return entrySlot;
+  }
+
   @Override
   public void onEpoch(EpochStart start) {
     epochBoundarySlot = start.slotIndex();
@@ -117,6 +123,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
       leavingNodes.addRemovedNodes(
           state.membership(), start.state().membership(), epochBoundarySlot, epochStartNanos);
     } else if (start.state().membership().learners().contains(self)) {
+      entrySlot = epochBoundarySlot;
       leavingNodes.addEarlierLeavers(
           start.state().membership(), epochBoundarySlot, epochStartNanos);
     }
