@@ -79,15 +79,20 @@ final class KnownFailureTest {
           "O3: a killed member that is alone on its host is removed after 1.5 s, because a firewall's resets look the same",
       withExceptions = AssertionError.class)
   void pausedMemberResumesIntoTheRemovalOfAMemberThatHasJustDied() {
-    assertThat(measureRemovalAfterAPause(ClusterSettings.of(5))).isLessThanOrEqualTo(Duration.ofSeconds(1));
+    assertThat(measureRemovalAfterAPause(ClusterSettings.of(5)))
+        .isLessThanOrEqualTo(Duration.ofSeconds(1));
   }
 
   @Test
   void pausedMemberResumesIntoTheRemovalOfAFollowerThatHasJustDied() {
-    assertThat(measureRemovalAfterAPause(ClusterSettings.of(5).withHostCount(4))).isLessThanOrEqualTo(Duration.ofSeconds(1));
+    assertThat(measureRemovalAfterAPause(ClusterSettings.of(5).withHostCount(4)))
+        .isLessThanOrEqualTo(Duration.ofSeconds(1));
   }
 
-  /** Kills a member 10 ms before a sender's pause ends. Returns the time until its removal, and at least 1 s. */
+  /**
+   * Kills a member 10 ms before a sender's pause ends. Returns the time until its removal, and at
+   * least 1 s.
+   */
   private static Duration measureRemovalAfterAPause(ClusterSettings settings) {
     AtomicLong removalNanos = new AtomicLong();
     Scripts.assertPasses(
@@ -108,7 +113,10 @@ final class KnownFailureTest {
           long crashNanos = cluster.getWorld().getNanos();
           cluster.runFor(Duration.ofSeconds(1));
           assertThat(sender.getAcceptedSequence()).isGreaterThanOrEqualTo(lastSequence);
-          Scripts.awaitCondition(cluster, () -> sender.getApplication().getView().members().size() == 4, REMOVAL_TIMEOUT);
+          Scripts.awaitCondition(
+              cluster,
+              () -> sender.getApplication().getView().members().size() == 4,
+              REMOVAL_TIMEOUT);
           removalNanos.set(cluster.getWorld().getNanos() - crashNanos);
         });
     return Duration.ofNanos(removalNanos.get());

@@ -90,7 +90,8 @@ final class LongRoundTripTest {
 
   @Test
   @ExpectedToFail(
-      value = "O1: each pause of another member changes the prepared view, which takes two round trips",
+      value =
+          "O1: each pause of another member changes the prepared view, which takes two round trips",
       withExceptions = AssertionError.class)
   void removesACrashWithin5SecondsWhileAnotherMemberPauses() {
     runScript(

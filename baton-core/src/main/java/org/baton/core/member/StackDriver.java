@@ -196,7 +196,8 @@ final class StackDriver implements Network.Receiver {
             leaving,
             modules.archive().getDiskStatus(),
             modules.preparer().getPreparation().map(modules.archive()::restrictPreparation),
-            modules.removal().getSettledEpoch(), modules.removal().getEntrySlot());
+            modules.removal().getSettledEpoch(),
+            modules.removal().getEntrySlot());
     if (!latest.equals(details)) {
       details = latest;
       modules.node().submit(new NodeRequest.ReportChanged());

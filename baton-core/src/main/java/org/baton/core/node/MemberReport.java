@@ -45,7 +45,8 @@ public record MemberReport(
       boolean leaving,
       DiskStatus disk,
       Optional<SwapPreparation> swap,
-      long settledEpoch, long entrySlot) {
+      long settledEpoch,
+      long entrySlot) {
     public static final Details INITIAL =
         new Details(false, false, DiskStatus.UNUSED, Optional.empty(), 0, 0);
   }

@@ -36,7 +36,11 @@ final class LeaverSources {
     long maxEntrySlot =
         Math.max(
             firstSlot,
-            voters.stream().filter(holdsBacklog).mapToLong(LeaverSources::getEntrySlot).min().orElse(0));
+            voters.stream()
+                .filter(holdsBacklog)
+                .mapToLong(LeaverSources::getEntrySlot)
+                .min()
+                .orElse(0));
     Predicate<ObservedMember> isSource = holdsBacklog.and(it -> getEntrySlot(it) <= maxEntrySlot);
     Set<Long> leaverIds = Set.copyOf(leavers.stream().map(it -> it.report().memberId()).toList());
     if (voters.stream()
