@@ -1,6 +1,6 @@
 # L8: a restart replayed a commit whose jar no archive had
 
-**Found by** a model's reading of the fix of [L20](L20-aborted-swap-deletes-history.md), and shown in the simulator.
+**Found by** a model's reading of the fix of [L20](L20-aborted-swap-deletes-history.md), and shown in the simulator and on real processes.
 
 Two archives had deferred a jar until the commit, and the leader had waived the third, which lacked it. The power failed after
 only the third had written the commit's slot. The restart reported the swap as completed, and then rolled it back.

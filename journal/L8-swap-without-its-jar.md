@@ -19,6 +19,9 @@ slot as synced.
 The first option stays, so that delivery normally does not wait for a download. We first meant to require every retained
 jar. A member that cannot fetch a predecessor's jar would then have stopped its archive, although a restart does not need that jar.
 
+The script of this find later failed once on starved CPUs, and its log was not kept. With 20 JVMs on 3 CPUs, the restart alone took 50 and 52 s, and
+the script reports a violation after 50 s. That is the likely cause: all three runs that reached the swap kept it.
+
 ## Test and cost
 
 `ArchivedJarTest`. Its second case has the two different majorities. A swap with a jar now waits for a majority of the
