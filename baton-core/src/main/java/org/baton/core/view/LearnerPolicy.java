@@ -59,9 +59,7 @@ final class LearnerPolicy {
   List<Long> selectPromotions(Membership membership, Set<Long> removedIds) {
     List<ObservedMember> learners = listReadyLearners(membership, removedIds);
     CatchUpSources sources =
-        learners.isEmpty()
-            ? null
-            : laggardPolicy.findSources(membership, List.of(), removedIds).orElse(null);
+        learners.isEmpty() ? null : laggardPolicy.findSources(membership, removedIds).orElse(null);
     if (sources == null) {
       return List.of();
     }
@@ -117,7 +115,8 @@ final class LearnerPolicy {
     long readyNanos = getReadyNanos(learner);
     long idleNanos = updateProgress(learner).getIdleNanos();
     boolean isConsuming = idleNanos < TIMING.getProbationNanos();
-    boolean hasConsumedAllSlots = learner.getConsumedSlot() >= learner.nodeStatus().executedSlot();
+    boolean hasConsumedAllSlots =
+        updateProgress(learner).getConsumedSlot() >= learner.nodeStatus().executedSlot();
     if (getLagNanos(learner) < TIMING.getGracePeriodNanos()) {
       return hasConsumedAllSlots
           || isConsuming
@@ -161,7 +160,7 @@ final class LearnerPolicy {
   }
 
   private long getLagNanos(ObservedMember member) {
-    return flow.getLag(member.getConsumedSlot(), member.receivedNanos()).nanos();
+    return flow.getLag(updateProgress(member).getConsumedSlot(), member.receivedNanos()).nanos();
   }
 
   private LearnerProgress updateProgress(ObservedMember learner) {
