@@ -24,3 +24,6 @@ archive only by its name.
 **Tests.** These fail without the fix: `HistoryTest.historyIsCopiedAgainAfterAllFilesWereDeleted`,
 `ArchiveStorageTest.bookmarkOfAReplacedSegmentSkipsNoEntry` and `DeliveryQueueTest.repeatedOrSkippedIndexFailsTheMember`.
 The first passed on the old code under traffic, and failed only once the group was idle.
+
+**The reproduction script** waits for a file of the old name pattern, so it needs `*_000000002[m-]*.snapshot`. A model-run check found that copy
+as strict: it fails on ad1cc13, and passes with the fix.

@@ -18,3 +18,5 @@ before the upgrade. Release 0.1.0 stored a rollback as a swap, and the migration
 the module that it removed. The old records have no mode, so a swap back to a built-in module counts as a rollback too, and so does a
 change whose predecessors have left the 128 records. That costs a rejected `rollback`, and never installs an unwanted module.
 A directory that an earlier build has migrated keeps its targets until the next swap. The test is `V2MigrationTest`.
+
+**The script for a past load failure** must free 4 MiB of its small temporary directory before each restart, because the native libraries of the first member use them up.

@@ -9,3 +9,6 @@
 | On an evicted follower that resumed, `getStatus()` was a view older than the running `onView`. A model-run record of clients found that later | [L9's fix](L9-leaver-misses-messages.md) handed the last slots over at the departure, before the turn had published the status | A batch with a new state is handed over at its end, as without a departure | `StreamConsumerTest.departureDeliversNoStateChangeBeforeTheEndOfTheBatch` |
 | During a replay, the view and the index were 0 | The status knew only the running generation | It follows the replay until the admission | `FinalAnswerTest.statusFollowsTheReplayOfTheArchive` |
 | `onRoles` kept naming a coordinator that had left | A slot that ends an epoch left the roles to the next view, but a learner's removal makes no view | The slot reports them unless the view changes | `DepartureTest.leaveOfACoordinatingLearnerIsReportedAsARoleChange` |
+
+**The first row's reproduction script** must also restart the joiner, which has become an archive member since [H3's fix](H3-too-few-working-disks.md). It then still
+fails on ad1cc13. An added comparison with the synced indexes was wrong, as a model-run check found: a failed archive reports 0.
