@@ -45,7 +45,7 @@ Refusing earlier would break the local socket's promise that a send which fits t
 So `join` and `get` throw there, and a latch waits: `sendBehindAQueueThatExceedsTheMemoryGetsAResult` is the expected failure. A member whose own callbacks run cannot measure the
 others' backlog, so its sends also wait while most applications stop, as the guarantees say. And an application that retries a refusal for ever still hangs.
 
-`hungCallbackStopsASenderAfterOneQueue` required the second queue to stay pending for 60 s. It now requires that for 10 s, and then its results and a refusal.
+`hungCallbackStopsASenderAfterOneQueue` required the second queue to stay pending for 60 s. Its replacement, `hungCallbackStopsASenderAfterTwoQueues`, requires that for 10 s, and then its results and a refusal.
 
 **Cost.** If most applications hang, each sender passes up to two more queues, or 16 if it waits for its results, within that share. It is then
 refused, where it used to fill its send buffer.

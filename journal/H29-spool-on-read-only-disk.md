@@ -1,6 +1,6 @@
 # H29: the fallback for spool files selected a read-only data directory
 
-**Found by** a model-run test of the operator's tools, as a lead from the code.
+**Found by** a model-run test of the operator's tools, as a suspicion from reading the code.
 
 **Cause.** With less than 256 MiB free in `java.io.tmpdir`, every spool file went to the data directory if that reported more free space.
 A read-only disk does, and a hung one blocks the query. The temporary copy of a jar had no fallback at all.

@@ -1,6 +1,6 @@
 # Histories had no identity
 
-**Found by** a model-run test of storage. A model-labelled reading of the code added two leads: segments without
+**Found by** a model-run test of storage. A model-labelled reading of the code added two suspicions: segments without
 a view record could be pooled, and foreign history could reach a lagging member. Later model-run tests confirmed
 the first, and showed that a joiner with an abandoned record of a higher revision was never promoted, and got no error.
 

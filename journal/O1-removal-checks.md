@@ -35,7 +35,7 @@ These justify an allowance, but not its size. The 4 s of B, the 1 s of C and D, 
 | No timing check if the majority of an unannounced view crashed | Removals are now checked up to the fatal crash. `majority_required` is still skipped; the run demands refusals and no acceptance at its end instead |
 | No timing check if the run did not drain | Kept. Such a run has failed already |
 | `no_false_eviction` only in mild and overload runs | Now in every random run: an evicted member must have had a fault of its own beyond a short pause |
-| A stall under 20 s is missed | Kept. The brief bounds no stall, and one that delays a removal fails that check |
+| A stall under 20 s is missed | Kept. The requirements bound no stall, and one that delays a removal fails that check |
 
 With these rules, 1,420 random runs with crashes and 3 to 7 members passed, a third of them with an archive. Nine needed the rule for severe faults.
 

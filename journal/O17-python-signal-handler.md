@@ -9,7 +9,7 @@
 sequence number of the outer send, or fall into the middle of a refusal. CPython runs handlers only at calls and loops, so those changes are now statements without either.
 A handler that interrupts a write only queues its frames, and the outer call writes them. A nested `receive_event` would reorder events, and raises `RuntimeError`.
 
-The tester also suspected that an exception during the decoding of `Accepted` or `Refused` leaves sends neither reported nor pending. A test confirmed it.
+The same model also suspected that an exception during the decoding of `Accepted` or `Refused` leaves sends neither reported nor pending. A test confirmed it.
 They now stay in `get_pending_ids()` until the event is returned.
 
 **Tests.** Three in `test_interrupts.py`, which run a handler at each call, or raise at each line, in turn. All three fail with the previous client.

@@ -15,7 +15,7 @@ although a joiner is in no view, and no deadline applies to it.
 
 Before the fix, we ran 50 such members on four busy cores, once. The member that was evicted had entered the view 4 s earlier, and its log then has a gap of 2.8 s.
 The fix does not cover that. A voter that gets no CPU time is indistinguishable from a crashed one, so the removal deadline bounds what any system can tolerate, and
-the brief promises only 1 s. A joiner that shares its host's memory also keeps the 2 s, because it pins that memory.
+the guarantees promise only 1 s. A joiner that shares its host's memory also keeps the 2 s, because it pins that memory.
 
 Every system must evict a voter that is silent for 5 s, less the time of a view change and of a failover. Baton's 2 s are twice the promised pause, and any longer
 timeout would lower [the round trips](O1-long-round-trips.md) at which it meets the deadline. So this is a limit, and no broken promise.

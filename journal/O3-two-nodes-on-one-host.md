@@ -1,6 +1,6 @@
 # Members of one host that started together formed two nodes
 
-**Found by** model-run tests, as a lead without a script. `SimultaneousJoinTest` reproduced it in both of its cases.
+**Found by** model-run tests, as an unconfirmed suspicion. `SimultaneousJoinTest` reproduced it in both of its cases.
 
 **Cause.** Only the leader knew which joiner was creating a host's node. It forgot that after 1 s without an application, and its successor never knew it.
 

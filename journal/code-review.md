@@ -10,7 +10,7 @@ Membership, the log and the order modules were not read.
 
 | Problem | Fix | Test |
 | --- | --- | --- |
-| A multicast trial has its own block store, which ran an eviction pass over the shared memory as it started. A pass deletes each segment that is unchanged since the member's previous pass, which could be milliseconds old. The host then had to recreate segments, and repair unread blocks, during the swap. The cost in latency was not measured. | Only the live store evicts. The simulator had hidden the bug by giving each store its own memory handle. It now has one per process, and rejects two passes within 10 s. | `SharedMemoryTest` |
+| A multicast trial has its own block store, which ran an eviction pass over the shared memory as it started. A pass deletes each segment that is unchanged since the member's previous pass, which could be milliseconds old. The host then had to recreate segments, and repair unread blocks, during the swap. The cost in latency was not measured. | Only the live store evicts. The simulator had hidden the bug by giving each store its own memory handle. It now has one per process, and rejects two passes within 10 s. | `SharedMemoryTest`, which 40c16fc0 deleted |
 | RFC 8446, section 5.5, allows about 2^38.5 bytes per AES-GCM key. BoringSSL updates a key only on request, and nothing requested it. A link at 122 MB/s reaches the limit in 53 minutes. | A member closes a TLS connection with the usual notice after sending 128 GiB. The next frame opens a new one. | `TlsTest` |
 | The check of a restart's majority counted joiners that had provably never voted, so 2 of 5 voters and 2 former learners passed. | It uses the evidence of `Transitions`, like the other majority checks. | `RestartCheckTest` |
 

@@ -147,7 +147,7 @@ The sustained-overload test passed with either of two mechanisms disabled, and n
 | Disabled | Test | With it | Without it |
 | --- | --- | --- | --- |
 | A sender's share in `SendCredit` | `OverloadTest`, ten senders | A backlog of 2.9 s | 10.0 s |
-| `SaturationGauge` | `BacklogPolicyTest` | A limit of 1.2 s | No limit |
+| `SaturationGauge` | `BacklogPolicyTest`, which 1c31a0d0 deleted | A limit of 1.2 s | No limit |
 | Turns among the relays of a `grid` row | `RoutesTest`, 12% of 400 demoted | An upload ratio of 1.55 | 2.85 |
 
 A simulated test of the gauge did not work. One sender of 20 kB messages on 12 MB/s links ordered between 12 and 276

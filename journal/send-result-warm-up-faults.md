@@ -1,4 +1,4 @@
-# Three small faults from a tester's leads
+# Three small faults in the result thread, `baton send` and `warmUp`
 
 **Found by** a model-run test of the clients: the first in a run, and the others by reading.
 
