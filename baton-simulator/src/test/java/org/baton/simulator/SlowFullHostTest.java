@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
@@ -16,8 +17,10 @@ import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One of three hosts has a small shared memory, and a link for a third of the load. The messages
@@ -33,10 +36,48 @@ class SlowFullHostTest {
   @ParameterizedTest(name = "{0} MiB, {1} messages/s")
   @CsvSource({"40, 150, 12", "128, 900, 7"})
   void othersReturnToTheirRate(long capacityMebibytes, int messagesPerSecond, int delaySeconds) {
+    assertPasses(
+        1,
+        (cluster, hardware) -> {
+          SimulatedMember slow = cluster.getMembers().get(HOST_COUNT - 1);
+          cluster
+              .getWorld()
+              .findNode(slow.getSelf().id())
+              .orElseThrow()
+              .setLogCapacityBytes(capacityMebibytes << 20);
+          sendMessages(cluster, messagesPerSecond, 2);
+
+          limitLink(cluster, hardware, messagesPerSecond * RANDOM_BYTES / 3.0);
+          sendMessages(cluster, messagesPerSecond, delaySeconds);
+
+          assertThat(sendMessages(cluster, messagesPerSecond, 3))
+              .isGreaterThan(3L * messagesPerSecond * 3 / 4);
+        });
+  }
+
+  /** The memory is not limited. The host is late only in the lane of the sender's node. */
+  @Test
+  @ExpectedToFail(
+      value = "O31: a node that is late in only one lane never becomes a leaf",
+      withExceptions = AssertionError.class)
+  void linkThatIsSlowBeforeTheLoadSlowsNoOtherHost() {
+    int messagesPerSecond = 900;
+    assertPasses(
+        3,
+        (cluster, hardware) -> {
+          limitLink(cluster, hardware, messagesPerSecond * RANDOM_BYTES / 3.0);
+          sendMessages(cluster, messagesPerSecond, 2);
+
+          assertThat(sendMessages(cluster, messagesPerSecond, 1))
+              .isGreaterThan(messagesPerSecond * 3 / 4);
+        });
+  }
+
+  private static void assertPasses(long seed, BiConsumer<Cluster, Hardware> script) {
     var hardware = new AtomicReference<Hardware>();
     var host = new Host.Capacity(8, 1, LINK_BYTES_PER_SECOND, 300e6);
     Outcome outcome =
-        new Simulation(1, ClusterSettings.of(2 * HOST_COUNT).withHostCount(HOST_COUNT), null)
+        new Simulation(seed, ClusterSettings.of(2 * HOST_COUNT).withHostCount(HOST_COUNT), null)
             .run(
                 cluster -> {
                   cluster.getWorld().useRealChunks();
@@ -45,24 +86,7 @@ class SlowFullHostTest {
                           cluster.getWorld(), COSTS, Collections.nCopies(HOST_COUNT, host)));
                   cluster.startInitialMembers();
                 },
-                cluster -> {
-                  SimulatedMember slow = cluster.getMembers().get(HOST_COUNT - 1);
-                  cluster
-                      .getWorld()
-                      .findNode(slow.getSelf().id())
-                      .orElseThrow()
-                      .setLogCapacityBytes(capacityMebibytes << 20);
-                  sendMessages(cluster, messagesPerSecond, 2);
-
-                  limitLink(
-                      cluster,
-                      requireNonNull(hardware.get()),
-                      messagesPerSecond * RANDOM_BYTES / 3.0);
-                  sendMessages(cluster, messagesPerSecond, delaySeconds);
-
-                  assertThat(sendMessages(cluster, messagesPerSecond, 3))
-                      .isGreaterThan(3L * messagesPerSecond * 3 / 4);
-                });
+                cluster -> script.accept(cluster, requireNonNull(hardware.get())));
 
     assertThat(outcome.violations()).isEmpty();
   }
