@@ -17,6 +17,7 @@ restart held all jars in a list.
 | Keep 1 MiB of entries, and read the others from an unlinked copy with `ZipFile` | Built |
 
 Concurrent loads now hold at most 64 MiB of jars, and a restart reads its jars one at a time. A member refuses a jar above a sixth of its maximum heap.
+Unlike the first option's limit, that bounds one load and not the retained jars, and only heaps below 384 MiB lose a documented size. The rule for this bug was that a swap that does not fit is refused.
 
 ## Test and cost
 

@@ -7,7 +7,7 @@
 | One of three could not write a snapshot, and no view came | The first view needed the snapshot of every nominee | It needs a majority, like every later view. `model/restart.pml` has the same rule |
 | The candidate's snapshots failed for 2 s, and all other daemons exited | Joiners counted 8 refusals, although there was one donor | In a provisional generation they retry every 500 ms |
 | The candidate's application hung, and four healthy members waited | It was the only voter and donor, and nothing limited that | `FounderWatchdog`, below |
-| A read-only or failing disk ended its member, which the others need | Any `IOException` at the start was fatal | An I/O error counts as damage. On a read-only file system, the lock is a shared one |
+| A read-only or failing disk ended its member, which the others need | Any `IOException` at the start was fatal | An I/O error counts as damage. On a read-only file system, the lock is a shared one. Missing permissions still fail the start with their cause, as on ad1cc13: that is a mistake in the setup, which a start without the directory would hide |
 | A stateless member stored `hasState` false, and the right application was refused | A rebuilt record took the flag from the local application | It is checked against the snapshot and against the other members, before any write |
 
 ## The hung candidate

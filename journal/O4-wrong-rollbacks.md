@@ -12,6 +12,7 @@ blocks (`LinkChecker`). Time counts against the module only while all probes are
 their measurements, which would otherwise outlast the cut. Probing all pairs was not built, because it opens every link of a
 large group. Our first version restarted the 2 s whenever no check had passed yet. A module that drops blocks then stayed,
 because it gets each leader demoted within about that time. The cost: a faulty multicast module stays while such a link is cut, and repair carries its traffic.
+The group cannot tell that case from a correct module beside the cut link, since both send by repair, and undoing a correct swap is the worse error.
 
 ## A faulty order module stayed beside a distant voter
 

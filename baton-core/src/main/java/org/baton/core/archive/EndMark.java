@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * segment looks like one that ended there, and no other archive would show the difference.
  *
  * @param lastIndex the index of the last message in or before that slot
- * @param slotIndex 0 in a mark of release 0.3.0, which lacks this field
+ * @param slotIndex 0 in a mark of an early build of 0.3.0, which lacks this field
  */
 public record EndMark(Generation generation, long lastIndex, long slotIndex) {
   private static final String FILE_NAME = "end";
