@@ -9,5 +9,8 @@ The FIX payloads have a mean of 395 B, and compress 2.9 to 3.0 times. Every run 
 | 1 | d65abc1 | 17.6, 13.4, 13.5, 13.4 | 30.9, 27.0, 27.4, 29.9 | 4.37, 4.52, 4.50, 4.55 |
 | 4 | ad1cc13 | 14.2, 13.2, 11.5 | 26.0, 21.2, 21.0 | 2.09, 1.97, 1.90 |
 | 4 | c26f5ee | 20.5, 18.7, 18.4 | 34.3, 31.2, 29.0 | 1.97, 1.90, 2.03 |
+| 4 | ad1cc13, in a later series | 19.5, 21.4, 18.1 | 41.2, 60.3, 32.0 | 2.09, 1.96, 2.04 |
+| 4 | 343bdf0 | 23.9, 24.8, 18.1 | 56.4, 67.6, 30.4 | 1.91, 2.01, 2.04 |
 
 With shared hosts, the median latency has risen by about 6 ms, and the p99 by about 9 ms. Which fix causes that has not been examined.
+The later series had more steal time, and its ranges overlap.
