@@ -10,7 +10,7 @@ member tried to store A, had no space, and the restart never finished.
 | A restart copied every jar of every answering directory | Each extent names the accepted jars of its last state, and the history's last state selects the jars | `restartDoesNotCopyADroppedJar` |
 | A former archive member kept its jars | It deletes them when it retires its archives | `formerArchiveMemberDeletesItsJars` |
 | A new archive deleted dropped jars only after its snapshot, which waits for the current jars | A jar that does not fit displaces those that were dropped before the archive's start | `returningArchiveMemberReplacesADroppedJar` |
-| A lagging archive that had to copy the new jar in a restart had no space beside the dropped one | After a failed copy, it deletes the jars that the history's last state does not name. It has copied the entries by then | `laggingArchiveReplacesADroppedJarInARestart` |
+| A lagging archive that had to copy the new jar in a restart had no space beside the dropped one | After a failed copy, it deletes the jars that the history's last state does not name. It has [copied the entries](H64-restart-copies-a-commit-before-its-jar.md) by then | `laggingArchiveReplacesADroppedJarInARestart` |
 
 **Rejected on paper.** The second fix alone misses a member that is down. Taking only the jars of the longest archive loses one that is corrupt there.
 

@@ -21,6 +21,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +156,37 @@ final class RestartJarTest {
         });
   }
 
+  /** The lagging disk has space for the new jar, but for the entries too only without the old. */
+  @Test
+  void jarThatIsCopiedFirstDoesNotTakeTheSpaceOfTheEntries() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember lagging = listArchiving(cluster).getLast();
+          installJar(cluster);
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.getFaults().hangDisk(lagging, FOREVER);
+          rollBack(cluster);
+          ModuleSpec module = installJar(cluster);
+          List<SimulatedMember> members = cluster.listActive();
+          members.getFirst().send(new SeededRandom(1).nextBytes(200_000));
+          cluster.runFor(Duration.ofMillis(300));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          cluster.getDirectories().emptyDirectory(members.get(1));
+          SimulatedDisk emptyFiles = cluster.getDirectories().getFiles(members.get(1));
+          emptyFiles.setCapacityBytes(FREE_BYTES);
+          SimulatedDisk files = cluster.getDirectories().getFiles(lagging);
+          files.setCapacityBytes(files.getUsedBytes() + JAR_BYTES + 100_000);
+
+          restart(cluster, members);
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(module));
+          emptyFiles.setCapacityBytes(Long.MAX_VALUE);
+        });
+  }
+
   /**
    * The first directory has the longest archive and a corrupt jar, and the third has no jar. The
    * second has the only intact one. It crashes after its promise, or starts with an empty
@@ -200,6 +232,34 @@ final class RestartJarTest {
           restart(cluster, List.of(restarted.get(1)));
           awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+        });
+  }
+
+  /** Otherwise the loss of the source could leave a swap's commit without any copy of its jar. */
+  @Test
+  void restartCopiesAnActiveJarBeforeTheEntriesThatNeedIt() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember lagging = members.getLast();
+          cluster.getFaults().hangDisk(lagging, FOREVER);
+          ModuleSpec module = installJar(cluster);
+          cluster.getFaults().hangDisk(members.get(1), FOREVER);
+          cluster.runFor(Duration.ofMillis(300));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          SimulatedDisk files = cluster.getDirectories().getFiles(lagging);
+          List<String> earlierFiles = files.listFiles();
+          assertThat(listJarFiles(cluster, lagging)).isEmpty();
+
+          restart(cluster, members);
+          while (files.listFiles().stream()
+              .noneMatch(it -> it.endsWith(".segment") && !earlierFiles.contains(it))) {
+            cluster.runEvents(1, TIMEOUT);
+          }
+
+          assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(module));
         });
   }
 

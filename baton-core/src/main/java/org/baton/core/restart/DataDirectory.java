@@ -17,6 +17,7 @@ import org.baton.api.Artifact;
 import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.ArchivedSlot;
 import org.baton.core.archive.EndMark;
+import org.baton.core.archive.HistoryRetention;
 import org.baton.core.archive.SnapshotHeader;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -202,7 +203,11 @@ final class DataDirectory {
       throws IOException {
     try (input) {
       if (file instanceof StoredFile.Jar(String hash)) {
-        catalog.writeJar(new Artifact(input.readAllBytes()));
+        Artifact jar = new Artifact(input.readAllBytes());
+        if (disk.equals(writer.platform().getDisk().orElseThrow())) {
+          new HistoryRetention(writer).trimHistory(jar.getByteCount());
+        }
+        catalog.writeJar(jar);
         return new Inventory(List.of(), List.of(hash));
       }
       return importArchive(file, catalog.createArchive(generation, writer), input);

@@ -1,6 +1,7 @@
 package org.baton.core.restart;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,12 +29,17 @@ final class HistoryCopier {
   private final DiskQueue diskQueue;
   private final DiskWatchdog watchdog;
   private final FileTransfer<StoredFile> transfer;
+
+  /** The copied jars for which no entries have been copied yet. */
+  private final List<String> prefetchedJarHashes = new ArrayList<>();
+
   private Inventory inventory = Inventory.EMPTY;
   private Inventory spooled = Inventory.EMPTY;
   private @Nullable SpoolOverlay overlay;
   private Inventory.@Nullable Extent onlySnapshot;
   private boolean copying;
   private boolean failed;
+  private boolean copiesJarsFirst = true;
   private int failedDownloadCount;
 
   /** {@code onStaleInventory} gets the message of a {@link StaleInventoryException}. */
@@ -100,23 +106,42 @@ final class HistoryCopier {
   /**
    * Returns true if the data directory has caught up with {@code history}, and otherwise copies
    * files until a failure.
+   *
+   * <p>Entries may include an undelivered commit, so they follow their active jars, as in a running
+   * archive. After a failure they come first, because only they make the dropped jars obsolete. A
+   * snapshot has only durable commits.
    */
   boolean copyTail(PooledHistory history) {
     List<PooledHistory.Offer> offers = history.listTailOffers(inventory);
-    if (!offers.isEmpty() && !copying) {
+    if (offers.isEmpty()) {
+      prefetchedJarHashes.clear();
+    } else if (!copying) {
       StoredHistory.assemble(history.listExtents(inventory))
           .map(it -> it.extents().getFirst())
           .filter(it -> !it.equals(onlySnapshot))
           .ifPresent(this::deleteFilesBefore);
-      if (failed && !copying && offers.getFirst().file() instanceof StoredFile.Jar) {
-        deleteJarsExcept(history.listRequiredJarHashes());
+      if (failed && !copying) {
+        copiesJarsFirst = false;
+        deleteJarsExcept(
+            offers.getFirst().file() instanceof StoredFile.Jar
+                ? history.listRequiredJarHashes()
+                : inventory.jarHashes().stream().filter(it -> !prefetchedJarHashes.contains(it)).toList());
       }
     }
+    List<PooledHistory.Offer> jarOffers =
+        copiesJarsFirst && offers.stream().anyMatch(it -> it.file() instanceof StoredFile.Segment)
+            ? history.listActiveJarOffers(inventory)
+            : List.of();
     copyFile(
-        offers,
+        jarOffers.isEmpty() ? offers : jarOffers,
         history,
         getDisk(),
         added -> {
+          if (jarOffers.isEmpty()) {
+            prefetchedJarHashes.clear();
+          } else {
+            prefetchedJarHashes.addAll(added.jarHashes());
+          }
           inventory = inventory.merge(added);
           copyTail(history);
         });
@@ -174,10 +199,7 @@ final class HistoryCopier {
         _ -> {});
   }
 
-  /**
-   * Frees space for a jar. Jars are copied last, so this directory already holds the entries that
-   * have dropped the others.
-   */
+  /** Frees space. The last entry in this directory must need none of the other jars. */
   private void deleteJarsExcept(List<String> requiredHashes) {
     if (requiredHashes.containsAll(inventory.jarHashes())) {
       return;

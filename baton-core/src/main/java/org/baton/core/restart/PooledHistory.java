@@ -80,13 +80,7 @@ record PooledHistory(
       return listNewestSnapshots();
     }
     if (!end.isAfter(localEnd.get())) {
-      List<String> requiredHashes = listRequiredJarHashes();
-      return listFiles(
-          inventory ->
-              inventory.jarHashes().stream()
-                  .filter(requiredHashes::contains)
-                  .filter(hash -> !localJarHashes.contains(hash))
-                  .map(StoredFile.Jar::new));
+      return listJarOffers(listRequiredJarHashes(), localJarHashes);
     }
     List<Offer> segments =
         listFiles(
@@ -95,6 +89,19 @@ record PooledHistory(
                     .filter(extent -> extent.continuesFrom(localEnd.get()))
                     .map(extent -> new StoredFile.Segment(extent, localEnd.get())));
     return segments.isEmpty() ? listNewestSnapshots() : segments;
+  }
+
+  List<Offer> listActiveJarOffers(Inventory local) {
+    return listJarOffers(getRequiredJars().activeHashes(), local.jarHashes());
+  }
+
+  private List<Offer> listJarOffers(List<String> hashes, List<String> localJarHashes) {
+    return listFiles(
+        inventory ->
+            inventory.jarHashes().stream()
+                .filter(hashes::contains)
+                .filter(hash -> !localJarHashes.contains(hash))
+                .map(StoredFile.Jar::new));
   }
 
   /** A directory may also have jars that the group has dropped, or never accepted. */
