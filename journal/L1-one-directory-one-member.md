@@ -46,4 +46,6 @@ empty directory at a reused address still answers for that name: nothing tells i
   earlier seeds keep their schedules. Its first version chose any three members, and found nothing in 100 seeds
   of the old code. It now chooses a bare minority of the archives and runs more often, and finds the bug in seeds 23, 35 and 80 of
   `--members 3 --seeds 1..100`. It is the planted bug `DIRECTORY_ANSWERS_FOR_TWO_MEMBERS`. With only the rule for reused names
-  taken out, seven minutes of those runs found nothing.
+  taken out, seven minutes of those runs found nothing: that rule matters only for a voter without an archive, which
+  those runs rarely have. The fault now moves such a voter, and cuts the power before it can replace the stale archive. With four
+  members and three archives, seed 119 finds `DIRECTORY_ANSWERS_FOR_REUSED_NAME`.

@@ -41,8 +41,12 @@ violation. The rows marked "large" run with `model/check --large`.
 | restart | 1 restart, 1 change between disjoint views of 2 voters | 384,559 |
 | restart | 1 restart, 1 change of 2 archive members, 2 messages | 1,486,710 |
 | restart | no faulty disk, an interrupted forced restart between 2 others | 1,181,804 |
-| restart, large | 2 restarts, 2 messages | 12,568,717 |
-| restart, large | 1 restart, 1 view change to any voter set | 22,244,904 |
+| restart | no faulty disk, 2 restarts with any hung disks | 539,228 |
+| restart | a force with any answers and hung disks, after a proposal | 351,825 |
+| restart, large | 1 restart with any hung disks, 1 change between disjoint views | 4,039,750 |
+| restart, large | an interrupted force with any answers, whose disk may hang later | 5,156,971 |
+| restart, large | 2 restarts, 2 messages | 102,609,750 |
+| restart, large | 1 restart, 1 view change to any voter set | 35,215,236 |
 | restart, large | 2 restarts, 1 change between disjoint views | 14,579,261 |
 
 Views of two voters look degenerate, but they are the cheapest way to get disjoint majorities, which

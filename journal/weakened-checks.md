@@ -63,7 +63,7 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | `PersistentFaultCheck`, `ModuleMistakeTest`, `DiagnosticsTest` | Restored |
 | `DepartureTest` | Restored. It found that the member meant to leave last could be removed first |
 | `LagPolicyTest` | Restored. Each case runs for a lagging node and for a lagging application |
-| Four runs of `model/check --large` | Still narrowed with `ALL_SNAPSHOTS`; two did not complete without it |
+| Four runs of `model/check --large` | Restored. Two had only lacked memory: they have 35 and 103 million states, and need 4 and 10 GB |
 | Regression seeds 50710 and 78864 | The search for a timing uses the settings of 78864. Those of 50710 draw no join: 0 of 100 timings reached the markers, on 0.2.0 too |
 | Regression seeds 151027 and ten others | They still run, but no longer search for a crash after an unannounced eviction, which none of 80 runs reached. A script in `SeedTest` reaches it every time |
 | Regression seeds 6777, and 93, 4062 and 17028 | They still run, but missed their markers, and one search had not ended after 15 minutes. Seeds 29 and 42 were added. A model-run review found that both rows pass with their fix taken out. `LaggingEpochTest` fails without the first fix, and `RestartTest` without the second |

@@ -1,0 +1,15 @@
+# H64: one lost disk during a restart blocked it until a force
+
+**Found by** a model-run attempt to break the fix of [L24](L24-restart-gives-up-a-jar.md), on real processes.
+
+Power failed when only one archive had a swap's commit and its jar. In the restart, a second archive copied the entries, and the first disk was lost before
+it had served the jar. The restart then waited for that jar. Nothing was lost.
+
+**Cause.** A running archive writes no slot before its active jars. A restart copied the jars last, because only the entries make the dropped jars obsolete.
+
+**Fix.** A copy takes the active jars before any segment, and a copied jar displaces history. After a failed store it deletes the jars that it took early, and returns to the old order.
+Without that deletion, a disk that had space in the old order could have none in the new one.
+
+**What remains.** In that fallback the window is still open. Deleting the dropped jars first was rejected: if the commit is lost, the restart needs one of them.
+
+**Tests.** `RestartJarTest.restartCopiesAnActiveJarBeforeTheEntriesThatNeedIt`, and `jarThatIsCopiedFirstDoesNotTakeTheSpaceOfTheEntries` for the fallback.
