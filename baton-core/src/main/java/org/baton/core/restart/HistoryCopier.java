@@ -125,7 +125,9 @@ final class HistoryCopier {
         deleteJarsExcept(
             offers.getFirst().file() instanceof StoredFile.Jar
                 ? history.listRequiredJarHashes()
-                : inventory.jarHashes().stream().filter(it -> !prefetchedJarHashes.contains(it)).toList());
+                : inventory.jarHashes().stream()
+                    .filter(it -> !prefetchedJarHashes.contains(it))
+                    .toList());
       }
     }
     List<PooledHistory.Offer> jarOffers =
