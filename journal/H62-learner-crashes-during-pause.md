@@ -8,13 +8,15 @@ the learner at once. Half of the new view was dead, so the memory-only group end
 **Cause.** A node is responsive for 240 ms of the observer's *running* time after an answer, so that a paused observer suspects nobody. That is right for a suspicion,
 and wrong as proof of life: after the pause, the learner's old answer and its buffered status looked fresh.
 
-**Fix.** A learner is promoted only if its node has answered a probe from after the leader's last stall, which is a gap in the majority's answers.
+**Fix.** A learner is promoted only if its node has answered a probe whose age in platform time is at most the stall timeout plus that node's round trip.
+That is the shorter of its last two, because a pause lengthens only one.
 Only the learner needs that proof. The votes for the slot show a majority of the old view, and with running learners that is a majority of the new one.
 [Removals](H33-leave-beside-stopped-follower.md) already compare the time of the probe with that of the request.
 
 | Option | Why not |
 | --- | --- |
-| Limit the age of the answered probe | A learner with a slower link than the majority would be neither promoted nor evicted |
+| Demand an answer from after the last gap in the majority's answers | This was the first fix. A model-run test of it found that a distant joiner then stayed out while a voter kept pausing |
+| Limit the age of the answered probe to a constant | A learner with a slower link than the majority would be neither promoted nor evicted |
 | Demand an answer from after the learner became ready | Every join would wait for a probe, and the window that [no protocol closes](O10-crash-before-view-delivery.md) would only be shorter |
 
 `model/promotion.pml` lets a promotion wait for any time, so it covers the new condition.
@@ -22,6 +24,6 @@ Only the learner needs that proof. The votes for the slot show a majority of the
 **Wrong guesses.** Three drafts of the test did not fail on the old code. In two, the pause came so soon after the admission that the leader had never probed the learner.
 In the third, only the leader was paused, and a standby promoted the learner while it still ran.
 
-**Cost.** After a stall, a promotion waits for one round trip.
+**Cost.** After a pause, a promotion waits for one round trip. Answers that a one-way outage has delayed still look like those of a slow link.
 
 **Test.** `CrashedLearnerTest`.

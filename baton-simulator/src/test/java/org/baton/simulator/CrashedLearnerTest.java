@@ -8,10 +8,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A ready learner and a voter of three crash, while the others are paused. */
+/** A promotion needs proof that the learner runs. */
 final class CrashedLearnerTest {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
@@ -42,6 +43,24 @@ final class CrashedLearnerTest {
 
           Scripts.awaitCondition(
               cluster, () -> Scripts.isRemoved(cluster, crashed), Duration.ofSeconds(10));
+        });
+  }
+
+  /** The majority stalls more often than the learner's answers take to arrive. */
+  @Test
+  void distantLearnerIsPromotedBesideAVoterThatKeepsPausing() {
+    Scripts.assertPasses(
+        2,
+        cluster -> {
+          SimulatedMember voter = cluster.listCoordinators().getLast();
+          SimulatedMember learner = cluster.getFaults().join();
+          cluster.getFaults().delay(learner, Duration.ofMillis(400), Duration.ofMinutes(1));
+          for (int count = 0; count < 25 && !learner.isActive(); count++) {
+            cluster.getFaults().pause(voter, Duration.ofMillis(500));
+            cluster.runFor(Duration.ofMillis(800));
+          }
+
+          assertThat(learner.isActive()).isTrue();
         });
   }
 }

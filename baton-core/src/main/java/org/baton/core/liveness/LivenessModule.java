@@ -156,8 +156,8 @@ public final class LivenessModule implements ProtocolModule, PeerLiveness, Group
   }
 
   @Override
-  public boolean hasAnsweredSinceStall(Peer node) {
-    return table.hasAnsweredSinceStall(node);
+  public boolean hasRecentAnswer(Peer node) {
+    return table.hasRecentAnswer(node);
   }
 
   @Override

@@ -29,9 +29,6 @@ final class LivenessTable {
   private Set<Long> voterIds = Set.of();
   private long majorityNanos = PeerState.NEVER;
 
-  /** The platform time of the first probe that a majority answered after the last stall. */
-  private long stallEndNanos = PeerState.NEVER;
-
   LivenessTable(Peer self, LongSupplier platformClock, LongSupplier runningClock) {
     this.platformClock = platformClock;
     this.runningClock = runningClock;
@@ -73,14 +70,9 @@ final class LivenessTable {
     return state == own || state.isResponsive(runningClock.getAsLong(), timing);
   }
 
-  boolean hasAnsweredSinceStall(Peer node) {
+  boolean hasRecentAnswer(Peer node) {
     PeerState state = getState(node);
-    return !isStalledAt(platformClock.getAsLong() - timing.roundTripNanos())
-        && (state == own || state.getAnsweredProbeNanos() >= stallEndNanos);
-  }
-
-  private boolean isStalledAt(long platformNanos) {
-    return platformNanos - Math.max(majorityNanos, startNanos) > timing.getStallTimeoutNanos();
+    return state == own || state.hasRecentAnswer(platformClock.getAsLong(), timing);
   }
 
   boolean isOverdue(Peer node) {
@@ -192,9 +184,6 @@ final class LivenessTable {
       } else {
         state.extendSilence(majorityNanos, newMajorityNanos);
       }
-    }
-    if (isStalledAt(newMajorityNanos)) {
-      stallEndNanos = newMajorityNanos;
     }
     majorityNanos = newMajorityNanos;
     return true;

@@ -33,10 +33,10 @@ public interface PeerLiveness {
   boolean isResponsive(Peer node);
 
   /**
-   * Tells whether {@code node} has answered a probe from after this node's last pause or loss of a
-   * majority. For a while after either, a node that has crashed meanwhile is still responsive.
+   * Tells whether {@code node} has answered a probe that is recent in platform time. After this
+   * node's own pause, one that has crashed meanwhile still counts for {@link #isResponsive}.
    */
-  boolean hasAnsweredSinceStall(Peer node);
+  boolean hasRecentAnswer(Peer node);
 
   /** Returns the responsive nodes, which include this one. */
   List<Peer> listResponsiveNodes();

@@ -19,6 +19,7 @@ final class PeerState {
   private Optional<Long> echoNanos = Optional.empty();
   private List<RunningMember> members = List.of();
   private long roundTripNanos;
+  private long previousRoundTripNanos;
   private long silenceNanos;
   private boolean isDown;
 
@@ -84,6 +85,12 @@ final class PeerState {
     return !isDown && runningNanos - lastAnswerNanos <= timing.getStallTimeoutNanos();
   }
 
+  /** A pause lengthens one round trip, and a slow link lengthens each. */
+  boolean hasRecentAnswer(long platformNanos, TimingConfig timing) {
+    long linkNanos = Math.min(roundTripNanos, previousRoundTripNanos);
+    return answeredProbeNanos >= platformNanos - linkNanos - timing.getStallTimeoutNanos();
+  }
+
   boolean isOverdue(long runningNanos, TimingConfig timing) {
     return isDown || getUnansweredNanos(runningNanos) > timing.getResponseTimeoutNanos();
   }
@@ -117,6 +124,7 @@ final class PeerState {
       responsiveSinceNanos = runningNanos;
     }
     answeredProbeNanos = probeNanos;
+    previousRoundTripNanos = roundTripNanos;
     roundTripNanos = platformNanos - probeNanos;
     members = runningMembers;
     lastAnswerNanos = runningNanos;

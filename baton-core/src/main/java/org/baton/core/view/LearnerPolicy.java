@@ -101,7 +101,7 @@ final class LearnerPolicy {
           .findFreshReport(learner.id())
           .filter(it -> it.isReady() && !removedIds.contains(learner.id()))
           .filter(this::isPromotable)
-          .filter(it -> liveness.hasAnsweredSinceStall(it.node()))
+          .filter(it -> liveness.hasRecentAnswer(it.node()))
           .ifPresent(learners::add);
     }
     return learners;
