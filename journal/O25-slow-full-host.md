@@ -17,4 +17,4 @@ and they wait for 4 s. The test's second case fails with 500 ms.
 
 **Wrong guess.** That flow control waited for the node's retention. Summing that time in `LagPolicy` changed nothing, and was dropped.
 
-**Not fixed.** If the link is slow before the load starts, the group stayed at that link's rate with 4 GiB of memory too. The node lagged by only 80 ms. Probably it stays a writer, and its lane holds the window.
+A link that is slow before the load starts held the group at its rate with any amount of memory. That is [O31](O31-slow-link-stays-a-writer.md).

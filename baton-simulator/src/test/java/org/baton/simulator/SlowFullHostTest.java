@@ -20,7 +20,6 @@ import org.baton.simulator.cost.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One of three hosts has a small shared memory, and a link for a third of the load. The messages
@@ -57,9 +56,6 @@ class SlowFullHostTest {
 
   /** The memory is not limited. The host is late only in the lane of the sender's node. */
   @Test
-  @ExpectedToFail(
-      value = "O31: a node that is late in only one lane never becomes a leaf",
-      withExceptions = AssertionError.class)
   void linkThatIsSlowBeforeTheLoadSlowsNoOtherHost() {
     int messagesPerSecond = 900;
     assertPasses(

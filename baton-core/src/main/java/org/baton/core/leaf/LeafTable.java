@@ -41,6 +41,7 @@ public final class LeafTable {
 
   private final Map<Long, Entry> entries = new HashMap<>();
   private final Map<Long, Accusation> accusationsByChild = new HashMap<>();
+  private final Map<Long, LatenessMeter> soleAccuserLateness = new HashMap<>();
   private final Set<Long> leafIds = new LinkedHashSet<>();
   private boolean areSendersThrottled;
 
@@ -68,7 +69,7 @@ public final class LeafTable {
       }
     }
     for (Delay delay : delays) {
-      long causeId = delay.causeId();
+      long causeId = resolveCauseId(delay, nowNanos, validityNanos);
       if (canBeLeaf(causeId, roster)
           && (causeId == delay.nodeId() || isSlowParent(causeId))
           && (leafIds.contains(causeId)
@@ -82,6 +83,7 @@ public final class LeafTable {
   /** Also removes the leaves that have departed, or now lead. */
   public void removeExpiredLeaves(Roster roster, long nowNanos) {
     entries.keySet().removeIf(nodeId -> !canBeLeaf(nodeId, roster));
+    soleAccuserLateness.keySet().removeIf(nodeId -> !canBeLeaf(nodeId, roster));
     leafIds.removeIf(
         nodeId -> {
           Entry entry = entries.get(nodeId);
@@ -98,6 +100,25 @@ public final class LeafTable {
 
   private static boolean canBeLeaf(long nodeId, Roster roster) {
     return roster.isVoter(nodeId) && nodeId != roster.getLeader().id();
+  }
+
+  /**
+   * A saturated downlink may queue only the busiest of its connections. So a node that alone keeps
+   * waiting for a healthy parent, while the senders are throttled, is the cause itself.
+   */
+  private long resolveCauseId(Delay delay, long nowNanos, long validityNanos) {
+    long causeId = delay.causeId();
+    if (!areSendersThrottled
+        || causeId == delay.nodeId()
+        || leafIds.contains(causeId)
+        || accusationsByChild.containsKey(causeId)
+        || hasSeveralAccusers(causeId)) {
+      return causeId;
+    }
+    LatenessMeter meter =
+        soleAccuserLateness.computeIfAbsent(delay.nodeId(), _ -> new LatenessMeter());
+    meter.recordLateness(validityNanos, nowNanos);
+    return meter.isSlow(nowNanos) ? delay.nodeId() : causeId;
   }
 
   /** A parent that waits for a slow parent of its own is excused. */

@@ -40,6 +40,27 @@ class LeafTableTest {
   }
 
   @Test
+  void soleAccuserIsALeafOnlyIfItKeepsWaitingWhileSendersAreThrottled() {
+    recordLastingDelays(0, new Delay(6, 5));
+    assertThat(table.listLeafIds()).isEmpty();
+
+    table.setSendersThrottled(true);
+    recordDelays(1000, List.of(new Delay(6, 5)));
+    assertThat(table.listLeafIds()).isEmpty();
+
+    recordLastingDelays(1000, new Delay(6, 5));
+    assertThat(table.listLeafIds()).containsExactly(6L);
+  }
+
+  @Test
+  void accusersOfASlowLeaderAreNoLeaves() {
+    table.setSendersThrottled(true);
+    recordLastingDelays(0, new Delay(5, 1), new Delay(6, 1), new Delay(7, 6));
+
+    assertThat(table.listLeafIds()).isEmpty();
+  }
+
+  @Test
   void leafThatIsLateAgainSoonStaysTwiceAsLong() {
     recordLateNodes(0, 2);
     assertThat(listLeavesAt(1900)).containsExactly(2L);
@@ -60,6 +81,12 @@ class LeafTableTest {
 
   private void recordLateNodes(long millis, long... nodeIds) {
     recordDelays(millis, Arrays.stream(nodeIds).mapToObj(id -> new Delay(id, id)).toList());
+  }
+
+  private void recordLastingDelays(long startMillis, Delay... delays) {
+    for (long millis = startMillis; millis < startMillis + 500; millis += 10) {
+      recordDelays(millis, List.of(delays));
+    }
   }
 
   private void recordDelays(long millis, List<Delay> delays) {
