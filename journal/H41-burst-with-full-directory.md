@@ -58,6 +58,13 @@ but retained their blocks for the crashed node, whose eviction needed its vote.
 
 **Cost.** After a takeover, that node cannot repair those blocks. If every other holder has crashed too, a node that lacks them cannot catch up. So this is the last resort, and not the reaction to any shortage.
 
+**Still open.** That cost needs only a minority to crash. Of three hosts with two members each, one is partitioned for 1.8 s, and another retains 32 MiB for it when its directory fills.
+The third proposes a slot and crashes. The full node unloads 20 MiB for that slot, and then its delegate pauses for 400 ms. Four of six members run, but the lagging node never
+gets its first blocks, and nothing is ordered any more. The full node has delivered those messages. `laggingNodeCatchesUpFromTheSuccessorOfAFullNodeAfterTheOtherHoldersCrash` is the expected failure;
+without the takeover, the same script passes. The first versions of the test passed, because the simulator makes every seventh member a node by itself, and two of those still held the blocks.
+
+No fix was tried. Unloading only while a majority responds would exclude this script, but not a crash just after the unloading. A successor needs a copy outside the full directory.
+
 ## Held-back runs
 
 The same review found another cycle, which `heldBackRunsLeaveMemoryForTheirPredecessors` reproduced. Small runs were lost, and the 1 MiB messages after them were ordered, held back by the

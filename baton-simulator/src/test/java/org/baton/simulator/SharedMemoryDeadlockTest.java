@@ -122,6 +122,54 @@ class SharedMemoryDeadlockTest {
         });
   }
 
+  @Test
+  void laggingNodeCatchesUpFromAFullNodeAfterTheOtherHoldersCrash() {
+    assertLaggingNodeCompletesTheMajority(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H41: the full node's successor lacks the unloaded blocks, and nobody else has them",
+      withExceptions = AssertionError.class)
+  void laggingNodeCatchesUpFromTheSuccessorOfAFullNodeAfterTheOtherHoldersCrash() {
+    assertLaggingNodeCompletesTheMajority(true);
+  }
+
+  /**
+   * The second host is partitioned. The third host's node retains 32 MiB for it, and has no memory
+   * for the next slot. Then the first host crashes.
+   */
+  private static void assertLaggingNodeCompletesTheMajority(boolean hasTakeover) {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(6).withHostCount(3),
+        cluster -> {
+          cluster.runFor(Duration.ofMillis(1060));
+          cluster.getWorld().getNetwork().setConditions(FAST_NETWORK);
+          List<SimulatedMember> members = cluster.getMembers();
+          List<SimulatedMember> victims = List.of(members.get(0), members.get(3));
+          List<SimulatedMember> laggards = List.of(members.get(1), members.get(4));
+          SimulatedMember fullDelegate = members.get(2);
+
+          cluster.getFaults().partition(laggards, false, Duration.ofMillis(1800));
+          for (int index = 0; index < 16; index++) {
+            victims.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
+          }
+          cluster.runFor(Duration.ofMillis(400));
+          fillDirectories(cluster, 1);
+          victims.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
+          cluster.runFor(Duration.ofMillis(30));
+          victims.forEach(it -> cluster.getFaults().crash(it, true));
+          cluster.runFor(Duration.ofMillis(900));
+          if (hasTakeover) {
+            cluster.getFaults().pause(fullDelegate, Duration.ofMillis(400));
+          }
+
+          laggards.forEach(it -> it.send(new byte[8]));
+          awaitAcceptance(cluster, laggards, 1);
+        });
+  }
+
   /** Returns a member that is a node by itself. */
   private static SimulatedMember awaitSlotsBeyondTheFullNode(Cluster cluster) {
     SimulatedMember leader = Scripts.getLeader(cluster);
