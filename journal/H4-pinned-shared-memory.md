@@ -30,6 +30,11 @@ in which one ordinary block takes a third of the reserve, and exhausted it. It n
 **Cost.** A host with several members holds 40 MiB from the start, in place of 8. The window is at most an eighth of the shared memory; it was
 a quarter of its compressed equivalent. The format of the shared memory is 3.
 
+**The figure in the manual.** Release 0.2.0 said 9 MiB for each host, and "up to 100 MiB" more. The 9 included the 8 reserved chunks, and the 100 was `MAX_IDLE_CHUNK_COUNT`, 96, rounded up.
+This fix raised the reserve to 24 chunks, and so the figure to 120 MiB. The fix of H40 lowered it to 8 again, and missed the manual. By the code, a host with several members has at least
+`MIN_CHUNK_COUNT`, 40 MiB, and at most 8 reserved and 96 idle chunks besides those in use: 104 MiB. That is what 0.2.0 had. The figure now includes the reserve, which a lone member no longer allocates.
+After a backlog, the excess is deallocated by four chunks at each truncation.
+
 ## A stopped process that pins the whole log
 
 A process that stays stopped after its eviction keeps its range. With a full directory that could be every chunk for new blocks, and its node took no more messages.
