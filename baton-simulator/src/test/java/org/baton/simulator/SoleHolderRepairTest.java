@@ -28,7 +28,8 @@ class SoleHolderRepairTest {
           cluster.getWorld().getNetwork().setConditions(FAST_NETWORK);
           List<SimulatedMember> laggards =
               cluster.getMembers().stream().filter(it -> it.getIndex() % HOST_COUNT == 1).toList();
-          // Every seventh member is a node by itself. Of the holders, the third host's node remains.
+          // Every seventh member is a node by itself. Of the holders, the third host's node
+          // remains.
           List<SimulatedMember> victims =
               cluster.getMembers().stream()
                   .filter(it -> !laggards.contains(it))
