@@ -1,6 +1,7 @@
 package org.baton.core.archive;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -171,6 +172,10 @@ public record ArchiveCatalog(Disk disk) {
     return new Artifact(
         RecordFiles.read(disk, getJarFileName(hash))
             .orElseThrow(() -> new IOException("the file " + JAR_PREFIX + hash + " is missing")));
+  }
+
+  public InputStream openJar(String hash) throws IOException {
+    return RecordFiles.openStream(disk, getJarFileName(hash));
   }
 
   public void deleteJarsExcept(Set<String> hashes) throws IOException {

@@ -172,7 +172,18 @@ final class DataDirectory {
           readVerified(
               extent,
               () -> FileCopy.exportSegment(getArchive(extent), position, extent.end(), output));
-      case StoredFile.Jar(String hash) -> output.write(readVerifiedJar(hash).copyBytes());
+      case StoredFile.Jar(String hash) -> exportJar(hash, output);
+    }
+  }
+
+  /** Streams the jar, because a download ends if the whole read precedes its first byte. */
+  private void exportJar(String hash, OutputStream output) throws IOException {
+    try (InputStream input = catalog.openJar(hash)) {
+      input.transferTo(output);
+    } catch (IOException e) {
+      // The inventory is stale only if the file has failed, and not the output.
+      var _ = readVerifiedJar(hash);
+      throw e;
     }
   }
 

@@ -24,11 +24,16 @@ public final class RecordFiles {
    * @throws CorruptFileException if the file exists but is damaged
    */
   public static Optional<byte[]> read(Disk disk, String name) throws IOException {
-    try (InputStream input = new VerifyingInputStream(RecordReader.open(disk, name))) {
+    try (InputStream input = openStream(disk, name)) {
       return Optional.of(input.readAllBytes());
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }
+  }
+
+  /** The stream throws {@link CorruptFileException} instead of returning a wrong byte. */
+  public static InputStream openStream(Disk disk, String name) throws IOException {
+    return new VerifyingInputStream(RecordReader.open(disk, name));
   }
 
   /** Returns once the deletion is durable. */
