@@ -48,4 +48,4 @@ empty directory at a reused address still answers for that name: nothing tells i
   `--members 3 --seeds 1..100`. It is the planted bug `DIRECTORY_ANSWERS_FOR_TWO_MEMBERS`. With only the rule for reused names
   taken out, seven minutes of those runs found nothing: that rule matters only for a voter without an archive, which
   those runs rarely have. The fault now moves such a voter, and cuts the power before it can replace the stale archive. With four
-  members and three archives, seed 119 finds `DIRECTORY_ANSWERS_FOR_REUSED_NAME`.
+  members and three archives, it is the planted bug `DIRECTORY_ANSWERS_FOR_REUSED_NAME`. Seed 119 found it in 91 s on a loaded machine, and after other fixes seed 8 did in 21 s.
