@@ -49,3 +49,5 @@ A learner holds the copied slots on its heap until they are durable. Flow contro
 that stored the record.
 
 **Test.** `FailedDiskRepairTest`.
+
+**The reproduction script for a full disk** must leave 0 bytes free, not 32 KiB, with which an archive [now continues](H63-segment-fills-the-disk.md).

@@ -9,7 +9,7 @@ the learner at once. Half of the new view was dead, so the memory-only group end
 and wrong as proof of life: after the pause, the learner's old answer and its buffered status looked fresh.
 
 **Fix.** A learner is promoted only if its node has answered a probe whose age in platform time is at most the stall timeout plus that node's round trip.
-That is the shorter of its last two, because a pause lengthens only one.
+That is the shorter of the last two that no pause of the leader has lengthened. The second fix took any last two, but a model-run review saw that over 100 ms, both can wait out one pause.
 Only the learner needs that proof. The votes for the slot show a majority of the old view, and with running learners that is a majority of the new one.
 [Removals](H33-leave-beside-stopped-follower.md) already compare the time of the probe with that of the request.
 

@@ -12,3 +12,5 @@
 Measuring from the admission alone would clear the alert for 5 s at each join, and restart its 15 s.
 
 `swap`, `send` and `evict` keep the exit code of their outcome when their output is lost. A failure there would make a script repeat the operation.
+
+**The reproduction script for a full disk** must leave 0 bytes free, not 32 KiB, with which an archive [now continues](H63-segment-fills-the-disk.md).

@@ -10,15 +10,15 @@ import org.baton.simulator.cluster.Milestone;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A promotion needs proof that the learner runs. */
 final class CrashedLearnerTest {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void learnerThatCrashesDuringAPauseIsNotPromoted(int crashedRank) {
+  @CsvSource({"0, 0", "2, 0", "2, 100", "2, 160", "2, 250"})
+  void learnerThatCrashesDuringAPauseIsNotPromoted(int crashedRank, int delayMillis) {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(3),
@@ -26,7 +26,8 @@ final class CrashedLearnerTest {
           List<SimulatedMember> voters = cluster.listCoordinators();
           SimulatedMember learner = cluster.getFaults().join();
           // The coordinators get answers from the learner before it is ready.
-          cluster.getFaults().blockConsumer(learner, Duration.ofMillis(400));
+          cluster.getFaults().blockConsumer(learner, Duration.ofMillis(400 + 20 * delayMillis));
+          cluster.getFaults().delay(learner, Duration.ofMillis(delayMillis), Duration.ofMinutes(1));
           AtomicBoolean isRestored = new AtomicBoolean();
           cluster.addObserver(
               (milestone, _) ->

@@ -19,11 +19,18 @@ final class PeerState {
   private Optional<Long> echoNanos = Optional.empty();
   private List<RunningMember> members = List.of();
   private long roundTripNanos;
-  private long previousRoundTripNanos;
   private long silenceNanos;
   private boolean isDown;
 
+  // The last round trip that no pause of this node has lengthened, and the shorter of the last two.
+  private long unpausedRoundTripNanos;
+  private long linkNanos;
+
+  /** This node's pauses, summed up to the last answer. */
+  private long pausedNanos;
+
   // Platform times.
+  private long pauseEndNanos = NEVER;
   private long answeredProbeNanos = NEVER;
   private long unansweredProbeNanos = NEVER;
   private long firstRefusalNanos = NEVER;
@@ -85,9 +92,7 @@ final class PeerState {
     return !isDown && runningNanos - lastAnswerNanos <= timing.getStallTimeoutNanos();
   }
 
-  /** A pause lengthens one round trip, and a slow link lengthens each. */
   boolean hasRecentAnswer(long platformNanos, TimingConfig timing) {
-    long linkNanos = Math.min(roundTripNanos, previousRoundTripNanos);
     return answeredProbeNanos >= platformNanos - linkNanos - timing.getStallTimeoutNanos();
   }
 
@@ -124,8 +129,15 @@ final class PeerState {
       responsiveSinceNanos = runningNanos;
     }
     answeredProbeNanos = probeNanos;
-    previousRoundTripNanos = roundTripNanos;
     roundTripNanos = platformNanos - probeNanos;
+    if (platformNanos - runningNanos - pausedNanos > timing.getHeartbeatIntervalNanos()) {
+      pauseEndNanos = platformNanos;
+    }
+    pausedNanos = platformNanos - runningNanos;
+    if (probeNanos >= pauseEndNanos) {
+      linkNanos = Math.min(roundTripNanos, unpausedRoundTripNanos);
+      unpausedRoundTripNanos = roundTripNanos;
+    }
     members = runningMembers;
     lastAnswerNanos = runningNanos;
     isDown = false;
