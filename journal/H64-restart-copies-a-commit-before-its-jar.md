@@ -10,6 +10,6 @@ it had served the jar. The restart then waited for that jar. Nothing was lost.
 **Fix.** A copy takes the active jars before any segment, and a copied jar displaces history. After a failed store it deletes the jars that it took early, and returns to the old order.
 Without that deletion, a disk that had space in the old order could have none in the new one.
 
-**What remains.** In that fallback the window is still open. Deleting the dropped jars first was rejected: if the commit is lost, the restart needs one of them.
+**What remains.** In that fallback the window is still open, and `diskWithoutSpaceForAnActiveJarCopiesNoEntriesThatNeedIt` is expected to fail. Deleting the dropped jars first was rejected: if the commit is lost, the restart needs one of them.
 
 **Tests.** `RestartJarTest.restartCopiesAnActiveJarBeforeTheEntriesThatNeedIt`, and `jarThatIsCopiedFirstDoesNotTakeTheSpaceOfTheEntries` for the fallback.

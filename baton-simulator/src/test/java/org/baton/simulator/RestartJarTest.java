@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restart keeps the jars that the group retains, and needs no others. */
 final class RestartJarTest {
@@ -238,6 +239,18 @@ final class RestartJarTest {
   /** Otherwise the loss of the source could leave a swap's commit without any copy of its jar. */
   @Test
   void restartCopiesAnActiveJarBeforeTheEntriesThatNeedIt() {
+    assertJarPrecedesEntries(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H64: a disk without space for the jar copies the entries first",
+      withExceptions = AssertionError.class)
+  void diskWithoutSpaceForAnActiveJarCopiesNoEntriesThatNeedIt() {
+    assertJarPrecedesEntries(true);
+  }
+
+  private static void assertJarPrecedesEntries(boolean isDiskFull) {
     runScript(
         3,
         cluster -> {
@@ -252,6 +265,9 @@ final class RestartJarTest {
           SimulatedDisk files = cluster.getDirectories().getFiles(lagging);
           List<String> earlierFiles = files.listFiles();
           assertThat(listJarFiles(cluster, lagging)).isEmpty();
+          if (isDiskFull) {
+            files.setCapacityBytes(files.getUsedBytes() + FREE_BYTES);
+          }
 
           restart(cluster, members);
           while (files.listFiles().stream()
