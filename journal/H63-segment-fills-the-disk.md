@@ -14,3 +14,11 @@ A size limit that follows the free space was rejected: it does not help a segmen
 **Cost.** One more file and its syncs for each such snapshot. The new segment needs 8 KiB, so a disk with less still waits for space.
 
 **Test.** `DurabilityTest.snapshotFreesASegmentThatFillsTheDiskBeforeItsSizeLimit`.
+
+## The same state in a restart
+
+A model-run attempt to break the fix cut the power before the segment was freed, with space for only one more snapshot. The restart wrote that snapshot, and reserved space for
+another. A late member's admission then could not be archived, so the first view, which frees the old segment, never came. A provisional generation now reserves no second snapshot.
+
+`DurabilityTest.restartNeedsSpaceForOneSnapshotBesideTheOldSegment` shows it. Two earlier versions did not: one made the restart copy an unsynced tail that had no space,
+and in the other no member was late.

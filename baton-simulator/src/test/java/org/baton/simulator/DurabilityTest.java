@@ -360,6 +360,34 @@ final class DurabilityTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"400", "900", "1800"})
+  void restartNeedsSpaceForOneSnapshotBesideTheOldSegment(int pauseMillis) {
+    runScript(
+        ClusterSettings.of(3)
+            .withArchive(new ClusterSettings.Archive(3, 64 << 20))
+            .withSnapshotBytes(400_000),
+        cluster -> {
+          cluster.listActive().getFirst().send(new SeededRandom(1).nextBytes(900_000));
+          cluster.runFor(Duration.ofSeconds(1));
+          cluster.getWorkload().stop();
+          cluster.runFor(Duration.ofSeconds(1));
+          losePower(cluster, cluster.listRunning());
+
+          List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
+          members.forEach(it -> cluster.getFaults().fillDisk(it, 600_000, RestartScripts.FOREVER));
+          awaitCondition(
+              cluster,
+              () -> members.stream().anyMatch(it -> it.getApplication().getLastIndex() > 0),
+              TIMEOUT);
+          SimulatedMember late =
+              members.stream().filter(it -> it.getApplication().getLastIndex() == 0).toList().getLast();
+          cluster.getFaults().pause(late, Duration.ofMillis(pauseMillis));
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+        });
+  }
+
   @Test
   void slotsThatEachFillMostOfTheDiskAreArchivedOneAtATime() {
     runScript(

@@ -124,6 +124,7 @@ final class Archiver {
       session.supersedeOtherArchives();
     }
     highestReportedSlot = Math.max(highestReportedSlot, synced.slotIndex());
+    reserve.setProvisional(!durability.established());
     reserve.setRecordedMemberCount(gate.getState().membership().voters().size());
     requireNonNull(jars).addArrivedJars();
     session.setMarksEnd(needsEndMark(durability));

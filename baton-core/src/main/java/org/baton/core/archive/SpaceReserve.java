@@ -14,6 +14,7 @@ final class SpaceReserve {
   private long lastSnapshotBytes;
   private long laterEntryBytes;
   private long coveredEntryBytes;
+  private boolean isProvisional;
 
   /**
    * Returns an eighth of {@code usableBytes}, rounded down to a power of two so that it rarely
@@ -38,7 +39,12 @@ final class SpaceReserve {
   }
 
   private long getReservedBytes() {
-    return recordBytes + lastSnapshotBytes + laterEntryBytes;
+    return recordBytes + (isProvisional ? 0 : lastSnapshotBytes) + laterEntryBytes;
+  }
+
+  /** A provisional generation needs no second snapshot, and its first view frees the old files. */
+  void setProvisional(boolean value) {
+    isProvisional = value;
   }
 
   void setRecordedMemberCount(int memberCount) {
