@@ -381,7 +381,10 @@ final class DurabilityTest {
               () -> members.stream().anyMatch(it -> it.getApplication().getLastIndex() > 0),
               TIMEOUT);
           SimulatedMember late =
-              members.stream().filter(it -> it.getApplication().getLastIndex() == 0).toList().getLast();
+              members.stream()
+                  .filter(it -> it.getApplication().getLastIndex() == 0)
+                  .toList()
+                  .getLast();
           cluster.getFaults().pause(late, Duration.ofMillis(pauseMillis));
 
           awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
