@@ -20,3 +20,4 @@ change whose predecessors have left the 128 records. That costs a rejected `roll
 A directory that an earlier build has migrated keeps its targets until the next swap. The test is `V2MigrationTest`.
 
 **The script for a past load failure** must free 4 MiB of its small temporary directory before each restart, because the native libraries of the first member use them up.
+It must also run without an archive, as a model-run check found: since [H29](H29-full-temporary-directory.md), the jar is otherwise spooled to the data directory, and no load fails.
