@@ -14,3 +14,15 @@ The FIX payloads have a mean of 395 B, and compress 2.9 to 3.0 times. Every run 
 
 With shared hosts, the median latency has risen by about 6 ms, and the p99 by about 9 ms. Which fix causes that has not been examined.
 The later series had more steal time, and its ranges overlap.
+
+## A saturated machine
+
+One run of `scenarios/faults_at_peak.json` delivered a quarter of its 300,000 messages/s before any fault, which looked like a regression.
+Its first 20 s without events, alternating the commits, show that release 0.2.0 misses the rate on such a machine as well.
+
+| Commit | Delivered in seconds 10 to 19, thousand/s | Steal time, CPU-s | CPU-s of the whole run |
+| --- | --- | --- | --- |
+| ad1cc13 | 121, 125, 199 | 248, 193, 19 | 1,306, 1,135, 1,226 |
+| ae979b0 | 118, 165, 208 | 293, 25, 11 | 1,417, 1,335, 1,313 |
+
+The rate follows the steal time. The run takes 9% more CPU time, and its processes start 2 to 6 s later.
