@@ -12,4 +12,5 @@
 
 **Before that view.** A model-run test of the core had three members wait for a swap in `onRestart`. Nothing was accepted for 70 s. `restore`, a replay and a learner's callbacks had the same cycle, and so had the future of
 `forceRestart`. Both futures now throw in such a callback. Submitting earlier was rejected on paper: a member enters the view only once most of those callbacks have returned. The other calls do not wait there: sends are refused as
-`NOT_JOINED`, and the lifecycle futures were guarded. The test is `waitForASwapBeforeTheFirstViewThrowsAndTheSwapContinues`.
+`NOT_JOINED`, and the lifecycle futures were guarded. The tests are `waitForASwapBeforeTheFirstViewThrowsAndTheSwapContinues`, and
+`ArchiveTest.waitForAForcedRestartInOnRestartThrowsAndTheRestartContinues`.

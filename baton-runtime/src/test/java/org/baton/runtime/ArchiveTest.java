@@ -1,6 +1,8 @@
 package org.baton.runtime;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.baton.runtime.LocalGroup.assertSameDeliveries;
 import static org.baton.runtime.LocalGroup.sendMessages;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MessageId;
@@ -134,6 +137,34 @@ class ArchiveTest extends GroupTestBase {
         List.of(alone, group.restartMember(members.get(1)), group.restartMember(members.get(2)));
     waitForView(all);
     assertSameDeliveries(all, 101);
+  }
+
+  @Test
+  void waitForAForcedRestartInOnRestartThrowsAndTheRestartContinues() throws Exception {
+    List<RecordingApplication> members = startArchivingMembers(3);
+    sendAndAwaitAcceptance(members.getFirst().getMember(), 1);
+    crash(members);
+    var forced = new CompletableFuture<CompletableFuture<Restart>>();
+    var failure = new CompletableFuture<Throwable>();
+    RecordingApplication application =
+        new RecordingApplication() {
+          @Override
+          public void onRestart(Restart newRestart) {
+            failure.complete(catchThrowable(() -> forced.join().get(5, SECONDS)));
+          }
+        };
+    Member member =
+        group
+            .restartMember(members.getFirst(), application, Baton::join)
+            .getMember();
+    waitUntil(() -> member.getStatus().archive().pendingRestart().isPresent());
+
+    forced.complete(member.forceRestart());
+
+    assertThat(failure.join())
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("must not wait for the future of forceRestart");
+    assertThat(forced.join().join().forced()).isTrue();
   }
 
   @Test

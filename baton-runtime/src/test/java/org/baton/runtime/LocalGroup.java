@@ -131,6 +131,11 @@ final class LocalGroup implements AfterEachCallback {
 
   RecordingApplication restartMember(
       RecordingApplication stopped, BiFunction<MemberConfig, Application, Member> start) {
+    return restartMember(stopped, new RecordingApplication(), start);
+  }
+
+  RecordingApplication restartMember(
+      RecordingApplication stopped, RecordingApplication application, BiFunction<MemberConfig, Application, Member> start) {
     Peer previous = stopped.getMember().getSelf();
     MemberConfig config =
         settings
@@ -138,7 +143,6 @@ final class LocalGroup implements AfterEachCallback {
             .name(previous.name())
             .dataDirectory(getDataDirectory(stopped))
             .build();
-    RecordingApplication application = new RecordingApplication();
     configs.put(application, config);
     register(application, start.apply(config, application));
     return application;
