@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.baton.checker.history.History;
+import org.baton.checker.history.HistoryEvent;
 import org.baton.checker.history.HistoryEvent.Restarted;
+import org.baton.checker.history.HistoryEvent.Restored;
 
 /**
  * The restarts of a run. A generation's sequence is its predecessor's up to the recovered index,
@@ -22,6 +24,19 @@ final class Generations {
         .flatMap(history -> history.getEvents(Restarted.class).stream())
         .sorted(Comparator.comparingLong(Restarted::timeNanos))
         .forEach(restart -> restarts.putIfAbsent(restart.generation(), restart));
+  }
+
+  /** Returns {@link HistoryEvent#NOT_RECORDED} if the snapshot of {@code history} names none. */
+  static long getRestoredGeneration(History history) {
+    return history.findFirst(Restored.class).map(Restored::generation).orElse(FIRST);
+  }
+
+  /** Returns the last generation that the snapshot or the callbacks of {@code history} reached. */
+  static long getLastGeneration(History history) {
+    List<Restarted> reports = history.getEvents(Restarted.class);
+    long generation =
+        reports.isEmpty() ? getRestoredGeneration(history) : reports.getLast().generation();
+    return generation == HistoryEvent.NOT_RECORDED ? FIRST : generation;
   }
 
   /** Returns the first report of each restart, by generation. */

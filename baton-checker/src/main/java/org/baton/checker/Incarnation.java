@@ -39,16 +39,7 @@ public final class Incarnation {
     TimeSpan tenure = new TimeSpan(history.getStartNanos(), successorNanos);
     Optional<Restarted> restart =
         history.getEvents(Restarted.class).reversed().stream().findFirst();
-    generation =
-        restart
-            .map(Restarted::generation)
-            .or(
-                () ->
-                    history
-                        .findFirst(HistoryEvent.Restored.class)
-                        .map(HistoryEvent.Restored::generation))
-            .filter(value -> value != HistoryEvent.NOT_RECORDED)
-            .orElse(Generations.FIRST);
+    generation = Generations.getLastGeneration(history);
     mayOnlyHaveReplayed =
         runHasRestarts
             && history.getEvents(ViewInstalled.class).stream()

@@ -28,9 +28,13 @@ import org.baton.checker.fixture.ScriptedGroup.Sent;
 import org.baton.checker.fixture.ScriptedMember;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the invariants across restarts from disk. */
 class RestartCheckTest extends CheckerTestBase {
+  private static final long FORCED_GENERATION = 1000;
+
   private final List<Sent> archive = new ArrayList<>();
   private byte[] snapshot;
   private long snapshotIndex;
@@ -77,8 +81,12 @@ class RestartCheckTest extends CheckerTestBase {
   }
 
   private ScriptedMember replayArchive() {
+    return replayArchive(0);
+  }
+
+  private ScriptedMember replayArchive(int memberIndex) {
     group.advance(1);
-    ScriptedMember founder = group.startMember(0);
+    ScriptedMember founder = group.startMember(memberIndex);
     group.restore(founder, snapshotIndex, snapshot);
     founder.modules.putAll(archivedModules);
     group.lastIndex = snapshotIndex;
@@ -172,6 +180,98 @@ class RestartCheckTest extends CheckerTestBase {
     losePower();
     restartFromDisk(1, true);
     assertNoViolation();
+  }
+
+  /** Member 4 forces a restart, runs {@code use} in its first view, and loses power. */
+  private void forceGeneration(Runnable use) {
+    losePower();
+    long lastViewId = group.viewId;
+    ScriptedMember founder = replayArchive(4);
+    founder.callbacks.onRestart(new Restart(FORCED_GENERATION, group.lastIndex, true, List.of()));
+    group.admit(founder);
+    use.run();
+    group.advance(10);
+    group.kill(group.active.stream().map(it -> it.index).toArray(Integer[]::new));
+    group.advance(8000);
+    group.viewId = lastViewId;
+  }
+
+  /** A reverted directory keeps its promise, so the next generation can be the higher one. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, FORCED_GENERATION})
+  void unusedForcedGenerationMayBeReverted(long promisedGeneration) {
+    forceGeneration(() -> {});
+    generation = promisedGeneration;
+    restartFromDisk(5, false);
+    assertNoViolation();
+  }
+
+  @Test
+  void forcedGenerationWithAMessageMustNotBeReverted() {
+    assertRevertIsRejected(() -> group.deliver(group.send(group.get(4), 0), group.active));
+  }
+
+  @Test
+  void forcedGenerationWithASwapMustNotBeReverted() {
+    assertRevertIsRejected(() -> group.reportSwap("forced", State.PREPARING, group.active));
+  }
+
+  @Test
+  void forcedGenerationWithASecondMemberMustNotBeReverted() {
+    assertRevertIsRejected(
+        () -> {
+          ScriptedMember joiner = group.startMember(3);
+          group.restore(joiner, group.lastIndex);
+          group.admit(joiner);
+        });
+  }
+
+  private void assertRevertIsRejected(Runnable use) {
+    forceGeneration(use);
+    generation = FORCED_GENERATION;
+    restartFromDisk(5, false);
+    assertViolation(TOTAL_ORDER, "got forced generation " + FORCED_GENERATION);
+  }
+
+  @Test
+  void unforcedGenerationMustNotBeReverted() {
+    losePower();
+    ScriptedMember founder = replayArchive(4);
+    founder.callbacks.onRestart(new Restart(++generation, group.lastIndex, false, List.of()));
+    group.admit(founder);
+    group.kill(4);
+    restartFromDisk(5, false);
+    assertViolation(TOTAL_ORDER, "got generation 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, FORCED_GENERATION})
+  void revertedGenerationDoesNotExemptALoss(long promisedGeneration) {
+    archive.removeLast();
+    forceGeneration(() -> {});
+    generation = promisedGeneration;
+    restartFromDisk(5, false);
+    assertViolation(ACCEPTED_DELIVERED, "restarted without accepted sequence");
+    assertViolation(TOTAL_ORDER, "but the unforced generation " + generation);
+  }
+
+  @Test
+  void memberOfARevertedGenerationIsNoMajority() {
+    forceGeneration(() -> {});
+    generation = FORCED_GENERATION;
+    group.startMember(4);
+    restartFromDisk(1, false);
+    assertOnlyViolation(MAJORITY_REQUIRED, "with only 2 of the 5 members");
+  }
+
+  @Test
+  void replayBeforeARevertedGenerationMustKeepItsOrder() {
+    Collections.reverse(archive);
+    forceGeneration(() -> {});
+    Collections.reverse(archive);
+    generation = FORCED_GENERATION;
+    restartFromDisk(5, false);
+    assertOnlyViolation(TOTAL_ORDER, "first differ at index " + (snapshotIndex + 1));
   }
 
   @Test

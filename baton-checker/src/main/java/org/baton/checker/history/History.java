@@ -29,6 +29,19 @@ public final class History {
     latencies = new LatencyLog(segments, List.copyOf(deliveries.getSenders().keySet()));
   }
 
+  private History(History original, List<HistoryEvent> newEvents) {
+    events.addAll(newEvents);
+    id = original.id;
+    deliveries = original.deliveries;
+    sends = original.sends;
+    latencies = original.latencies;
+  }
+
+  /** Returns a copy with the same identity, deliveries and sends. */
+  public History withEvents(List<HistoryEvent> newEvents) {
+    return new History(this, newEvents);
+  }
+
   static boolean hasStarted(List<ByteBuffer> segments) {
     List<Integer> offsets = new ArrayList<>();
     RecordStream.forEachRecord(
