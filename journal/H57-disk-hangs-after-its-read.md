@@ -15,9 +15,8 @@ Terminating the member was rejected: the hung call keeps the directory locked, s
 The same test also found a candidate that hung while it copied its own unsynced entries, which the timeout of imports covers. The replay and the records have timeouts of their own.
 
 The deletion of an unused forced generation had none, and its member stayed silent. After 30 s it now answers like a member whose first read hangs.
-It must hide its record too, whose forced generation would outrank the others' and make them wait. A deletion that fails still ends the member as `FAILED`.
-The first version of that test let the forced view be delivered. The checker then rejected the next restart, because it takes every generation
-above a forced one for its descendant, and a reverted directory keeps its promise. The test now stops before that delivery, and the checker is unchanged.
+It must hide its record too, whose forced generation would outrank the others' and make them wait. A deletion that fails is [H67](H67-failed-deletion-of-a-forced-generation.md).
+The first version of that test let the forced view be delivered, and the checker rejected it. That was [O34](O34-checker-and-reverted-generations.md).
 
 **Model.** The first fix left `model/restart.pml` unchanged, on the argument that its faulty disk covers a hung one. It does not: another disk can hang in each restart,
 several can at once, and each returns with its state and without the promise. `UNREADABLE` adds that, and finds no violation. It finds a loss if a hung disk counts as intact,

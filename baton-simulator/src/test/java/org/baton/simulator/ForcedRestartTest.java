@@ -26,6 +26,7 @@ import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forced restarts that complete, and that a crash interrupts. */
@@ -136,31 +137,15 @@ final class ForcedRestartTest {
 
   /** The others' restart is interrupted, so their view still needs the founder's answer. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void diskThatHangsInTheDeletionOfAnUnusedGenerationAnswersForItsMember(boolean recovers) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void diskThatHangsInTheDeletionOfAnUnusedGenerationAnswersForItsMember(boolean recovers, boolean deliversView) {
     runScript(
         FIVE_ARCHIVES,
         cluster -> {
           List<SimulatedMember> members = cluster.listRunning();
-          cluster.getWorkload().stop();
-          cluster.runFor(Duration.ofSeconds(1));
-          losePower(cluster, members);
-          SimulatedMember founder = startAlone(cluster, members.getLast());
-          // The first view is stored, but never delivered.
-          cluster.addObserver(
-              (milestone, member) -> {
-                if (milestone == Milestone.SNAPSHOT_TAKEN && member.equals(founder)) {
-                  member.getProcess().getDeliveryExecutor().suspend();
-                }
-              });
-          cluster.getFaults().forceRestart(founder);
-          cluster.runFor(Duration.ofSeconds(4));
-          losePower(cluster, List.of(founder));
-          List<SimulatedMember> others = restart(cluster, members.subList(0, 4));
-          others.forEach(it -> it.getProcess().getDeliveryExecutor().suspend());
-          cluster.runFor(Duration.ofSeconds(4));
-          losePower(cluster, others);
-          SimulatedMember hung = startAlone(cluster, founder);
+          forceUnusedGeneration(cluster, members, deliversView);
+          List<SimulatedMember> others = interruptRestart(cluster, members.subList(0, 4));
+          SimulatedMember hung = startAlone(cluster, members.getLast());
           cluster.getFaults().hangDisk(hung, recovers ? Duration.ofSeconds(32) : FOREVER);
 
           SimulatedMember first = restart(cluster, others.subList(0, 3)).getFirst();
@@ -172,6 +157,60 @@ final class ForcedRestartTest {
           cluster.getFaults().liftAll();
           cluster.getFaults().restart(others.getLast());
           awaitCondition(cluster, () -> cluster.listActive().size() == 5, TIMEOUT);
+        });
+  }
+
+  /** {@code operationCount} changes and syncs of the deletion succeed, and all later ones fail. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void diskThatFailsInTheDeletionOfAnUnusedGenerationAnswersForItsMember(int operationCount) {
+    runScript(
+        FIVE_ARCHIVES,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          forceUnusedGeneration(cluster, members, true);
+          List<SimulatedMember> others = interruptRestart(cluster, members.subList(0, 4));
+          SimulatedMember faulty = startAlone(cluster, members.getLast());
+          SimulatedDisk files = cluster.getDirectories().getFiles(faulty);
+          files.failAfter(operationCount);
+
+          restart(cluster, others.subList(0, 3));
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
+          assertThat(faulty.isRunning()).isTrue();
+          files.failAfter(Long.MAX_VALUE);
+          cluster.getFaults().restart(others.getLast());
+          awaitCondition(cluster, () -> cluster.listActive().size() == 5, TIMEOUT);
+        });
+  }
+
+  @Test
+  void diskThatFailsInTheDeletionOfAnInterruptedGenerationAnswersForItsMember() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          losePower(cluster, members);
+          SimulatedMember founder = startAlone(cluster, members.getLast());
+          SimulatedDisk files = cluster.getDirectories().getFiles(founder);
+          List<String> earlierFiles = files.listFiles();
+          cluster.getFaults().forceRestart(founder);
+          while (files.listFiles().stream()
+              .noneMatch(it -> it.endsWith(".segment") && !earlierFiles.contains(it))) {
+            cluster.runEvents(1, TIMEOUT);
+          }
+          cluster.getFaults().hangDisk(founder, FOREVER);
+          losePower(cluster, List.of(founder));
+          cluster.getFaults().liftAll();
+          // Only the sync before the first read succeeds.
+          files.failAfter(1);
+
+          SimulatedMember faulty = restart(cluster, members).getLast();
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == 2, TIMEOUT);
+          assertThat(faulty.isRunning()).isTrue();
+          files.failAfter(Long.MAX_VALUE);
+          awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
         });
   }
 
@@ -253,6 +292,35 @@ final class ForcedRestartTest {
     awaitCondition(cluster, () -> founder.isActive() || !founder.isRunning(), TIMEOUT);
     cluster.getFaults().liftAll();
     return founder.getApplication().hasJoined();
+  }
+
+  /** The last of {@code members} stores the first view of a forced restart, and loses power. */
+  private static void forceUnusedGeneration(
+      Cluster cluster, List<SimulatedMember> members, boolean deliversView) {
+    cluster.getWorkload().stop();
+    cluster.runFor(Duration.ofSeconds(1));
+    losePower(cluster, members);
+    SimulatedMember founder = startAlone(cluster, members.getLast());
+    cluster.addObserver(
+        (milestone, member) -> {
+          if (!deliversView && milestone == Milestone.SNAPSHOT_TAKEN && member.equals(founder)) {
+            member.getProcess().getDeliveryExecutor().suspend();
+          }
+        });
+    cluster.getFaults().forceRestart(founder);
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(founder.getApplication().hasJoined()).isEqualTo(deliversView);
+    losePower(cluster, List.of(founder));
+  }
+
+  /** {@code stopped} store the record of a restart, and lose power before its replay. */
+  private static List<SimulatedMember> interruptRestart(
+      Cluster cluster, List<SimulatedMember> stopped) {
+    List<SimulatedMember> members = restart(cluster, stopped);
+    members.forEach(it -> it.getProcess().getDeliveryExecutor().suspend());
+    cluster.runFor(Duration.ofSeconds(4));
+    losePower(cluster, members);
+    return members;
   }
 
   private static SimulatedMember startAlone(Cluster cluster, SimulatedMember stopped) {

@@ -158,8 +158,9 @@ final class RestartJarTest {
   }
 
   /** The lagging disk has space for the new jar, but for the entries too only without the old. */
-  @Test
-  void jarThatIsCopiedFirstDoesNotTakeTheSpaceOfTheEntries() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jarThatIsCopiedFirstDoesNotTakeTheSpaceOfTheEntries(boolean crashesAfterJar) {
     runScript(
         3,
         cluster -> {
@@ -180,7 +181,14 @@ final class RestartJarTest {
           SimulatedDisk files = cluster.getDirectories().getFiles(lagging);
           files.setCapacityBytes(files.getUsedBytes() + JAR_BYTES + 100_000);
 
-          restart(cluster, members);
+          SimulatedMember copier = restart(cluster, members).get(members.indexOf(lagging));
+          if (crashesAfterJar) {
+            while (!listJarFiles(cluster, lagging).contains(getFileName(module))) {
+              cluster.runEvents(1, TIMEOUT);
+            }
+            losePower(cluster, List.of(copier));
+            restart(cluster, List.of(copier));
+          }
 
           awaitCondition(cluster, () -> cluster.listActive().size() == 3, TIMEOUT);
           assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(module));

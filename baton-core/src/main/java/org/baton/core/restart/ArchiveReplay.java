@@ -63,7 +63,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
 
   ArchiveReplay(Disk disk, StoredHistory history, List<String> jarHashes) {
     this.jarHashes = jarHashes;
-    this.directory = new DataDirectory(disk);
+    this.directory = new DataDirectory(disk, stepCount::incrementAndGet);
     this.history = history;
   }
 
@@ -91,7 +91,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
     return position.lastIndex();
   }
 
-  /** Returns a count that grows while the application consumes the replay. Thread-safe. */
+  /** Returns a count that grows while the replay reads files and runs callbacks. Thread-safe. */
   long getStepCount() {
     return stepCount.get();
   }

@@ -10,6 +10,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -43,19 +44,19 @@ final class DataDirectory {
     void run() throws IOException;
   }
 
+  private final Disk baseDisk;
   private final Disk disk;
   private final ArchiveCatalog catalog;
-  private final Runnable onProgress;
   private boolean readFailed;
 
   DataDirectory(Disk disk) {
     this(disk, () -> {});
   }
 
-  /** {@code onProgress} runs after each step of {@link #inspectFiles}. */
-  DataDirectory(Disk disk, Runnable onProgress) {
-    this.onProgress = onProgress;
-    this.disk = disk;
+  /** {@code onProgress} runs before each operation on {@code baseDisk}. */
+  DataDirectory(Disk baseDisk, Runnable onProgress) {
+    this.baseDisk = baseDisk;
+    this.disk = new ProgressDisk(baseDisk, onProgress);
     this.catalog = new ArchiveCatalog(disk);
   }
 
@@ -81,7 +82,6 @@ final class DataDirectory {
     } catch (IOException e) {
       recordReadFailure(e);
     }
-    onProgress.run();
   }
 
   /** Throws {@code cause} if it is a missing permission, which is a mistake in the setup. */
@@ -100,7 +100,6 @@ final class DataDirectory {
   private boolean verifyJar(String hash) {
     try {
       catalog.readJar(hash);
-      onProgress.run();
       return true;
     } catch (IOException e) {
       LOG.warn("data directory {}: {}", disk, e.getMessage());
@@ -158,7 +157,6 @@ final class DataDirectory {
                   .formatted(extent.archiveName(), reader.getPosition(), extent.end()));
         }
         consumer.accept(ArchivedSlot.decode(entry), entry.previous().lastIndex());
-        onProgress.run();
       }
     }
   }
@@ -215,14 +213,20 @@ final class DataDirectory {
     try (input) {
       if (file instanceof StoredFile.Jar(String hash)) {
         Artifact jar = new Artifact(input.readAllBytes());
-        if (disk.equals(writer.platform().getDisk().orElseThrow())) {
-          new HistoryRetention(writer).trimHistory(jar.getByteCount());
+        if (baseDisk.equals(writer.platform().getDisk().orElseThrow())) {
+          trimHistory(writer, jar.getByteCount());
         }
         catalog.writeJar(jar);
         return new Inventory(List.of(), List.of(hash));
       }
       return importArchive(file, catalog.createArchive(generation, writer), input);
     }
+  }
+
+  /** See {@link HistoryRetention#trimHistory}. */
+  void trimHistory(LocalMember owner, long extraBytes) throws IOException {
+    new HistoryRetention(disk, owner.config(), owner.platform()::getEpochMicros)
+        .trimHistory(extraBytes);
   }
 
   private Inventory importArchive(StoredFile file, Archive archive, InputStream input)
@@ -267,6 +271,14 @@ final class DataDirectory {
     deleteArchives(inventory.listExtents(number));
   }
 
+  void syncDirectory() throws IOException {
+    disk.syncDirectory();
+  }
+
+  void deleteJarsExcept(List<String> hashes) throws IOException {
+    catalog.deleteJarsExcept(Set.copyOf(hashes));
+  }
+
   void retireArchives(List<Extent> extents, long epochSeconds) throws IOException {
     for (Extent extent : extents) {
       getArchive(extent).retire(epochSeconds);
@@ -286,7 +298,7 @@ final class DataDirectory {
   }
 
   private Extent inspectArchive(Archive archive) throws IOException {
-    var jarTracker = new RequiredJars.Tracker(onProgress);
+    var jarTracker = new RequiredJars.Tracker();
     ArchiveState state = archive.inspect(jarTracker);
     Stream.concat(state.warnings().stream(), state.damage().stream())
         .forEach(fault -> LOG.warn("data directory {}: {}", disk, fault));

@@ -157,7 +157,11 @@ record DirectoryContents(
     LOG.warn(
         "the forced restart as generation {} was interrupted, and is reverted",
         forced.generation());
-    directory.deleteGeneration(forced.generation(), inventory);
+    try {
+      directory.deleteGeneration(forced.generation(), inventory);
+    } catch (IOException e) {
+      throw new UndeletedGenerationException(forced.generation(), inventory, e);
+    }
     List<Extent> remaining =
         inventory.extents().stream()
             .filter(it -> it.generation().number() != forced.generation())

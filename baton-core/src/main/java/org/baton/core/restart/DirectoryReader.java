@@ -8,7 +8,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.baton.core.archive.DiskQueue;
-import org.baton.core.platform.Disk;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
@@ -67,7 +66,10 @@ final class DirectoryReader {
           syncTimer.cancel();
           contents.ifPresent(onRead);
         },
-        onFailure);
+        cause -> {
+          task.close();
+          onFailure.accept(cause);
+        });
   }
 
   private void reportHang() {
@@ -83,10 +85,9 @@ final class DirectoryReader {
   }
 
   private Optional<DirectoryContents> syncAndRead() throws IOException {
-    Disk disk = local.platform().getDisk().orElseThrow();
     DataDirectory directory = openDirectory();
     // A process that crashed may have left a record that is visible, but not durable.
-    directory.tryRead(disk::syncDirectory);
+    directory.tryRead(directory::syncDirectory);
     return decided.getAndSet(true)
         ? Optional.empty()
         : Optional.of(DirectoryContents.read(directory, local));

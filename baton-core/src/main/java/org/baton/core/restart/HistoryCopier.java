@@ -4,12 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.baton.api.Snapshot;
-import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.DiskQueue;
 import org.baton.core.archive.HistoryRetention;
 import org.baton.core.platform.Disk;
@@ -69,8 +67,7 @@ final class HistoryCopier {
     DiskWatchdog.Task task = watchdog.startTask();
     return output -> {
       try (task) {
-        new DataDirectory(getDisk(), task::recordProgress)
-            .exportFile(file, task.watchWrites(output));
+        openDirectory(task).exportFile(file, task.watchWrites(output));
       } catch (StaleInventoryException e) {
         onStaleInventory.accept(String.valueOf(e.getMessage()));
         throw e;
@@ -127,6 +124,7 @@ final class HistoryCopier {
                 ? history.listRequiredJarHashes()
                 : inventory.jarHashes().stream()
                     .filter(it -> !prefetchedJarHashes.contains(it))
+                    .filter(it -> !history.isJarAheadOfEntries(it, inventory))
                     .toList());
       }
     }
@@ -190,8 +188,10 @@ final class HistoryCopier {
     inventory = inventory.remove(superseded);
     onlySnapshot = snapshot;
     copying = true;
-    DataDirectory directory = new DataDirectory(getDisk());
+    DiskWatchdog.Task task = watchdog.startTask();
+    DataDirectory directory = openDirectory(task);
     runDiskTask(
+        task,
         () -> {
           long epochSeconds = new HistoryRetention(local).getEpochSeconds();
           directory.retireArchives(superseded, epochSeconds);
@@ -208,11 +208,12 @@ final class HistoryCopier {
     }
     inventory = inventory.retainJars(requiredHashes);
     copying = true;
-    ArchiveCatalog catalog = new ArchiveCatalog(getDisk());
+    DiskWatchdog.Task task = watchdog.startTask();
     runDiskTask(
+        task,
         () -> {
-          catalog.deleteJarsExcept(Set.copyOf(requiredHashes));
-          return catalog;
+          openDirectory(task).deleteJarsExcept(requiredHashes);
+          return requiredHashes;
         },
         _ -> {});
   }
@@ -238,7 +239,7 @@ final class HistoryCopier {
           runDiskTask(
               task,
               () -> {
-                new HistoryRetention(local).trimHistory(0);
+                openDirectory(task).trimHistory(local, 0);
                 return new DataDirectory(target, task::recordProgress)
                     .importFile(
                         offer.file(),
@@ -251,8 +252,8 @@ final class HistoryCopier {
         this::onDownloadFailed);
   }
 
-  private <T> void runDiskTask(Callable<T> work, Consumer<T> onSuccess) {
-    runDiskTask(watchdog.startTask(), work, onSuccess);
+  private DataDirectory openDirectory(DiskWatchdog.Task task) {
+    return new DataDirectory(getDisk(), task::recordProgress);
   }
 
   private <T> void runDiskTask(DiskWatchdog.Task task, Callable<T> work, Consumer<T> onSuccess) {

@@ -82,6 +82,11 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
         .toList();
   }
 
+  /** Tells whether the last state of any extent needs the jar {@code hash}. */
+  boolean requiresJar(String hash) {
+    return extents.stream().anyMatch(it -> it.requiredJars().hashes().contains(hash));
+  }
+
   Inventory remove(List<Extent> deleted) {
     return new Inventory(
         extents.stream().filter(it -> !deleted.contains(it)).toList(), jarHashes, endMarks);

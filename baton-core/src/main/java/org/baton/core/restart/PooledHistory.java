@@ -95,6 +95,25 @@ record PooledHistory(
     return listJarOffers(getRequiredJars().activeHashes(), local.jarHashes());
   }
 
+  /**
+   * Tells whether only the entries that {@code local} lacks need the active jar {@code hash}. It
+   * must also be in a source whose own entries need it, because that one does not delete it.
+   */
+  boolean isJarAheadOfEntries(String hash, Inventory local) {
+    List<Extent> extents = listExtents(local);
+    // Entries that continue no snapshot may lack the state that names their jars.
+    boolean isLastStateKnown =
+        StoredHistory.assemble(extents)
+            .filter(stored -> extents.stream().noneMatch(it -> it.end().isAfter(stored.getEnd())))
+            .isPresent();
+    return isLastStateKnown
+        && getRequiredJars().activeHashes().contains(hash)
+        && !local.requiresJar(hash)
+        && sources.stream()
+            .map(Source::inventory)
+            .anyMatch(it -> it.jarHashes().contains(hash) && it.requiresJar(hash));
+  }
+
   private List<Offer> listJarOffers(List<String> hashes, List<String> localJarHashes) {
     return listFiles(
         inventory ->

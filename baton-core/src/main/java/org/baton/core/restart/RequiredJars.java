@@ -21,20 +21,10 @@ record RequiredJars(long slotIndex, List<String> hashes, List<String> activeHash
 
   /** Follows the states of one archive during its inspection. */
   static final class Tracker implements InspectionObserver {
-    private final Runnable onProgress;
     private RequiredJars latest = UNKNOWN;
-
-    Tracker(Runnable onProgress) {
-      this.onProgress = onProgress;
-    }
 
     RequiredJars getLatest() {
       return latest;
-    }
-
-    @Override
-    public void onProgress() {
-      onProgress.run();
     }
 
     @Override

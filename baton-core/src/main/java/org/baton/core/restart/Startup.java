@@ -1,8 +1,10 @@
 package org.baton.core.restart;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -24,6 +26,7 @@ import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.JarLibrary;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -32,6 +35,7 @@ import org.slf4j.Logger;
  */
 public final class Startup {
   private static final Logger LOG = PlainTextLogger.getLogger(Startup.class);
+  private static final long DELETION_RETRY_NANOS = SECONDS.toNanos(3);
 
   private final LocalMember local;
   private final Executor protocolExecutor;
@@ -44,7 +48,10 @@ public final class Startup {
   private final DiskQueue diskQueue;
   private final DirectoryReader directoryReader;
   private final DiskWatchdog deletionWatchdog;
-  private Runnable onDirectoryHung = () -> {};
+  private final Timer deletionRetryTimer;
+  private Runnable onDirectoryUnusable = () -> {};
+  private Runnable deleteGeneration = () -> {};
+  private boolean hasDeletionFailed;
   private boolean awaitingGroup;
   private boolean directoryBusy;
   private boolean knowsOfGroup;
@@ -71,20 +78,21 @@ public final class Startup {
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
     this.deletionWatchdog = new DiskWatchdog(context, this::reportHungDeletion);
+    this.deletionRetryTimer = new Timer(context, () -> deleteGeneration.run());
     this.node = context.require(OwnNode.SERVICE);
   }
 
   /**
-   * With a used data directory, even a founder joins. {@code onHung} runs if a task hangs while
+   * With a used data directory, even a founder joins. {@code onUnusable} runs if a task hangs or a deletion fails while
    * {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
    */
-  void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onHung) {
+  void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onUnusable) {
     if (local.platform().getDisk().isEmpty()) {
       startAfresh(founder);
       return;
     }
     directoryBusy = true;
-    onDirectoryHung = onHung;
+    onDirectoryUnusable = onUnusable;
     directoryReader.readContents(
         contents -> {
           directoryBusy = false;
@@ -95,8 +103,15 @@ public final class Startup {
             startAfresh(founder);
           }
         },
-        this::onDirectoryFailed,
-        onHung);
+        cause -> {
+          if (cause instanceof UndeletedGenerationException undeleted) {
+            abandonForcedRestart(
+                undeleted.getGeneration(), undeleted.getInventory(), String.valueOf(cause.getMessage()));
+          } else {
+            onDirectoryFailed(cause);
+          }
+        },
+        onUnusable);
   }
 
   /**
@@ -190,26 +205,52 @@ public final class Startup {
 
   /** Deletes the archives of an unused forced restart, so that the next start reverts it. */
   void abandonForcedRestart(long generation, Inventory inventory, String reason) {
-    DataDirectory directory = new DataDirectory(local.platform().getDisk().orElseThrow());
     joinClient.stopApplying();
     directoryBusy = true;
-    // Either result terminates this member, so the task needs no end.
-    var _ = deletionWatchdog.startTask();
+    deleteGeneration = () -> startDeletion(generation, inventory, reason);
+    deleteGeneration.run();
+  }
+
+  private void startDeletion(long generation, Inventory inventory, String reason) {
+    DiskWatchdog.Task task = deletionWatchdog.startTask();
+    DataDirectory directory =
+        new DataDirectory(local.platform().getDisk().orElseThrow(), task::recordProgress);
     diskQueue.run(
         () -> {
-          directory.deleteGeneration(generation, inventory);
+          try (task) {
+            // A failed attempt may have left an unsynced deletion, which must precede the next.
+            directory.syncDirectory();
+            directory.deleteGeneration(generation, inventory);
+          }
           return reason;
         },
         this::terminateToRejoin,
-        this::onDirectoryFailed);
+        this::onDeletionFailed);
+  }
+
+  /** A restart may need this member's answer, so only a mistake in the setup terminates it. */
+  private void onDeletionFailed(Throwable cause) {
+    if (!(cause instanceof IOException) || cause instanceof AccessDeniedException) {
+      onDirectoryFailed(cause);
+      return;
+    }
+    if (!hasDeletionFailed) {
+      hasDeletionFailed = true;
+      LOG.error(
+          "{} answers a restart without its data directory, and joins only once it has deleted its unused forced generation: {}",
+          local.self(),
+          cause.toString());
+      onDirectoryUnusable.run();
+    }
+    deletionRetryTimer.schedule(DELETION_RETRY_NANOS);
   }
 
   private void reportHungDeletion() {
     LOG.error(
-        "{} answers a restart without its data directory, because deleting its unused forced generation has not ended in {} s",
+        "{} answers a restart without its data directory, because deleting its unused forced generation has made no progress for {} s",
         local.self(),
         DiskWatchdog.TIMEOUT_SECONDS);
-    onDirectoryHung.run();
+    onDirectoryUnusable.run();
   }
 
   void terminateToRejoin(String detail) {

@@ -95,7 +95,7 @@ public final class Archive {
 
   /** Reads the newest intact snapshot and all later entries, or all entries if there is none. */
   public ArchiveState inspect() throws IOException {
-    return inspect(() -> {});
+    return inspect(new InspectionObserver() {});
   }
 
   public ArchiveState inspect(InspectionObserver observer) throws IOException {

@@ -2,6 +2,7 @@ package org.baton.core.archive.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies everything that a restart would read from one archive. */
 final class ArchiveInspection {
-  private static final int CHUNK_BYTES = 16 << 10;
-
   private final Archive archive;
   private final InspectionObserver observer;
   private final List<String> warnings = new ArrayList<>();
@@ -51,10 +50,7 @@ final class ArchiveInspection {
     for (ArchivePosition position : snapshots.reversed()) {
       try (InputStream input = archive.openSnapshot(position)) {
         observer.onSnapshot(position, input);
-        byte[] chunk = new byte[CHUNK_BYTES];
-        while (input.read(chunk) >= 0) {
-          observer.onProgress();
-        }
+        input.transferTo(OutputStream.nullOutputStream());
         return Optional.of(position);
       } catch (IOException e) {
         warnings.add("the snapshot at " + position + " is unusable: " + describeDamage(e));
@@ -84,7 +80,6 @@ final class ArchiveInspection {
       for (var entry = reader.readNext(); entry != null; entry = reader.readNext()) {
         observer.onEntry(entry);
         end = entry.position();
-        observer.onProgress();
       }
     } finally {
       if (reader.getSyncedPosition().isAfter(syncedEnd)) {

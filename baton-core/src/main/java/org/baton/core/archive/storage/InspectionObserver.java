@@ -4,11 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /** Receives the content that {@link Archive#inspect} reads, in order. */
-@FunctionalInterface
 public interface InspectionObserver {
-  /** Called for each entry, and for each chunk of a snapshot. */
-  void onProgress();
-
   /** May read a prefix of {@code input}. If the snapshot is corrupt, an older one follows. */
   default void onSnapshot(ArchivePosition position, InputStream input) throws IOException {}
 
