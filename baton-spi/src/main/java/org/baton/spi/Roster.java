@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * roles, and a failure detector must not depend on them.
  *
  * <p>Each member of a roster is a <b>node</b>: the members of the group that share one host's
- * memory, and run one instance of each module between them.
+ * memory, and run one instance of each module between them. Its id is that of the member that
+ * created it, and its name that of a current or former delegate, so the two may not match.
  */
 public final class Roster {
   private static final int MAX_FULLY_CONNECTED_COUNT = 64;

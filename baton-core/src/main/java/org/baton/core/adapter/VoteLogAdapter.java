@@ -221,7 +221,7 @@ final class VoteLogAdapter implements Agreement, VoteLog {
     }
     if (!roster.isVoter(nextProposer.id())) {
       throw new ContractViolation(
-          "it passed the turn to " + nextProposer + ", which is not a voter");
+          "it passed the turn to a node on " + nextProposer.host() + " that is not a voter");
     }
     if (!cut.lastBlocks().stream().allMatch(availableBlocks::contains)) {
       throw new ContractViolation("it cut blocks that are not available");

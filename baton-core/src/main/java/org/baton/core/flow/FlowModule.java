@@ -46,6 +46,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private static final long RELAXED_INTERVAL_NANOS = Pace.INACTIVITY_NANOS * 2 / 5;
 
   private final Peer self;
+  private final Peer delegate;
   private final NodeMembers members;
   private final Clock clock;
   private final GroupLog log;
@@ -75,6 +76,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   /** {@code lastCredit} is that of the delegate's member, so that a takeover keeps the window. */
   public FlowModule(ModuleContext context, LocalMember local, Credit lastCredit) {
     this.self = local.self();
+    this.delegate = local.member();
     this.leader = self;
     this.slotSource = self;
     this.members = context.require(NodeMembers.SERVICE);
@@ -212,7 +214,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
       if (credit.isOverloaded() && ++overloadedCheckpointCount % CHECKPOINTS_PER_LOG_LINE == 0) {
         LOG.info(
             "{}: the group is overloaded; the window is {} bytes for {} ms, and of {} ordered messages beyond the pace, {} wait for the archives",
-            self,
+            delegate,
             credit.window(),
             NANOSECONDS.toMillis(credit.targetDelayNanos()),
             orderedIndex - credit.paceIndex(),

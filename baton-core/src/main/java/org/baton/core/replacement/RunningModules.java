@@ -50,6 +50,7 @@ final class RunningModules {
   }
 
   private final Peer self;
+  private final Peer delegate;
   private final ServiceStack stack;
   private final Clock clock;
   private final Group group;
@@ -70,6 +71,7 @@ final class RunningModules {
       LoadedModules loaded,
       Runnable onFault) {
     this.self = local.self();
+    this.delegate = local.member();
     this.stack = stack;
     this.clock = context.require(Clock.SERVICE);
     this.group = context.require(Group.SERVICE);
@@ -142,7 +144,7 @@ final class RunningModules {
     String failure = loaded.takeFailure(spec);
     if (failure != null) {
 
-      recordFault(supervisor, SwappableServices.describeFault(self, failure));
+      recordFault(supervisor, SwappableServices.describeFault(delegate, failure));
     }
     ModuleFactory factory =
         supervisor.canStart(installation.instanceId()) ? loaded.findFactory(spec) : null;
@@ -183,7 +185,7 @@ final class RunningModules {
 
   /** Stops every instance of the installation, because each would fail in turn. */
   private void onModuleFault(ModuleSpec spec, InstallationSupervisor supervisor, Throwable cause) {
-    LOG.error("{}: the module {} failed", self, spec, cause);
+    LOG.error("{}: the module {} failed", delegate, spec, cause);
     faultCount.increment();
     for (Retiring replaced : retiring) {
       if (replaced.installation().installationId() == supervisor.getInstallationId()) {
@@ -197,7 +199,7 @@ final class RunningModules {
       stack.bindNullProvider(SwappableServices.getService(spec.kind()));
       switchover.onProviderReplaced(spec.kind());
     }
-    recordFault(supervisor, SwappableServices.describeFault(self, cause));
+    recordFault(supervisor, SwappableServices.describeFault(delegate, cause));
   }
 
   private void recordFault(InstallationSupervisor supervisor, String reason) {

@@ -198,7 +198,7 @@ final class SwapVoter {
     for (ModuleSpec spec : swap.modules()) {
       String failure = loaded.takeFailure(spec);
       if (failure != null) {
-        refuse("cannot load " + spec + " " + SwappableServices.describeFault(self, failure));
+        refuse("cannot load " + spec + " " + SwappableServices.describeFault(local.member(), failure));
       }
       ModuleFactory factory = refusal == null ? loaded.findFactory(spec) : null;
       if (factory != null) {
@@ -226,7 +226,7 @@ final class SwapVoter {
       String shortfall = trial.findShortfall(routingRoster);
       trialPassed = shortfall == null;
       if (shortfall != null && clock.getNanos() - trialStartNanos > TRIAL_TIMEOUT_NANOS) {
-        refuse("the trial timed out " + SwappableServices.describeFault(self, shortfall));
+        refuse("the trial timed out " + SwappableServices.describeFault(local.member(), shortfall));
       }
     }
   }

@@ -98,10 +98,10 @@ final class Trial {
         SwappableServices.createSupervisor(
             spec.kind(),
             cause -> {
-              LOG.warn("{}: the trial of {} failed", local.self(), spec, cause);
+              LOG.warn("{}: the trial of {} failed", local.member(), spec, cause);
               stack.bindNullProvider(scope.resolve(service));
               failureHandler.accept(
-                  spec + " failed " + SwappableServices.describeFault(local.self(), cause));
+                  spec + " failed " + SwappableServices.describeFault(local.member(), cause));
             }),
         timeAccount);
   }
@@ -126,7 +126,7 @@ final class Trial {
         failureHandler.accept(
             spec
                 + " failed "
-                + SwappableServices.describeFault(local.self(), "it " + BACKLOG_SHORTFALL));
+                + SwappableServices.describeFault(local.member(), "it " + BACKLOG_SHORTFALL));
       }
     }
   }

@@ -10,12 +10,19 @@ import org.baton.core.platform.Platform;
  * What the fixed modules of one member are constructed with.
  *
  * @param self on the node side, the node and not the member
+ * @param member the member in this process, on both sides. Messages name it, because a node has the
+ *     id of its creator and the name of a delegate
  * @param hasState see {@link Application#hasState}
  */
 public record LocalMember(
-    Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
+    Peer self, Peer member, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
+  public LocalMember(
+      Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
+    this(self, self, config, hasState, platform, counters);
+  }
+
   public LocalMember withSelf(Peer newSelf) {
-    return new LocalMember(newSelf, config, hasState, platform, counters);
+    return new LocalMember(newSelf, member, config, hasState, platform, counters);
   }
 
   /** Runs on the delivery thread. */

@@ -57,12 +57,14 @@ final class EvictionPolicy {
     }
   }
 
+  private final Peer delegate;
   private final PeerLiveness liveness;
   private final Statuses statuses;
   private final Flow flow;
   private final Clock clock;
 
-  EvictionPolicy(ModuleContext context) {
+  EvictionPolicy(ModuleContext context, Peer delegate) {
+    this.delegate = delegate;
     this.liveness = context.require(PeerLiveness.SERVICE);
     this.flow = context.require(Flow.SERVICE);
     this.clock = context.require(Clock.SERVICE);
@@ -99,7 +101,7 @@ final class EvictionPolicy {
     reports.values().forEach(status -> removals.addAll(status.failedMembers()));
     // Nodes that fail together leave in one view.
     if (isAnyDue) {
-      failedNodes.forEach(node -> removals.addAll(listRemovals(node, membership, roster)));
+      failedNodes.forEach(node -> removals.addAll(listRemovals(node, membership)));
     }
     removals.addAll(listUnorderedSenders(membership, reports));
     // Before a sender is blamed, a second leader must fail to order its messages too.
@@ -148,7 +150,7 @@ final class EvictionPolicy {
         : roster.getVoters().stream()
             .filter(node -> liveness.getUnansweredNanos(node) >= minNanos)
             .filter(node -> liveness.getUnansweredNanos(node) < maxNanos)
-            .flatMap(node -> listRemovals(node, membership, roster).stream())
+            .flatMap(node -> listRemovals(node, membership).stream())
             .toList();
   }
 
@@ -214,13 +216,13 @@ final class EvictionPolicy {
         || silenceNanos >= getEvictionTiming().getEvictionSilenceNanos(isSuspected);
   }
 
-  private List<Removal> listRemovals(Peer node, Membership membership, Roster roster) {
+  private List<Removal> listRemovals(Peer node, Membership membership) {
     long silenceMillis =
         NANOSECONDS.toMillis(liveness.getSilenceNanos(node) + liveness.getMinRoundTripNanos());
     String reason =
         liveness.isDown(node)
             ? "its address refuses connections"
-            : "silent to " + roster.getSelf() + " for " + silenceMillis + " ms";
+            : "silent to " + delegate + " for " + silenceMillis + " ms";
     return membership.findNode(node.id()).orElseThrow().listMemberIds().stream()
         .map(memberId -> new Removal(memberId, false, reason))
         .toList();

@@ -64,7 +64,7 @@ final class ViewPlanner {
     this.removalGuard = new RemovalGuard(liveness, local.platform()::nanoTime);
     this.joiners = joiners;
     this.operatorEviction = operatorEviction;
-    this.evictionPolicy = new EvictionPolicy(context);
+    this.evictionPolicy = new EvictionPolicy(context, local.member());
     this.laggardPolicy = new LaggardPolicy(context);
     this.learnerPolicy = new LearnerPolicy(context, laggardPolicy);
     this.viewChanger = new ViewChanger(context, laggardPolicy);
