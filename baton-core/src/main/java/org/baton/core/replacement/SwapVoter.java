@@ -198,7 +198,8 @@ final class SwapVoter {
     for (ModuleSpec spec : swap.modules()) {
       String failure = loaded.takeFailure(spec);
       if (failure != null) {
-        refuse("cannot load " + spec + " " + SwappableServices.describeFault(local.member(), failure));
+        refuse(
+            "cannot load " + spec + " " + SwappableServices.describeFault(local.member(), failure));
       }
       ModuleFactory factory = refusal == null ? loaded.findFactory(spec) : null;
       if (factory != null) {

@@ -15,7 +15,12 @@ import org.baton.core.platform.Platform;
  * @param hasState see {@link Application#hasState}
  */
 public record LocalMember(
-    Peer self, Peer member, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
+    Peer self,
+    Peer member,
+    MemberConfig config,
+    boolean hasState,
+    Platform platform,
+    Counters counters) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
     this(self, self, config, hasState, platform, counters);
