@@ -49,7 +49,10 @@ final class RevertedGenerations {
         && steps.stream()
             .map(Step::restart)
             .filter(it -> it.generation() == restart.generation())
-            .allMatch(it -> it.deliveredIndex() == restart.recoveredIndex() && it.recoveredIndex() == restart.recoveredIndex())
+            .allMatch(
+                it ->
+                    it.deliveredIndex() == restart.recoveredIndex()
+                        && it.recoveredIndex() == restart.recoveredIndex())
         && histories.stream().noneMatch(it -> hasUsed(it, restart));
   }
 
@@ -108,7 +111,9 @@ final class RevertedGenerations {
     };
   }
 
-  /** Returns the event with which {@code history} entered {@code generation}, and all later ones. */
+  /**
+   * Returns the event with which {@code history} entered {@code generation}, and all later ones.
+   */
   private static List<HistoryEvent> listEventsFrom(History history, long generation) {
     return history.getEvents().stream()
         .dropWhile(

@@ -60,7 +60,10 @@ public final class Timeline {
    * @param allowsSeveralArchives the group has an archive, and {@code archiveMembers} is not 1
    */
   public Timeline(
-      List<History> recordedHistories, FaultLog log, long clockErrorNanos, boolean allowsSeveralArchives) {
+      List<History> recordedHistories,
+      FaultLog log,
+      long clockErrorNanos,
+      boolean allowsSeveralArchives) {
     List<History> histories = RevertedGenerations.removeEvents(recordedHistories);
     this.allowsSeveralArchives = allowsSeveralArchives;
     this.log = log;

@@ -2,8 +2,8 @@ package org.baton.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.baton.runtime.LocalGroup.assertSameDeliveries;
 import static org.baton.runtime.LocalGroup.sendMessages;
 import static org.baton.runtime.LocalGroup.waitForView;
@@ -153,10 +153,7 @@ class ArchiveTest extends GroupTestBase {
             failure.complete(catchThrowable(() -> forced.join().get(5, SECONDS)));
           }
         };
-    Member member =
-        group
-            .restartMember(members.getFirst(), application, Baton::join)
-            .getMember();
+    Member member = group.restartMember(members.getFirst(), application, Baton::join).getMember();
     waitUntil(() -> member.getStatus().archive().pendingRestart().isPresent());
 
     forced.complete(member.forceRestart());

@@ -135,7 +135,9 @@ final class LocalGroup implements AfterEachCallback {
   }
 
   RecordingApplication restartMember(
-      RecordingApplication stopped, RecordingApplication application, BiFunction<MemberConfig, Application, Member> start) {
+      RecordingApplication stopped,
+      RecordingApplication application,
+      BiFunction<MemberConfig, Application, Member> start) {
     Peer previous = stopped.getMember().getSelf();
     MemberConfig config =
         settings

@@ -138,7 +138,8 @@ final class ForcedRestartTest {
   /** The others' restart is interrupted, so their view still needs the founder's answer. */
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void diskThatHangsInTheDeletionOfAnUnusedGenerationAnswersForItsMember(boolean recovers, boolean deliversView) {
+  void diskThatHangsInTheDeletionOfAnUnusedGenerationAnswersForItsMember(
+      boolean recovers, boolean deliversView) {
     runScript(
         FIVE_ARCHIVES,
         cluster -> {

@@ -21,7 +21,9 @@ record ArchiveQueues(DiskQueue entries, DiskQueue snapshots, DiskQueue audits) {
   Optional<String> findTimeout() {
     if (entries.isHung(DiskQueue.WRITE_TIMEOUT) || audits.isHung(DiskQueue.WRITE_TIMEOUT)) {
       return Optional.of(
-          "a task that reads or writes its data directory has not ended in " + DiskQueue.WRITE_TIMEOUT.toSeconds() + " s");
+          "a task that reads or writes its data directory has not ended in "
+              + DiskQueue.WRITE_TIMEOUT.toSeconds()
+              + " s");
     }
     return snapshots.isHung(SNAPSHOT_TIMEOUT)
         ? Optional.of(

@@ -83,8 +83,8 @@ public final class Startup {
   }
 
   /**
-   * With a used data directory, even a founder joins. {@code onUnusable} runs if a task hangs or a deletion fails while
-   * {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
+   * With a used data directory, even a founder joins. {@code onUnusable} runs if a task hangs or a
+   * deletion fails while {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
    */
   void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onUnusable) {
     if (local.platform().getDisk().isEmpty()) {
@@ -106,7 +106,9 @@ public final class Startup {
         cause -> {
           if (cause instanceof UndeletedGenerationException undeleted) {
             abandonForcedRestart(
-                undeleted.getGeneration(), undeleted.getInventory(), String.valueOf(cause.getMessage()));
+                undeleted.getGeneration(),
+                undeleted.getInventory(),
+                String.valueOf(cause.getMessage()));
           } else {
             onDirectoryFailed(cause);
           }
