@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.baton.core.text.PlainTextLogger;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class ResultExecutor implements Executor {
   private final Queue<Runnable> tasks = new LinkedList<>();
 
   private volatile @Nullable Thread worker;
-  private long startedTaskCount;
+  private final AtomicLong progressCount = new AtomicLong();
   private boolean checkScheduled;
   private boolean keepsIdleThread = true;
 
@@ -46,6 +47,11 @@ final class ResultExecutor implements Executor {
       notifyAll();
     }
     scheduleCheck();
+  }
+
+  /** Restarts the timeout, which applies to the actions of one future. */
+  void recordProgress() {
+    progressCount.incrementAndGet();
   }
 
   boolean isCurrentThread() {
@@ -99,7 +105,7 @@ final class ResultExecutor implements Executor {
     } catch (InterruptedException _) {
       // An interrupt that was meant for one action must not reach the next.
     }
-    startedTaskCount++;
+    recordProgress();
     if (tasks.isEmpty()) {
       worker = null;
     }
@@ -109,7 +115,7 @@ final class ResultExecutor implements Executor {
   private void scheduleCheck() {
     if (!checkScheduled && !tasks.isEmpty()) {
       checkScheduled = true;
-      long previousCount = startedTaskCount;
+      long previousCount = progressCount.get();
       TIMER.execute(() -> replaceBlockedWorker(previousCount));
     }
   }
@@ -118,7 +124,7 @@ final class ResultExecutor implements Executor {
     checkScheduled = false;
     scheduleCheck();
     Thread thread = worker;
-    if (startedTaskCount == previousCount
+    if (progressCount.get() == previousCount
         && thread != null
         && thread.getState() == Thread.State.WAITING) {
       var location = new IllegalStateException(thread.getName() + " is blocked");

@@ -179,6 +179,11 @@ final class RuntimePlatform implements Platform {
   }
 
   @Override
+  public void recordResultProgress() {
+    resultExecutor.recordProgress();
+  }
+
+  @Override
   public Executor getBackgroundExecutor() {
     return backgroundExecutor;
   }

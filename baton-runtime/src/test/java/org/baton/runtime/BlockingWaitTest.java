@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.baton.runtime.LocalGroup.assertSameDeliveries;
@@ -108,6 +109,37 @@ class BlockingWaitTest extends GroupTestBase {
     resume.complete(null);
 
     assertThat(result).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void shortActionsOfALongBatchDoNotOverlap() {
+    group.startMembers(1);
+    Member member = group.addPausableMember().getMember();
+    CompletableFuture<Void> resume = group.pauseMember(member);
+    record Action(long startNanos, long endNanos) {}
+    List<CompletableFuture<Action>> futures = new ArrayList<>();
+    for (int count = 0; count < 60; count++) {
+      futures.add(
+          member
+              .multicast(PAYLOAD)
+              .thenApply(
+                  _ -> {
+                    long startNanos = System.nanoTime();
+                    new CompletableFuture<>().completeOnTimeout(true, 50, MILLISECONDS).join();
+                    return new Action(startNanos, System.nanoTime());
+                  }));
+    }
+    resume.complete(null);
+
+    // Only an action that a stalled machine has delayed by 500 ms or more may be overtaken.
+    long earliestStartNanos = Long.MIN_VALUE;
+    for (CompletableFuture<Action> future : futures) {
+      assertThat(future).succeedsWithin(TIMEOUT);
+      Action action = future.join();
+      assertThat(action.startNanos()).isGreaterThanOrEqualTo(earliestStartNanos);
+      earliestStartNanos =
+          Math.min(action.endNanos(), action.startNanos() + MILLISECONDS.toNanos(500));
+    }
   }
 
   @Test

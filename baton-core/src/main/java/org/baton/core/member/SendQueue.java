@@ -68,6 +68,7 @@ final class SendQueue implements SendPort {
   private long lastScheduledResultSequence;
   private volatile @Nullable Throwable failure;
   private volatile long acceptedSequence;
+  private volatile Runnable resultListener = () -> {};
   private @Nullable Runnable acceptanceListener;
   private boolean consumerIdle = true;
   private boolean isWaitingForCredit;
@@ -98,6 +99,11 @@ final class SendQueue implements SendPort {
   synchronized void watchCallbacks(
       LongSupplier positionSource, DoubleSupplier usageSource, long retentionBytes) {
     callbackWaits.watchCallbacks(positionSource, usageSource, retentionBytes);
+  }
+
+  /** {@code listener} runs on the result thread before the actions of each future. */
+  void setResultListener(Runnable listener) {
+    resultListener = listener;
   }
 
   synchronized PipelinedSender createPipelinedSender(Runnable onAccepted) {
@@ -384,6 +390,7 @@ final class SendQueue implements SendPort {
       MessageId id = result.id();
       completedSequence = id.sequence();
       releaseResultCapacity();
+      resultListener.run();
       boolean accepted = completedSequence <= acceptedSequence;
       result.future().complete(accepted ? new SendResult.Accepted(id) : new SendResult.Unknown(id));
     }

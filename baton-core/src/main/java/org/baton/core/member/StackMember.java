@@ -66,6 +66,7 @@ public final class StackMember implements ManagedMember {
             platform.getResultExecutor(),
             platform::getCurrentThreadRole,
             this::notifySendQueued);
+    sendQueue.setResultListener(platform::recordResultProgress);
     sendQueueCheck = sendQueue::throwIfFailed;
     snapshotDelay = new SnapshotDelay(platform::nanoTime);
     DeliveryQueue deliveryQueue =

@@ -51,6 +51,9 @@ public interface Platform {
   /** Completes the application's futures in order. */
   Executor getResultExecutor();
 
+  /** A result task that completes several futures calls this before each, to show its progress. */
+  default void recordResultProgress() {}
+
   /** A platform on which the application cannot block need not tell its threads apart. */
   default ThreadRole getCurrentThreadRole() {
     return ThreadRole.OTHER;
