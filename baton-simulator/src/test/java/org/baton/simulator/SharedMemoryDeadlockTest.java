@@ -103,7 +103,7 @@ class SharedMemoryDeadlockTest {
         });
   }
 
-  /** The full node's successor lacks the blocks that its predecessor has unloaded. */
+  /** The full node's log lacks the blocks that the successor's predecessor has unloaded. */
   @ParameterizedTest(name = "takeover after {0} ms")
   @ValueSource(ints = {500, 700, 900})
   void pausedNodeCatchesUpAfterATakeoverOnTheFullNode(int delayMillis) {
@@ -124,32 +124,50 @@ class SharedMemoryDeadlockTest {
 
   @Test
   void laggingNodeCatchesUpFromAFullNodeAfterTheOtherHoldersCrash() {
-    assertLaggingNodeCompletesTheMajority(false);
+    assertLaggingNodeCompletesTheMajority(6, _ -> {});
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H41: the full node's successor lacks the unloaded blocks, and nobody else has them",
-      withExceptions = AssertionError.class)
   void laggingNodeCatchesUpFromTheSuccessorOfAFullNodeAfterTheOtherHoldersCrash() {
-    assertLaggingNodeCompletesTheMajority(true);
+    assertLaggingNodeCompletesTheMajority(6, cluster -> pauseMember(cluster, 2));
+  }
+
+  @Test
+  void laggingNodeCatchesUpAfterTheDelegateOfAFullNodeCrashes() {
+    assertLaggingNodeCompletesTheMajority(
+        9, cluster -> cluster.getFaults().crash(cluster.getMembers().get(2), true));
+  }
+
+  @Test
+  void laggingNodeCatchesUpAfterTheDelegateOfAFullNodeTakesOverAgain() {
+    assertLaggingNodeCompletesTheMajority(
+        6,
+        cluster -> {
+          pauseMember(cluster, 2);
+          cluster.runFor(Duration.ofMillis(410));
+          pauseMember(cluster, 5);
+        });
+  }
+
+  private static void pauseMember(Cluster cluster, int memberIndex) {
+    cluster.getFaults().pause(cluster.getMembers().get(memberIndex), Duration.ofMillis(400));
   }
 
   /**
-   * The second host is partitioned. The third host's node retains 32 MiB for it, and has no memory
-   * for the next slot. Then the first host crashes.
+   * The second host is partitioned. The third host's node retains 16 MiB of each member of the
+   * first host for it, and has no memory for the next slot. Then the first host crashes. {@code
+   * fault} follows once the full node has unloaded blocks.
    */
-  private static void assertLaggingNodeCompletesTheMajority(boolean hasTakeover) {
+  private static void assertLaggingNodeCompletesTheMajority(
+      int memberCount, Consumer<Cluster> fault) {
     SharedMemoryScripts.assertPasses(
         1,
-        ClusterSettings.of(6).withHostCount(3),
+        ClusterSettings.of(memberCount).withHostCount(3),
         cluster -> {
           cluster.runFor(Duration.ofMillis(1060));
           cluster.getWorld().getNetwork().setConditions(FAST_NETWORK);
-          List<SimulatedMember> members = cluster.getMembers();
-          List<SimulatedMember> victims = List.of(members.get(0), members.get(3));
-          List<SimulatedMember> laggards = List.of(members.get(1), members.get(4));
-          SimulatedMember fullDelegate = members.get(2);
+          List<SimulatedMember> victims = listMembersOfHost(cluster, 0);
+          List<SimulatedMember> laggards = listMembersOfHost(cluster, 1);
 
           cluster.getFaults().partition(laggards, false, Duration.ofMillis(1800));
           for (int index = 0; index < 16; index++) {
@@ -161,13 +179,24 @@ class SharedMemoryDeadlockTest {
           cluster.runFor(Duration.ofMillis(30));
           victims.forEach(it -> cluster.getFaults().crash(it, true));
           cluster.runFor(Duration.ofMillis(900));
-          if (hasTakeover) {
-            cluster.getFaults().pause(fullDelegate, Duration.ofMillis(400));
-          }
+          fault.accept(cluster);
 
           laggards.forEach(it -> it.send(new byte[8]));
           awaitAcceptance(cluster, laggards, 1);
+
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(listMembersOfHost(cluster, 2))
+              .filteredOn(SimulatedMember::isActive)
+              .as("the members that have to release their copies of unloaded blocks")
+              .isNotEmpty()
+              .allMatch(it -> it.getProcess().getRetainedBytes() < Member.MAX_MESSAGE_BYTES);
         });
+  }
+
+  private static List<SimulatedMember> listMembersOfHost(Cluster cluster, int hostIndex) {
+    return cluster.getMembers().stream()
+        .filter(it -> it.getIndex() % cluster.getSettings().hostCount() == hostIndex)
+        .toList();
   }
 
   /** Returns a member that is a node by itself. */

@@ -146,6 +146,10 @@ public final class DeliveryModule implements ProtocolModule, Group {
     return entryEpoch;
   }
 
+  public long getPublishedSlot() {
+    return publishedSlot;
+  }
+
   /** Called at the end of each turn. */
   public void markPublished() {
     publishedSlot = executedSlot;

@@ -20,6 +20,7 @@ import org.baton.core.node.NodeRequest;
 import org.baton.core.node.NodeStack;
 import org.baton.core.node.OwnNode;
 import org.baton.core.node.TakeoverWarmUp;
+import org.baton.core.node.UnloadedBlocks;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
@@ -224,6 +225,7 @@ final class Attachment {
               platform,
               opened,
               reader,
+              new UnloadedBlocks(local, opened),
               consumer,
               port,
               () -> lifecycle.runGuarded(() -> onLogLost(opened)));

@@ -12,6 +12,7 @@ import org.baton.core.node.DelegatePort;
 import org.baton.core.node.NodeLog;
 import org.baton.core.node.NodeStack;
 import org.baton.core.node.StreamRecord;
+import org.baton.core.node.UnloadedBlocks;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.state.Node;
 import org.baton.core.system.Counters;
@@ -167,7 +168,9 @@ final class Delegation {
   }
 
   private NodeStack startTerm(NodeMemory memory, LogWriter writer, Optional<Follower> follower) {
-    NodeLog log = new NodeLog(memory, writer, local.counters());
+    UnloadedBlocks unloadedBlocks =
+        follower.map(Follower::getUnloadedBlocks).orElseGet(() -> new UnloadedBlocks(local, memory));
+    NodeLog log = new NodeLog(memory, writer, unloadedBlocks, local.counters());
     var delegate =
         new DelegatePort(
             local.self().id(),

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.baton.core.block.Block;
 import org.baton.core.block.SealedRun;
 import org.baton.core.delivery.ExecutedSlot;
 import org.baton.core.memory.LogReader;
@@ -14,6 +15,7 @@ import org.baton.core.node.RecordTypes;
 import org.baton.core.node.ReportCodec;
 import org.baton.core.node.RingMessages;
 import org.baton.core.node.StreamDecoder;
+import org.baton.core.node.UnloadedBlocks;
 import org.baton.core.platform.Platform;
 import org.baton.core.state.GroupState;
 import org.baton.core.timing.TimingConfig;
@@ -54,6 +56,7 @@ final class Follower {
 
   private final Queue<RawRecord> rawRecords = new ConcurrentLinkedQueue<>();
   private final LogPins pins;
+  private final UnloadedBlocks unloadedBlocks;
   private final AtomicBoolean isHandedOver = new AtomicBoolean();
   private final AtomicBoolean needsSignal = new AtomicBoolean();
   private volatile long fetchedNanos;
@@ -68,6 +71,7 @@ final class Follower {
       Platform platform,
       NodeMemory memory,
       LogReader reader,
+      UnloadedBlocks unloadedBlocks,
       StreamConsumer consumer,
       MemberPort port,
       Runnable onLogLost) {
@@ -77,6 +81,7 @@ final class Follower {
     this.port = port;
     this.onLogLost = onLogLost;
     this.reader = reader;
+    this.unloadedBlocks = unloadedBlocks;
     this.pins = new LogPins(memory, reader);
     this.readPosition = reader.getEnd();
     this.decoder = new StreamDecoder(this::readRecord, platform.getNetwork().getAllocator());
@@ -93,6 +98,10 @@ final class Follower {
 
   LogPins getPins() {
     return pins;
+  }
+
+  UnloadedBlocks getUnloadedBlocks() {
+    return unloadedBlocks;
   }
 
   /** Runs on the node thread, and returns the time until it must run again. */
@@ -254,6 +263,7 @@ final class Follower {
       pins.releaseRecords(port.backlog().getReleasedSlot());
       reader.close();
     }
+    unloadedBlocks.releaseBlocks(Long.MAX_VALUE);
   }
 
   private synchronized void consumeOnNodeThread() {
@@ -282,6 +292,9 @@ final class Follower {
           consumer.accept(StreamDecoder.decodeDurable(body), publishedNanos);
       case RecordTypes.NOTICE -> consumer.accept(StreamDecoder.decodeNotice(body), publishedNanos);
       case RecordTypes.FLOOR -> addFloorAfterLastSlot(body.getLong());
+      case RecordTypes.UNLOADED_RANGE ->
+          copyUnloadedBlocks(body.getLong(), body.getLong(), body.getLong());
+      case RecordTypes.STABLE_SLOT -> unloadedBlocks.releaseBlocks(body.getLong());
       default -> {
         var executed = decoder.decodeSlot(body, consumer.findState(), consumer.isArchiving());
         executed.slot().setLogPosition(record.endPosition());
@@ -290,6 +303,27 @@ final class Follower {
         pins.addFloor(
             consumer.hasEntered() ? executed.slot().getSlotIndex() : 0,
             StreamDecoder.peekFloorPosition(body));
+      }
+    }
+  }
+
+  /**
+   * A successor also restores blocks from below its predecessor's floor. Those are stable, or this
+   * member has copied them already.
+   */
+  private void copyUnloadedBlocks(long slotIndex, long startPosition, long endPosition) {
+    var allocator = platform.getNetwork().getAllocator();
+    synchronized (reader) {
+      try {
+        for (long position = Math.max(startPosition, pins.getFloorPosition());
+            position < endPosition;
+            position = reader.getNextPosition(position)) {
+          if (reader.getType(position) == RecordTypes.BLOCK) {
+            unloadedBlocks.retainBlock(Block.borrow(reader.read(position), allocator), slotIndex);
+          }
+        }
+      } catch (OutOfMemoryError _) {
+        // The application shares that memory, so it can end before the limit.
       }
     }
   }

@@ -40,6 +40,11 @@ final class LogPins {
     }
   }
 
+  /** Returns the first position that stays readable until the next {@link #addFloor}. */
+  synchronized long getFloorPosition() {
+    return Math.max(lastFloorPosition, reader.getStart());
+  }
+
   /** Releases the records that only the slots up to {@code releasedSlot} need. */
   synchronized void releaseRecords(long releasedSlot) {
     long backlogStart = 0;

@@ -3,9 +3,11 @@ package org.baton.core.node;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -47,6 +49,7 @@ public final class NodeLog implements BlockLog {
 
   private final NodeMemory memory;
   private final LogWriter writer;
+  private final UnloadedBlocks unloadedBlocks;
   private final long delegateId;
   private final Counters.Counter shortageCount;
 
@@ -64,6 +67,10 @@ public final class NodeLog implements BlockLog {
   private @Nullable LogSpace lastSpace;
   private long measuredEnd;
   private long publishedFloorPosition;
+  private long publishedStableSlot;
+
+  /** No member retains an unloaded block once this slot is stable. */
+  private long lastUnloadedSlot;
 
   /** A block was refused since the last truncation. */
   private boolean hasRefusedBlock;
@@ -81,7 +88,8 @@ public final class NodeLog implements BlockLog {
   private boolean needsWakeUp;
   private List<MemberSlot> membersToWake = List.of();
 
-  public NodeLog(NodeMemory memory, LogWriter writer, Counters counters) {
+  public NodeLog(NodeMemory memory, LogWriter writer, UnloadedBlocks unloadedBlocks, Counters counters) {
+    this.unloadedBlocks = unloadedBlocks;
     this.shortageCount = counters.register("node_memory_shortages");
     this.memory = memory;
     this.writer = writer;
@@ -241,19 +249,50 @@ public final class NodeLog implements BlockLog {
 
   /**
    * Gives up the oldest records of {@code executedIds}, which the node retains only for other
-   * nodes. The store keeps those blocks, but a successor will lack them.
+   * nodes. Each member retains those blocks in its own process until {@code slotIndex} is stable.
    */
-  void unloadBlocks(Set<BlockId> executedIds, BlockStoreModule store) {
+  void unloadBlocks(Set<BlockId> executedIds, long slotIndex, BlockStoreModule store) {
     long byteCount = 0;
-    Iterator<BlockId> ids = blockPositions.keySet().iterator();
-    while (ids.hasNext() && byteCount < MAX_UNLOADED_BYTES) {
-      BlockId id = ids.next();
-      if (executedIds.contains(id)) {
-        byteCount += requireNonNull(store.detachBlock(id)).getSharedByteCount();
-        ids.remove();
+    List<Long> positions = new ArrayList<>();
+    Iterator<Map.Entry<BlockId, Long>> entries = blockPositions.entrySet().iterator();
+    while (entries.hasNext() && byteCount < MAX_UNLOADED_BYTES) {
+      Map.Entry<BlockId, Long> entry = entries.next();
+      if (executedIds.contains(entry.getKey())) {
+        Block block = requireNonNull(store.detachBlock(entry.getKey()));
+        unloadedBlocks.retainBlock(block, slotIndex);
+        byteCount += block.getSharedByteCount();
+        positions.add(entry.getValue());
+        entries.remove();
       }
     }
     truncationsWithRefusedSlot = 0;
+    if (!positions.isEmpty()) {
+      // Readers pin the range until they read a higher floor, which follows this record.
+      long endPosition = writer.getNextPosition(positions.getLast());
+      writer.append(
+          RecordTypes.UNLOADED_RANGE,
+          3 * Long.BYTES,
+          body -> body.putLong(slotIndex).putLong(positions.getFirst()).putLong(endPosition));
+      lastUnloadedSlot = slotIndex;
+    }
+  }
+
+  /** Frees this member's copies up to {@code stableSlot}, and has the followers free theirs. */
+  void releaseUnloadedBlocks(long stableSlot) {
+    unloadedBlocks.releaseBlocks(stableSlot);
+    if (enabled && publishedStableSlot < Math.min(stableSlot, lastUnloadedSlot)) {
+      publishedStableSlot = stableSlot;
+      writer.append(RecordTypes.STABLE_SLOT, Long.BYTES, body -> body.putLong(stableSlot));
+    }
+  }
+
+  /**
+   * Returns the blocks that match {@code filter}, of those that predecessors have unloaded up to
+   * {@code executedSlot}. The caller releases them.
+   */
+  List<Block> restoreUnloadedBlocks(long executedSlot, Predicate<BlockId> filter) {
+    lastUnloadedSlot = executedSlot;
+    return unloadedBlocks.shareBlocks(filter);
   }
 
   void setMemberIds(List<Long> memberIds) {

@@ -143,6 +143,7 @@ public final class NodeStack {
     }
     stack.runOnce();
     log.forgetReleasedBlocks(store);
+    log.releaseUnloadedBlocks(delivery.getStableSlot());
     if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
       if (log.pollDiscardDue()) {
         discardUncutBlocks();
@@ -150,7 +151,7 @@ public final class NodeStack {
         delivery.releaseBlocks(replicatedLog.findPendingStableSlot());
         if (log.isSlotBlocked()) {
           // The group may need this node's vote to evict the node for which it retains blocks.
-          log.unloadBlocks(delivery.collectPublishedBlockIds(), store);
+          log.unloadBlocks(delivery.collectPublishedBlockIds(), delivery.getPublishedSlot(), store);
         }
       }
       recovery.saveChanges();

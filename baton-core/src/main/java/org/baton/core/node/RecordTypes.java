@@ -19,6 +19,15 @@ public final class RecordTypes {
   /** {@link NodeLog#getFloorPosition} in a shortage, when no executed slot may follow for long. */
   public static final int FLOOR = 7;
 
+  /**
+   * A slot index, and the start and the end of a range of positions. Each member retains the blocks
+   * in that range until the slot is stable. See {@link UnloadedBlocks}.
+   */
+  public static final int UNLOADED_RANGE = 9;
+
+  /** The stable slot, for as long as a member may retain unloaded blocks. */
+  public static final int STABLE_SLOT = 10;
+
   // What a successor needs. See RecoveryLog.
   static final int SLOT = 16;
   static final int REPLICA = 17;
@@ -31,6 +40,6 @@ public final class RecordTypes {
   private RecordTypes() {}
 
   public static boolean isStream(int type) {
-    return type >= EXECUTED && type <= FLOOR;
+    return type >= EXECUTED && type <= STABLE_SLOT && type != PADDING;
   }
 }

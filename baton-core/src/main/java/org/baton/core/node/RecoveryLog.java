@@ -153,12 +153,19 @@ final class RecoveryLog {
     modules.liveness().restoreSilences(results.silences(), roster);
     SavedExecution execution = results.execution();
     List<Block> blocks = new ArrayList<>(blocksById.values());
-    blocks.sort(Comparator.comparingLong(block -> block.getId().sequence()));
     blocks.replaceAll(
         block ->
             execution.isResolved(block.getId())
                 ? block.viewSmallestForm()
                 : block.retainSmallestForm());
+    // A follower's copies can include unordered blocks, which lay between the unloaded ones.
+    blocks.addAll(
+        nodeLog.restoreUnloadedBlocks(
+            execution.executedSlot(),
+            id ->
+                !blocksById.containsKey(id)
+                    && (execution.isResolved(id) || !roster.isVoter(id.writerId()))));
+    blocks.sort(Comparator.comparingLong(block -> block.getId().sequence()));
     modules.store().restore(roster, results.execution().lanePositions(), blocks);
     modules.durability().restore(results.durability(), state.state());
     modules
