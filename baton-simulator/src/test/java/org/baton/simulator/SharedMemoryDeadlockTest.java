@@ -184,12 +184,15 @@ class SharedMemoryDeadlockTest {
           laggards.forEach(it -> it.send(new byte[8]));
           awaitAcceptance(cluster, laggards, 1);
 
-          cluster.runFor(Duration.ofSeconds(5));
+          // BlockReader keeps the messages of the last block that it has decompressed.
+          long decompressedBytes = Integer.BYTES + Member.MAX_MESSAGE_BYTES;
+          cluster.runFor(Duration.ofSeconds(4));
           assertThat(listMembersOfHost(cluster, 2))
               .filteredOn(SimulatedMember::isActive)
-              .as("the members that have to release their copies of unloaded blocks")
+              .extracting(it -> it.getProcess().getRetainedBytes())
+              .as("retained bytes once the unloaded blocks are stable")
               .isNotEmpty()
-              .allMatch(it -> it.getProcess().getRetainedBytes() < Member.MAX_MESSAGE_BYTES);
+              .isSubsetOf(0L, decompressedBytes);
         });
   }
 
