@@ -56,14 +56,36 @@ but retained their blocks for the crashed node, whose eviction needed its vote.
 
 **Tests.** `groupSurvivesACrashBeforeAFullNodeHasReported` was an expected failure. `pausedNodeCatchesUpAfterATakeoverOnTheFullNode` adds a successor that lacks the blocks.
 
-**Cost.** After a takeover, that node cannot repair those blocks. If every other holder has crashed too, a node that lacks them cannot catch up. So this is the last resort, and not the reaction to any shortage.
+## A takeover after the unloading
 
-**Still open.** That cost needs only a minority to crash. Of three hosts with two members each, one is partitioned for 1.8 s, and another retains 32 MiB for it when its directory fills.
-The third proposes a slot and crashes. The full node unloads 20 MiB for that slot, and then its delegate pauses for 400 ms. Four of six members run, but the lagging node never
-gets its first blocks, and nothing is ordered any more. The full node has delivered those messages. `laggingNodeCatchesUpFromTheSuccessorOfAFullNodeAfterTheOtherHoldersCrash` is the expected failure;
-without the takeover, the same script passes. The first versions of the test passed, because the simulator makes every seventh member a node by itself, and two of those still held the blocks.
+**Found by** a model-run test of the cost of that fix.
 
-No fix was tried. Unloading only while a majority responds would exclude this script, but not a crash just after the unloading. A successor needs a copy outside the full directory.
+**How it showed.** Of three hosts with two members each, one is partitioned for 1.8 s, and another retains 32 MiB for it when its directory fills.
+The third proposes a slot and crashes. The full node unloads 20 MiB for that slot, and then its delegate pauses for 400 ms. Four of six members ran, but the lagging node never
+got its first blocks, and nothing was ordered any more. The first versions of the test passed, because the simulator makes every seventh member a node by itself, and two of those still held the blocks.
+
+**Cause.** A node's vote promises that the node holds the slot's blocks. After the unloading, only one of its processes did.
+
+**Fix.** Every member of the node keeps the blocks in its own process, in `UnloadedBlocks`, and a successor restores them from there.
+
+| Record | What a follower does |
+| --- | --- |
+| `UNLOADED_RANGE` | It copies the blocks in that range of the log, in their compressed form. The record precedes the floor that releases its pin, and a successor reads every record before it takes over |
+| `STABLE_SLOT` | It frees the copies that no node needs any more. Each successor also publishes it, for its predecessors' blocks |
+
+Earlier versions skip both records, so the format of the shared memory is unchanged.
+
+**Rejected on paper.** Unloading only while a majority responds does not survive a crash just after it. A file needs a second directory with free space, which a memory-only group does not have.
+A list of positions in place of the range could take a quarter of the protocol's reserve if the blocks are tiny.
+
+**Tests.** Three tests of `SharedMemoryDeadlockTest` failed without the fix: `laggingNodeCatchesUpFromTheSuccessorOfAFullNodeAfterTheOtherHoldersCrash`, `laggingNodeCatchesUpAfterTheDelegateOfAFullNodeCrashes`
+and `laggingNodeCatchesUpAfterTheDelegateOfAFullNodeTakesOverAgain`. They also check that the copies are freed. In a temporary sweep with one to four pauses of the delegate at random times, 41 of 80 seeds stalled before the fix, and none after it.
+All of this ran in the simulator only.
+
+**Wrong guess.** The first check of the release reported 1 MiB as a leak. That was the last block that `BlockReader` had decompressed.
+
+**Cost.** Each follower copies about 20 MiB at each unloading, and keeps up to its `retentionBytes` until the lagging node has caught up or is evicted. A successor has no copies if it attached after the unloading,
+ran out of direct memory, or has an earlier version. The lagging node then depends on the other holders, as before. That is read from the code, and was not reproduced.
 
 ## Held-back runs
 

@@ -17,4 +17,11 @@ the member may be evicted because it is cut off, or because no archive retains i
 member could fetch the gap before it terminates. That was not built: a hung application would then keep its member's address, data directory and pending futures for good.
 `evictedMemberDeliversTheBacklogThatItLeftToTheArchives` is the expected failure.
 
+Two smaller changes were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| Drop nothing while a callback runs, as ad1cc13 did | That let one hung callback fill its host's shared memory, which is H4. Between two callbacks, ad1cc13 dropped too, and by its code delivered nothing past that gap at a termination |
+| Move a running member's backlog into its own memory, and drop it only at half of `retentionBytes` | The test would pass, but the same gap would open at 1 GiB. Every lagging member of a host would hold that much, where they now share one copy |
+
 **Test.** `FinalDeliveryTest`.
