@@ -169,7 +169,9 @@ final class Delegation {
 
   private NodeStack startTerm(NodeMemory memory, LogWriter writer, Optional<Follower> follower) {
     UnloadedBlocks unloadedBlocks =
-        follower.map(Follower::getUnloadedBlocks).orElseGet(() -> new UnloadedBlocks(local, memory));
+        follower
+            .map(Follower::getUnloadedBlocks)
+            .orElseGet(() -> new UnloadedBlocks(local, memory));
     NodeLog log = new NodeLog(memory, writer, unloadedBlocks, local.counters());
     var delegate =
         new DelegatePort(

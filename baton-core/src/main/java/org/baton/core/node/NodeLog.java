@@ -88,7 +88,8 @@ public final class NodeLog implements BlockLog {
   private boolean needsWakeUp;
   private List<MemberSlot> membersToWake = List.of();
 
-  public NodeLog(NodeMemory memory, LogWriter writer, UnloadedBlocks unloadedBlocks, Counters counters) {
+  public NodeLog(
+      NodeMemory memory, LogWriter writer, UnloadedBlocks unloadedBlocks, Counters counters) {
     this.unloadedBlocks = unloadedBlocks;
     this.shortageCount = counters.register("node_memory_shortages");
     this.memory = memory;

@@ -55,7 +55,8 @@ public final class TakeoverWarmUp {
   private static void runTerm(
       LocalMember local, DelegatePort port, NodeMemory memory, Consumer<NodeStack> start) {
     try (LogWriter writer = requireNonNull(memory.tryTakeOver(memory.getState().term()))) {
-      NodeLog log = new NodeLog(memory, writer, new UnloadedBlocks(local, memory), local.counters());
+      NodeLog log =
+          new NodeLog(memory, writer, new UnloadedBlocks(local, memory), local.counters());
       NodeStack node = new NodeStack(local, port, log, new HandlerGuard());
       start.accept(node);
       for (int turn = 0; turn < TURN_COUNT; turn++) {
