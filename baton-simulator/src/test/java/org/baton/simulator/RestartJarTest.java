@@ -252,10 +252,34 @@ final class RestartJarTest {
 
   @Test
   @ExpectedToFail(
-      value = "H64: a disk without space for the jar copies the entries first",
+      value = "H64: a disk without space for the jar beside a dropped one copies the entries first",
       withExceptions = AssertionError.class)
-  void diskWithoutSpaceForAnActiveJarCopiesNoEntriesThatNeedIt() {
+  void diskWithADroppedJarCopiesAnActiveJarBeforeTheEntriesThatNeedIt() {
     assertJarPrecedesEntries(true);
+  }
+
+  /** The second directory lacks the last entries too, and is the one that can store them. */
+  @Test
+  void diskWithoutSpaceForAnActiveJarCopiesNoEntriesThatNeedIt() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          installJarAndLosePower(cluster, members);
+          SimulatedDisk files = cluster.getDirectories().getFiles(members.getLast());
+          List<String> earlierFiles = files.listFiles();
+          files.setCapacityBytes(files.getUsedBytes() + FREE_BYTES);
+
+          SimulatedMember second = restart(cluster, members).get(1);
+          cluster.getFaults().slowDisk(second, Duration.ofMillis(500), Duration.ofSeconds(4));
+          while (cluster.listActive().isEmpty()) {
+            assertThat(files.listFiles())
+                .filteredOn(it -> it.startsWith("g000000000001_"))
+                .isSubsetOf(earlierFiles);
+            cluster.runEvents(1, TIMEOUT);
+          }
+          files.setCapacityBytes(Long.MAX_VALUE);
+        });
   }
 
   private static void assertJarPrecedesEntries(boolean isDiskFull) {
@@ -264,15 +288,16 @@ final class RestartJarTest {
         cluster -> {
           List<SimulatedMember> members = cluster.listActive();
           SimulatedMember lagging = members.getLast();
-          cluster.getFaults().hangDisk(lagging, FOREVER);
-          ModuleSpec module = installJar(cluster);
-          cluster.getFaults().hangDisk(members.get(1), FOREVER);
-          cluster.runFor(Duration.ofMillis(300));
-          losePower(cluster, members);
-          cluster.getFaults().liftAll();
+          if (isDiskFull) {
+            installJar(cluster);
+            cluster.runFor(Duration.ofSeconds(1));
+            cluster.getFaults().hangDisk(lagging, FOREVER);
+            rollBack(cluster);
+          }
+          ModuleSpec module = installJarAndLosePower(cluster, members);
           SimulatedDisk files = cluster.getDirectories().getFiles(lagging);
           List<String> earlierFiles = files.listFiles();
-          assertThat(listJarFiles(cluster, lagging)).isEmpty();
+          assertThat(listJarFiles(cluster, lagging)).hasSize(isDiskFull ? 1 : 0);
           if (isDiskFull) {
             files.setCapacityBytes(files.getUsedBytes() + FREE_BYTES);
           }
@@ -285,6 +310,17 @@ final class RestartJarTest {
 
           assertThat(listJarFiles(cluster, lagging)).containsExactly(getFileName(module));
         });
+  }
+
+  /** The third directory lacks the jar and its swap, and only the first has the last entries. */
+  private static ModuleSpec installJarAndLosePower(Cluster cluster, List<SimulatedMember> members) {
+    cluster.getFaults().hangDisk(members.getLast(), FOREVER);
+    ModuleSpec module = installJar(cluster);
+    cluster.getFaults().hangDisk(members.get(1), FOREVER);
+    cluster.runFor(Duration.ofMillis(300));
+    losePower(cluster, members);
+    cluster.getFaults().liftAll();
+    return module;
   }
 
   /** {@code sign-jars} uses dry runs, and the second member may need their signatures to join. */

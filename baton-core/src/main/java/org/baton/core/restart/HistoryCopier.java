@@ -105,8 +105,7 @@ final class HistoryCopier {
    * files until a failure.
    *
    * <p>Entries may include an undelivered commit, so they follow their active jars, as in a running
-   * archive. After a failure they come first, because only they make the dropped jars obsolete. A
-   * snapshot has only durable commits.
+   * archive. After a failure they come first if that can free space, because only they make the dropped jars obsolete. A snapshot has only durable commits.
    */
   boolean copyTail(PooledHistory history) {
     List<PooledHistory.Offer> offers = history.listTailOffers(inventory);
@@ -117,7 +116,7 @@ final class HistoryCopier {
           .map(it -> it.extents().getFirst())
           .filter(it -> !it.equals(onlySnapshot))
           .ifPresent(this::deleteFilesBefore);
-      if (failed && !copying) {
+      if (failed && !copying && history.mayMakeFilesObsolete(inventory)) {
         copiesJarsFirst = false;
         deleteJarsExcept(
             offers.getFirst().file() instanceof StoredFile.Jar

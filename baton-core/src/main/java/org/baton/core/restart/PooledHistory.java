@@ -95,6 +95,12 @@ record PooledHistory(
     return listJarOffers(getRequiredJars().activeHashes(), local.jarHashes());
   }
 
+  /** Tells whether {@code local} has a dropped jar, or may need a snapshot that replaces its own. */
+  boolean mayMakeFilesObsolete(Inventory local) {
+    return !listRequiredJarHashes().containsAll(local.jarHashes())
+        || listExtents(local).stream().allMatch(it -> getNewestSnapshot().isAfter(it.syncedEnd()));
+  }
+
   /**
    * Tells whether only the entries that {@code local} lacks need the active jar {@code hash}. It
    * must also be in a source whose own entries need it, because that one does not delete it.
