@@ -105,7 +105,8 @@ final class HistoryCopier {
    * files until a failure.
    *
    * <p>Entries may include an undelivered commit, so they follow their active jars, as in a running
-   * archive. After a failure they come first if that can free space, because only they make the dropped jars obsolete. A snapshot has only durable commits.
+   * archive. After a failure they come first if that can free space, because only they make the
+   * dropped jars obsolete. A snapshot has only durable commits.
    */
   boolean copyTail(PooledHistory history) {
     List<PooledHistory.Offer> offers = history.listTailOffers(inventory);

@@ -95,7 +95,9 @@ record PooledHistory(
     return listJarOffers(getRequiredJars().activeHashes(), local.jarHashes());
   }
 
-  /** Tells whether {@code local} has a dropped jar, or may need a snapshot that replaces its own. */
+  /**
+   * Tells whether {@code local} has a dropped jar, or may need a snapshot that replaces its own.
+   */
   boolean mayMakeFilesObsolete(Inventory local) {
     return !listRequiredJarHashes().containsAll(local.jarHashes())
         || listExtents(local).stream().allMatch(it -> getNewestSnapshot().isAfter(it.syncedEnd()));
