@@ -18,5 +18,5 @@ so the successor's fault looked like a repetition. The policy now reads the node
 **Tests.** `RestartJarTest.moduleThatLoadsNowhereIsRolledBackInARestart` on one host, `restartIncludesAHostThatCannotLoadTheModule`, and
 `survivorsOutlastAForcedRestartWithAModuleThatLoadsNowhere`.
 
-**Cost.** A rollback in a single node takes one takeover longer. A survivor still ends as `FAILED` if it is admitted, fetches the jar and fails
-to load it before the forced member's own load has failed.
+**Cost.** A rollback in a single node takes one takeover longer. A survivor whose load failed before the forced member's
+still ended as `FAILED`, until [H69](H69-survivor-fails-before-forced-member.md).

@@ -72,6 +72,7 @@ public final class SimulatedProcess implements Platform, Network {
   private long handlerEndNanos;
 
   private long maxStallNanos;
+  private long resultDelayNanos;
   private @Nullable Runnable interruption;
   private long remainingStepCount;
   private List<Peer> standbyPeers = List.of();
@@ -409,7 +410,21 @@ public final class SimulatedProcess implements Platform, Network {
 
   @Override
   public Executor getProtocolExecutor() {
-    return task -> costs.runAfterWrites(() -> addProtocolTask(task));
+    return task -> {
+      Runnable submission = () -> costs.runAfterWrites(() -> addProtocolTask(task));
+      long delayNanos = resultDelayNanos;
+      resultDelayNanos = 0;
+      if (delayNanos == 0) {
+        submission.run();
+      } else {
+        events.schedule(delayNanos, submission);
+      }
+    };
+  }
+
+  /** Called in a background task, whose result then reaches the protocol thread later. */
+  public void delayTaskResult(long delayNanos) {
+    resultDelayNanos = delayNanos;
   }
 
   private void addProtocolTask(Runnable task) {

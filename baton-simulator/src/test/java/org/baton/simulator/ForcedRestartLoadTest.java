@@ -1,0 +1,153 @@
+package org.baton.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.baton.simulator.RestartScripts.TIMEOUT;
+import static org.baton.simulator.Scripts.awaitCondition;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.simulator.cluster.Cluster;
+import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.platform.ModuleCatalog;
+import org.baton.simulator.platform.SimulatedProcess;
+import org.baton.spi.ModuleFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A forced member loads the active jar more slowly than the other survivor. */
+final class ForcedRestartLoadTest {
+  /** Each load of a jar by {@code process} takes {@code duration}, whatever its result. */
+  private record SlowLoader(ModuleLoader loader, SimulatedProcess process, Duration duration)
+      implements ModuleLoader {
+    @Override
+    public ModuleFactory load(ModuleSpec spec, @Nullable Artifact artifact) throws Refused {
+      if (artifact != null) {
+        process.delayTaskResult(duration.toNanos());
+      }
+      return loader.load(spec, artifact);
+    }
+
+    @Override
+    public void verifyJar(String hash, List<SwapRequest> requests) {}
+
+    @Override
+    public Optional<Grant> authorize(SwapRequest request) throws Refused {
+      return loader.authorize(request);
+    }
+  }
+
+  private record Restarting(
+      Artifact jar, ModuleSpec module, SimulatedMember forced, SimulatedMember survivor) {}
+
+  @ParameterizedTest
+  @CsvSource({"3, 2", "3, 15", "1, 2", "1, 15"})
+  void survivorOutlastsAModuleThatLoadsNowhere(int hostCount, int loadSeconds) {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(3).withHostCount(hostCount),
+        cluster -> {
+          Restarting restart = forceRestart(cluster, Duration.ofSeconds(loadSeconds));
+          cluster.getCatalog().setLoadable(restart.jar(), false);
+
+          awaitBothMembers(cluster, restart);
+
+          assertThat(restart.forced().getStatus().modules())
+              .isNotEmpty()
+              .doesNotContain(restart.module());
+        });
+  }
+
+  /** The load ends over 5 s after the replay, when a view of one would count as a majority. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void lateFailureOfTheForcedMemberRollsNothingBack(int hostCount) {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(3).withHostCount(hostCount),
+        cluster -> {
+          Restarting restart = forceRestart(cluster, Duration.ofSeconds(8));
+          SimulatedProcess process = restart.forced().getProcess();
+          process.setModuleLoader(
+              new SlowLoader(createEmptyCatalog(cluster), process, Duration.ofSeconds(8)));
+
+          awaitBothMembers(cluster, restart);
+          cluster.runFor(Duration.ofSeconds(15));
+
+          assertThat(restart.forced().getStatus().modules()).contains(restart.module());
+        });
+  }
+
+  @Test
+  void onlyMemberThatCannotLoadTheModuleStillTerminates() {
+    Consumer<Cluster> script =
+        cluster -> {
+          RestartScripts.awaitFullArchive(cluster);
+          Restarting restart = forceRestart(cluster, Duration.ofSeconds(2));
+          restart.survivor().getProcess().setModuleLoader(createEmptyCatalog(cluster));
+
+          awaitCondition(cluster, () -> !restart.survivor().isRunning(), TIMEOUT);
+
+          assertThat(restart.forced().getStatus().modules()).contains(restart.module());
+        };
+
+    Outcome outcome =
+        new Simulation(1, RestartScripts.createSettings(3), null).run(Scripts.addLoad(script));
+
+    assertThat(outcome.violations())
+        .singleElement()
+        .asString()
+        .contains("member_failed", "cannot load");
+  }
+
+  @Test
+  void loadThatHangsDoesNotBlockTheRestart() {
+    RestartScripts.runScript(
+        3,
+        cluster -> {
+          Restarting restart = forceRestart(cluster, RestartScripts.FOREVER);
+
+          awaitBothMembers(cluster, restart);
+
+          assertThat(restart.forced().getStatus().modules()).contains(restart.module());
+        });
+  }
+
+  private static ModuleCatalog createEmptyCatalog(Cluster cluster) {
+    return new ModuleCatalog(cluster.getWorld().splitRandom());
+  }
+
+  private static void awaitBothMembers(Cluster cluster, Restarting restart) {
+    awaitCondition(
+        cluster,
+        () -> restart.survivor().isActive() || !restart.survivor().isRunning(),
+        TIMEOUT.multipliedBy(2));
+    assertThat(cluster.listActive())
+        .containsExactlyInAnyOrder(restart.forced(), restart.survivor());
+  }
+
+  /** Returns before either member has started to load the jar. */
+  private static Restarting forceRestart(Cluster cluster, Duration loadDuration) {
+    Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+    ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
+    assertThat(Scripts.swap(cluster, module, jar).state()).isEqualTo(SwapRecord.State.COMPLETED);
+    List<SimulatedMember> members = cluster.listActive();
+    cluster.runFor(Duration.ofSeconds(1));
+    RestartScripts.losePower(cluster, members);
+    List<SimulatedMember> waiting = RestartScripts.restart(cluster, members.subList(0, 2));
+    SimulatedMember forced = RestartScripts.forceRestart(cluster, waiting);
+    SimulatedProcess process = forced.getProcess();
+    process.setModuleLoader(new SlowLoader(cluster.getCatalog(), process, loadDuration));
+    return new Restarting(jar, module, forced, waiting.get(1 - waiting.indexOf(forced)));
+  }
+}
