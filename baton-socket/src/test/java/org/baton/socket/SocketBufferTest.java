@@ -1,0 +1,36 @@
+package org.baton.socket;
+
+import static java.net.StandardProtocolFamily.UNIX;
+import static java.net.StandardSocketOptions.SO_SNDBUF;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client that works whenever its input is empty gets one socket buffer for each such step. */
+class SocketBufferTest extends SocketTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void deliveryDoesNotShrinkTheSendBuffer(int version) throws IOException {
+    Path socketPath = directory.resolve("direct.sock");
+    ServerSocketChannel listener = addResource(ServerSocketChannel.open(UNIX));
+    listener.bind(UnixDomainSocketAddress.of(socketPath));
+    client = addResource(new TestClient(socketPath));
+    SocketChannel channel = addResource(listener.accept());
+    int defaultBytes = channel.getOption(SO_SNDBUF);
+    session = new ClientSession(channel, true, version, createConfig().sendBufferBytes());
+    member = addResource(foundGroup(session));
+    session.attach(member);
+    client.skipTo(FrameType.VIEW);
+
+    client.writeFrames(TestClient.createSend(1, "order"));
+    client.skipTo(FrameType.MESSAGE);
+
+    assertThat(channel.getOption(SO_SNDBUF)).isGreaterThanOrEqualTo(defaultBytes);
+  }
+}
