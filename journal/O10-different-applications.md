@@ -15,3 +15,5 @@ Python client. Baton sees the same in those cases as in the mistake.
 | A name that the application declares | That is the group's name, which the handshake, the certificates and the data directory already check |
 
 Only the application knows its format. If its `restore` throws for a foreign snapshot, the joiner terminates before it enters a view.
+
+**Test.** `JoinTest.joinerThatRejectsAForeignSnapshotEntersNoView` checks that protection: the joiner gets the other application's snapshot, and the view keeps its one member.

@@ -28,6 +28,16 @@ Shrinking the buffer only after a slow write cannot tell that client from a slow
 
 **Cost.** The shared memory has format 5. The benchmark itself had been failing on `ACCEPTED` frames.
 
-**What remains.** A client that cannot report, because it is older or is leaving, must still read about 26 kB/s. If most clients are slow, the pace advances in steps of the socket's buffer. `verySlowClientOfVersion2IsNotEvicted` is the expected failure.
+**What remains.** A client before version 3 cannot report, and must still read about 26 kB/s. If most clients are slow, the pace advances in steps of the socket's buffer. `verySlowClientOfVersion2IsNotEvicted` is the expected failure.
+
+A leaving client cannot report either, because it leaves by a shutdown of its sending side. That matters only if the leave takes over 10 s. With a backlog in memory, a leaver that read 4 kB/s was removed
+at once, and ended as `LEFT`. With a backlog in the archives it stays in the view, and was evicted after 10 s. `LeavingClientTest` has both cases, the second as an expected failure.
+
+| Rejected on paper for a leaver | Why |
+| --- | --- |
+| Count a blocked write as progress | A hung leaver would stay in the view until its backlog reached a memory limit, and in an idle group for ever |
+| Queue the whole backlog in the daemon | It went to the archives because it exceeds the member's memory limits |
+| A request to leave that keeps the sending side open | It would work, but needs a version 4, and helps no client of version 3 |
 
 **Tests.** `ClientProgressTest.slowClientIsNotEvictedAndHoldsNoJoinerAsItsDonor`, and `FrameWriterTest`, which was the expected failure.
+`SocketBufferTest` fails with the small buffer.

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import org.baton.api.Baton;
 import org.baton.api.Member;
@@ -27,6 +28,7 @@ import org.baton.api.Refusal;
 import org.baton.api.SendResult;
 import org.baton.api.Snapshot;
 import org.baton.api.Termination;
+import org.baton.api.View;
 import org.junit.jupiter.api.Test;
 
 class JoinTest extends GroupTestBase {
@@ -110,6 +112,41 @@ class JoinTest extends GroupTestBase {
 
     assertThatThrownBy(group.startMember(application, "127.0.0.1:0").whenJoined()::join)
         .hasMessageContaining("unknown state version");
+  }
+
+  @Test
+  void joinerThatRejectsAForeignSnapshotEntersNoView() {
+    List<Integer> viewSizes = new CopyOnWriteArrayList<>();
+    Member founder =
+        group
+            .addMember(
+                new RecordingApplication() {
+                  @Override
+                  public Snapshot takeSnapshot() {
+                    return output -> output.write('A');
+                  }
+
+                  @Override
+                  public void onView(View view) {
+                    super.onView(view);
+                    viewSizes.add(view.members().size());
+                  }
+                })
+            .getMember();
+    RecordingApplication other =
+        new RecordingApplication() {
+          @Override
+          public void restore(long index, InputStream snapshot) throws IOException {
+            throw new IOException("foreign snapshot format " + (char) snapshot.read());
+          }
+        };
+
+    assertThatThrownBy(group.startMember(other, "127.0.0.1:0").whenJoined()::join)
+        .hasMessageContaining("foreign snapshot format A");
+
+    waitUntil(() -> !founder.getStatus().departures().isEmpty());
+    assertThat(founder.multicast(new byte[1]).join()).isInstanceOf(SendResult.Accepted.class);
+    assertThat(viewSizes).containsOnly(1);
   }
 
   @Test

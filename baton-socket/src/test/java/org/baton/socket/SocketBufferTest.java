@@ -4,7 +4,6 @@ import static java.net.StandardProtocolFamily.UNIX;
 import static java.net.StandardSocketOptions.SO_SNDBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -16,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SocketBufferTest extends SocketTestBase {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void deliveryDoesNotShrinkTheSendBuffer(int version) throws IOException {
+  void deliveryDoesNotShrinkTheSendBuffer(int version) throws Exception {
     Path socketPath = directory.resolve("direct.sock");
     ServerSocketChannel listener = addResource(ServerSocketChannel.open(UNIX));
     listener.bind(UnixDomainSocketAddress.of(socketPath));
@@ -28,7 +27,11 @@ class SocketBufferTest extends SocketTestBase {
     session.attach(member);
     client.skipTo(FrameType.VIEW);
 
-    client.writeFrames(TestClient.createSend(1, "order"));
+    // The message exceeds the buffer, so its write waits for the end of the client's pause.
+    client.writeFrames(TestClient.createSend(1, "x".repeat(512 << 10)));
+    Thread.sleep(500);
+    client.skipTo(FrameType.MESSAGE);
+    client.writeFrames(TestClient.createSend(2, "order"));
     client.skipTo(FrameType.MESSAGE);
 
     assertThat(channel.getOption(SO_SNDBUF)).isGreaterThanOrEqualTo(defaultBytes);
