@@ -15,7 +15,7 @@
 
 **Cost.** A forced restart takes as long as that load, up to 20 s. The loader gives a jar's code 15 s, and the limit keeps a load that hangs elsewhere from blocking the restart.
 
-**What remains, by reading.** A survivor can still fail first if the forced member's load fails after over 20 s. It also can if the state has a failure on another member of the forced member's host
+**What remains.** A survivor still fails first if the forced member's load fails after over 20 s, which is an expected failure. By reading, it also can if the state has a failure on another member of the forced member's host
 that is less than a minute old, because the group then records no second one. Start that survivor again after the rollback.
 
 **Tests.** `ForcedRestartLoadTest`. The four cases of `survivorOutlastsAModuleThatLoadsNowhere` failed without the fix. The other tests pass without it too, and guard the two rows above and the limit.

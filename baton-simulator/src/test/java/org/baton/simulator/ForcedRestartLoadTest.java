@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced member loads the active jar more slowly than the other survivor. */
 final class ForcedRestartLoadTest {
@@ -55,6 +56,18 @@ final class ForcedRestartLoadTest {
   @ParameterizedTest
   @CsvSource({"3, 2", "3, 15", "1, 2", "1, 15"})
   void survivorOutlastsAModuleThatLoadsNowhere(int hostCount, int loadSeconds) {
+    assertSurvivorOutlastsRollback(hostCount, loadSeconds);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H69: the first view waits only 20 s for the forced member's load",
+      withExceptions = AssertionError.class)
+  void survivorOutlastsALoadThatFailsAfter25Seconds() {
+    assertSurvivorOutlastsRollback(3, 25);
+  }
+
+  private static void assertSurvivorOutlastsRollback(int hostCount, int loadSeconds) {
     RestartScripts.runScript(
         RestartScripts.createSettings(3).withHostCount(hostCount),
         cluster -> {
