@@ -65,7 +65,8 @@ final class ViewChanger {
   /** Takes the next step. {@code required} may be empty. */
   void run(Command.ChangeView required, GroupState state) {
     planCommand(required, state)
-        .filter(it -> !(it instanceof Command.PrepareView && forcedMemberLoad.delaysFirstView(state)))
+        .filter(
+            it -> !(it instanceof Command.PrepareView && forcedMemberLoad.delaysFirstView(state)))
         .ifPresent(viewCommand::submit);
   }
 
