@@ -276,7 +276,7 @@ final class Follower {
         && !consumer.isArchiving()) {
       consumeRecord(rawRecords.remove());
     }
-    consumer.endBatch();
+    consumer.endNodeThreadBatch();
     if (record != null || consumer.isStateDurable() != wasStateDurable) {
       isHandedOver.set(true);
       platform.getProtocolExecutor().execute(() -> {});

@@ -52,7 +52,7 @@ final class StreamConsumer {
   private long majorityDeadlineNanos;
   private boolean hasMajority;
   private boolean isArchiving;
-  private boolean hasBatchChangedState;
+  private boolean hasUnpublishedState;
 
   /**
    * {@code notifier} runs notifications to completion, on the protocol thread. {@code leaveHandler}
@@ -107,15 +107,28 @@ final class StreamConsumer {
     output.recordSends();
   }
 
+  /** Ends a batch of the protocol thread, which has published the status. */
   synchronized void endBatch() {
+    hasUnpublishedState = false;
+    endNodeThreadBatch();
+  }
+
+  /** The protocol thread may be within a batch of its own. */
+  synchronized void endNodeThreadBatch() {
     boolean isLeaseValid = majorityDeadlineNanos - clock.getAsLong() > 0;
     if (gate != null && isLeaseValid != hasMajority) {
       hasMajority = isLeaseValid;
       LOG.warn("{} has {} contact with a majority", self, hasMajority ? "regained" : "lost");
       output.setMajority(hasMajority);
     }
-    hasBatchChangedState = false;
-    output.flushSlots();
+    flushPublishedSlots();
+  }
+
+  /** Only the protocol thread applies a new state, and it flushes when it has published that. */
+  private void flushPublishedSlots() {
+    if (!hasUnpublishedState) {
+      output.flushSlots();
+    }
   }
 
   /** Returns null while this member is not in the group. */
@@ -184,6 +197,7 @@ final class StreamConsumer {
     hasMajority = true;
     output.setMajority(true);
     output.getAcceptanceMonitor().recordAdmission();
+    hasUnpublishedState = true;
     applyChange(new StreamRecord.NextEpoch(start));
   }
 
@@ -204,7 +218,7 @@ final class StreamConsumer {
         new LogEntry(executed.slot(), change == null ? requireNonNull(state) : change.state());
     executedPosition = entry.getPosition();
     gate.add(entry);
-    hasBatchChangedState |= change != null;
+    hasUnpublishedState |= change != null;
     if (change != null && !change.state().membership().contains(self)) {
       departure = change.state().membership().findDeparture(self.id()).orElseThrow();
       isArchiving = false;
@@ -268,11 +282,8 @@ final class StreamConsumer {
   }
 
   private void depart(boolean voluntary, String reason) {
-    // The protocol thread may terminate the member before the node thread ends this batch. A batch
-    // with a new state is the protocol thread's own, and ends after the status is published.
-    if (!hasBatchChangedState) {
-      output.flushSlots();
-    }
+    // The protocol thread may terminate the member before the node thread ends this batch.
+    flushPublishedSlots();
     if (!voluntary) {
       terminator.accept(new Termination(Termination.Cause.EVICTED, reason));
     } else if (lacksSlotsOfOwnViews()) {

@@ -56,8 +56,47 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
     assertThat(queue.getConsumedSlot()).isOne();
   }
 
+  @Test
+  void nodeThreadDeliversNoStateChangeThatTheProtocolThreadHasNotPublished() {
+    StreamConsumer consumer = createEnteredConsumer(_ -> {});
+    consumer.endBatch();
+    acceptDurableSlot(consumer, Optional.of(new StreamRecord.NextState(START.state(), Map.of())));
+
+    assertSlotWaitsForTheProtocolThread(consumer);
+  }
+
+  @Test
+  void nodeThreadDeliversNoSlotBeforeTheAdmissionIsPublished() {
+    StreamConsumer consumer = createEnteredConsumer(_ -> {});
+    acceptDurableSlot(consumer, Optional.empty());
+
+    assertSlotWaitsForTheProtocolThread(consumer);
+  }
+
+  private void assertSlotWaitsForTheProtocolThread(StreamConsumer consumer) {
+    consumer.endNodeThreadBatch();
+    assertThat(queue.getConsumedSlot()).isZero();
+
+    consumer.endBatch();
+    assertThat(queue.getConsumedSlot()).isOne();
+  }
+
   private StreamConsumer closeAfterOneSlot(
       Optional<StreamRecord.StateChange> change, Consumer<Termination> terminator) {
+    StreamConsumer consumer = createEnteredConsumer(terminator);
+    consumer.endBatch();
+    acceptDurableSlot(consumer, change);
+    consumer.accept(new StreamRecord.Closed(List.of(), "test"), 0);
+    return consumer;
+  }
+
+  private static void acceptDurableSlot(
+      StreamConsumer consumer, Optional<StreamRecord.StateChange> change) {
+    consumer.accept(new StreamRecord.Executed(EventSlots.createSlot(1, List.of()), change), 0);
+    consumer.accept(new StreamRecord.Durable(1, 0), 0);
+  }
+
+  private StreamConsumer createEnteredConsumer(Consumer<Termination> terminator) {
     queue.skipRestore();
     var sends =
         new SendQueue(
@@ -70,11 +109,7 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
             terminator,
             _ -> {});
     consumer.setNodeId(SELF.id());
-
     consumer.accept(new StreamRecord.Entered(START), 0);
-    consumer.accept(new StreamRecord.Executed(EventSlots.createSlot(1, List.of()), change), 0);
-    consumer.accept(new StreamRecord.Durable(1, 0), 0);
-    consumer.accept(new StreamRecord.Closed(List.of(), "test"), 0);
     return consumer;
   }
 
