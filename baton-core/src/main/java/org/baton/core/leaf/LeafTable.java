@@ -34,6 +34,10 @@ public final class LeafTable {
     final Backoff backoff = new Backoff(8 * MIN_DURATION_NANOS);
 
     long lastLateNanos = Long.MIN_VALUE / 2;
+
+    /** Like {@code lastLateNanos}, but a sole accusation sets it only when it makes the leaf. */
+    long lastConfirmedLateNanos = Long.MIN_VALUE / 2;
+
     long durationNanos;
   }
 
@@ -56,7 +60,7 @@ public final class LeafTable {
   /** Continues with the leaves of the previous leader. */
   public void inheritLeaves(List<Long> inheritedIds, long nowNanos) {
     leafIds.clear();
-    inheritedIds.forEach(nodeId -> addLeaf(nodeId, nowNanos));
+    inheritedIds.forEach(nodeId -> addLeaf(nodeId, true, nowNanos));
   }
 
   /** Each delay counts as current for {@code validityNanos}. */
@@ -70,12 +74,14 @@ public final class LeafTable {
     }
     for (Delay delay : delays) {
       long causeId = resolveCauseId(delay, nowNanos, validityNanos);
+      // The cause is late itself, or is a parent, which needs several accusers.
+      boolean isConfirmed = causeId == delay.causeId();
       if (canBeLeaf(causeId, roster)
           && (causeId == delay.nodeId() || isSlowParent(causeId))
           && (leafIds.contains(causeId)
               || leafIds.size() < getMaxLeafCount(roster.getVoters().size())
-              || tryRemoveLeafOnTimeSince(nowNanos - MIN_RECOVERY_NANOS))) {
-        addLeaf(causeId, nowNanos);
+              || tryRemoveLeafOnTimeSince(nowNanos - MIN_RECOVERY_NANOS, isConfirmed))) {
+        addLeaf(causeId, isConfirmed, nowNanos);
       }
     }
   }
@@ -133,8 +139,16 @@ public final class LeafTable {
     return accusationsByChild.values().stream().filter(it -> it.parentId() == nodeId).count() > 1;
   }
 
-  private boolean tryRemoveLeafOnTimeSince(long sinceNanos) {
-    ToLongFunction<Long> getLastLateNanos = id -> requireNonNull(entries.get(id)).lastLateNanos;
+  /**
+   * A sole accuser may merely have one link with a long delay, so its delays do not count against a
+   * candidate whose lateness {@code isConfirmed}.
+   */
+  private boolean tryRemoveLeafOnTimeSince(long sinceNanos, boolean isConfirmed) {
+    ToLongFunction<Long> getLastLateNanos =
+        id -> {
+          Entry entry = requireNonNull(entries.get(id));
+          return isConfirmed ? entry.lastConfirmedLateNanos : entry.lastLateNanos;
+        };
     return leafIds.stream()
         .min(Comparator.comparingLong(getLastLateNanos))
         .filter(nodeId -> getLastLateNanos.applyAsLong(nodeId) < sinceNanos)
@@ -142,14 +156,18 @@ public final class LeafTable {
         .orElse(false);
   }
 
-  private void addLeaf(long nodeId, long nowNanos) {
+  private void addLeaf(long nodeId, boolean isConfirmed, long nowNanos) {
     Entry entry = entries.computeIfAbsent(nodeId, _ -> new Entry());
-    if (leafIds.add(nodeId)) {
+    boolean isNew = leafIds.add(nodeId);
+    if (isNew) {
       if (nowNanos - entry.lastLateNanos > entry.durationNanos + MIN_DURATION_NANOS) {
         entry.backoff.reset();
       }
       entry.durationNanos = entry.backoff.recordAttempt(MIN_DURATION_NANOS);
     }
     entry.lastLateNanos = nowNanos;
+    if (isNew || isConfirmed) {
+      entry.lastConfirmedLateNanos = nowNanos;
+    }
   }
 }

@@ -53,6 +53,47 @@ class LeafTableTest {
   }
 
   @Test
+  void soleAccuserIsReplacedByANodeThatIsLateItself() {
+    table.setSendersThrottled(true);
+    recordLastingDelays(0, new Delay(6, 5));
+    recordLateNodes(500, 7);
+
+    assertThat(table.listLeafIds()).containsExactly(7L);
+  }
+
+  @Test
+  void soleAccuserIsReplacedByAParentWithSeveralAccusers() {
+    table.setSendersThrottled(true);
+    recordLastingDelays(0, new Delay(6, 5));
+    recordDelays(500, List.of(new Delay(7, 4), new Delay(8, 4)));
+
+    assertThat(table.listLeafIds()).containsExactly(4L);
+  }
+
+  @Test
+  void soleAccuserIsNotReplacedByAnotherSoleAccuser() {
+    table.setSendersThrottled(true);
+    recordLastingDelays(0, new Delay(6, 5));
+    recordLastingDelays(500, new Delay(8, 7), new Delay(6, 5));
+
+    assertThat(table.listLeafIds()).containsExactly(6L);
+  }
+
+  @Test
+  void soleAccuserIsNotReplacedWhileItIsANewLeafOrLateItself() {
+    table.setSendersThrottled(true);
+    for (long millis = 0; millis < 200; millis += 10) {
+      recordDelays(millis, List.of(new Delay(6, 5)));
+    }
+    recordLateNodes(200, 7);
+    assertThat(table.listLeafIds()).containsExactly(6L);
+
+    recordLateNodes(400, 6);
+    recordLateNodes(600, 7);
+    assertThat(table.listLeafIds()).containsExactly(6L);
+  }
+
+  @Test
   void accusersOfASlowLeaderAreNoLeaves() {
     table.setSendersThrottled(true);
     recordLastingDelays(0, new Delay(5, 1), new Delay(6, 1), new Delay(7, 6));

@@ -28,6 +28,7 @@ public final class SimulatedNetwork {
 
   private static final class Link {
     final long[] lastArrivalNanos = new long[Network.Priority.values().length];
+    long extraDelayNanos;
     long nextRefusalNanos;
     int heldFrameCount;
   }
@@ -93,6 +94,11 @@ public final class SimulatedNetwork {
   /** Delays every frame from or to a node. */
   public void setExtraDelay(int nodeIndex, long delayNanos) {
     getNode(nodeIndex).extraDelayNanos = delayNanos;
+  }
+
+  /** Delays every frame from one node to another. */
+  public void setLinkDelay(int sourceIndex, int destinationIndex, long delayNanos) {
+    getNode(sourceIndex).getLink(getNode(destinationIndex)).extraDelayNanos = delayNanos;
   }
 
   /** Delays the bulk frames to a node, as a queue before a slow link does. */
@@ -236,6 +242,7 @@ public final class SimulatedNetwork {
   private long drawDelayNanos(Node source, Node destination) {
     return conditions.delayNanos()
         + random.nextLong(conditions.jitterNanos())
+        + source.getLink(destination).extraDelayNanos
         + source.extraDelayNanos
         + destination.extraDelayNanos;
   }
