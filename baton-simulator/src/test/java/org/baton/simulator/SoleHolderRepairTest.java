@@ -7,7 +7,6 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node alone holds the blocks that the rest of the majority lacks. */
 class SoleHolderRepairTest {
@@ -16,9 +15,6 @@ class SoleHolderRepairTest {
       new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false);
 
   @Test
-  @ExpectedToFail(
-      value = "O32: RepairBudget limits the holder's answers to nodes that are not its neighbors",
-      withExceptions = AssertionError.class)
   void laggingNodesCompleteTheMajorityAtTheRateOfTheirLink() {
     SharedMemoryScripts.assertPasses(
         1,

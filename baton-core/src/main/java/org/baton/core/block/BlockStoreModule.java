@@ -115,7 +115,7 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
             Cut.class,
             (source, cut) -> demand(cut, source.id()));
     this.announcer = new LaneAnnouncer(context, self.id(), announcements, writer.getPacer());
-    this.repair = new BlockRepair(context, this::onRepairRequest);
+    this.repair = new BlockRepair(context, this::onRepairRequest, this::pollFrameInTransit);
     this.transit = new TransitTracker(context, channel);
     this.links = context.require(Links.SERVICE);
     this.retryTimer = new Timer(context, this::retryRefusedBlocks);
@@ -244,6 +244,9 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         writer.getPacer().recordLatency(clock.getNanos() - writtenNanos);
         announcer.recordOrdered(last.sequence());
         unorderedOwnBytes -= countSharedBytes(lane.getOrderedPosition(), last);
+      }
+      if (last.sequence() > lane.getOrderedPosition()) {
+        repair.recordOrdered();
       }
       lane.markOrdered(last.sequence());
       lanesWithUnorderedBlocks.remove(lane);
@@ -542,6 +545,11 @@ public final class BlockStoreModule implements ProtocolModule, BlockStore, Lanes
         sendBlock(List.of(source), new BlockFrame.Repair(), entry);
       }
     }
+  }
+
+  private boolean pollFrameInTransit(Peer destination, long sentNanos) {
+    return transit.pollWrittenPosition(destination, sentNanos).isEmpty()
+        && !transit.isUnreachable(destination, TimingConfig.DEFAULT.toleratedPauseNanos());
   }
 
   private void sendBlock(List<Peer> destinations, BlockFrame header, Lane.Entry entry) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
 import org.baton.core.system.ChannelIds;
@@ -62,22 +63,26 @@ public final class BlockRepair {
   private final RepairTimeout timeout;
   private final PullScheduler scheduler;
   private final RepairBudget budget = new RepairBudget();
+  private final BudgetExemption exemption;
   private final Map<Long, Gap> gaps = new LinkedHashMap<>();
   private List<Peer> neighbors = List.of();
   private Set<Long> slowParentIds = Set.of();
   private int meanBlockBytes;
 
-  public BlockRepair(ModuleContext context, BiConsumer<Peer, Request> requestHandler) {
+  /** {@code isInTransit} tells whether a frame sent to a node at a given time may still arrive. */
+  public BlockRepair(ModuleContext context, BiConsumer<Peer, Request> requestHandler, BiPredicate<Peer, Long> isInTransit) {
     this.clock = context.require(Clock.SERVICE);
     this.links = context.require(Links.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.BLOCK_REPAIR, Request.class, requestHandler);
     this.timeout = new RepairTimeout(clock);
     this.scheduler = new PullScheduler(context, timeout::getNanos);
+    this.exemption = new BudgetExemption(isInTransit);
   }
 
   /** In {@code roster}, the leaves count as demoted. */
   public void updateRoster(Roster roster) {
     scheduler.updateRoster(roster);
+    exemption.updateRoster(roster);
     timeout.setNodeCount(roster.getMembers().size());
     neighbors = RepairSources.listNeighbors(roster);
     links.keepConnected(Links.Purpose.REPAIRS, neighbors);
@@ -116,9 +121,13 @@ public final class BlockRepair {
     budget.recordStored(byteCount);
   }
 
+  public void recordOrdered() {
+    exemption.recordOrdered(clock.getNanos());
+  }
+
   /** Tells whether a block of {@code byteCount} bytes may be sent to {@code requester} now. */
   public boolean tryReserveAnswer(Peer requester, int byteCount) {
-    return neighbors.contains(requester) || budget.trySpend(byteCount, clock.getNanos());
+    return neighbors.contains(requester) || budget.trySpend(byteCount, clock.getNanos()) || exemption.tryAcquire(requester, clock.getNanos());
   }
 
   /** A route delivered a block, now stored. {@code wasPulled} tells whether a pull was faster. */

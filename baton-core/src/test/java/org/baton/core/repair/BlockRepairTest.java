@@ -95,7 +95,7 @@ class BlockRepairTest {
           }
           return nowNanos;
         });
-    repair = new BlockRepair(stubs.createModuleContext(), (_, _) -> {});
+    repair = new BlockRepair(stubs.createModuleContext(), (_, _) -> {}, (_, _) -> false);
     repair.updateRoster(ROSTER);
   }
 
