@@ -70,7 +70,10 @@ public final class BlockRepair {
   private int meanBlockBytes;
 
   /** {@code isInTransit} tells whether a frame sent to a node at a given time may still arrive. */
-  public BlockRepair(ModuleContext context, BiConsumer<Peer, Request> requestHandler, BiPredicate<Peer, Long> isInTransit) {
+  public BlockRepair(
+      ModuleContext context,
+      BiConsumer<Peer, Request> requestHandler,
+      BiPredicate<Peer, Long> isInTransit) {
     this.clock = context.require(Clock.SERVICE);
     this.links = context.require(Links.SERVICE);
     this.channel = new Channel<>(context, ChannelIds.BLOCK_REPAIR, Request.class, requestHandler);
@@ -127,7 +130,9 @@ public final class BlockRepair {
 
   /** Tells whether a block of {@code byteCount} bytes may be sent to {@code requester} now. */
   public boolean tryReserveAnswer(Peer requester, int byteCount) {
-    return neighbors.contains(requester) || budget.trySpend(byteCount, clock.getNanos()) || exemption.tryAcquire(requester, clock.getNanos());
+    return neighbors.contains(requester)
+        || budget.trySpend(byteCount, clock.getNanos())
+        || exemption.tryAcquire(requester, clock.getNanos());
   }
 
   /** A route delivered a block, now stored. {@code wasPulled} tells whether a pull was faster. */
