@@ -183,7 +183,29 @@ final class DepartureTest {
     assertEvictedMemberIsTold(false, Duration.ofMinutes(3));
   }
 
+  @Test
+  void evictedMemberIsToldByMembersAtNewAddressesAfterTheirRestart() {
+    assertEvictedMemberIsTold(
+        true,
+        cluster -> {
+          // The members with the indexes 0 and 1 have left, and 2 is the evicted one.
+          List<SimulatedMember> group =
+              cluster.listRunning().stream().filter(it -> it.getIndex() > 2).toList();
+          RestartScripts.losePower(cluster, group);
+          List<SimulatedMember> restarted = RestartScripts.restart(cluster, group);
+          awaitCondition(
+              cluster, () -> restarted.stream().allMatch(SimulatedMember::isActive), TIMEOUT);
+        },
+        Termination.Cause.RESTARTED);
+  }
+
   private static void assertEvictedMemberIsTold(boolean hasArchive, Duration isolation) {
+    assertEvictedMemberIsTold(
+        hasArchive, cluster -> cluster.runFor(isolation), Termination.Cause.EVICTED);
+  }
+
+  private static void assertEvictedMemberIsTold(
+      boolean hasArchive, Consumer<Cluster> duringIsolation, Termination.Cause expectedCause) {
     assertNoViolations(
         1,
         createSettings(3, hasArchive).withHostCount(5),
@@ -203,12 +225,11 @@ final class DepartureTest {
             cluster.getFaults().leave(member);
             awaitTermination(cluster, member);
           }
-          cluster.runFor(isolation);
+          duringIsolation.accept(cluster);
           cluster.getFaults().liftAll();
           cluster.getWorld().getNetwork().unblock(links);
 
-          assertThat(awaitTermination(cluster, evicted).cause())
-              .isEqualTo(Termination.Cause.EVICTED);
+          assertThat(awaitTermination(cluster, evicted).cause()).isEqualTo(expectedCause);
         });
   }
 

@@ -124,7 +124,7 @@ record MemberModules(
             FixedModule.REMOVAL,
             context ->
                 new RemovalModule(
-                    context, local, delegation::isDelegate, delegation::getStableSlot));
+                    context, local, delegation::isDelegate, delegation::getStableSlot, restart::recordPoll));
     DiagnosticsModule diagnostics =
         stack.install(
             FixedModule.DIAGNOSTICS,

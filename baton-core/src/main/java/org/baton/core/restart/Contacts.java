@@ -27,6 +27,7 @@ final class Contacts {
   /** The advertised address of the member that has answered at each address of a seed. */
   private final Map<String, String> seedMembers = new HashMap<>();
 
+  private Optional<Peer> pollSource = Optional.empty();
   private int roundCount;
 
   Contacts(LocalMember local) {
@@ -56,6 +57,7 @@ final class Contacts {
     }
     record.listArchiveMembers().forEach(member -> selected.add(member.address()));
     table.listReferrals().forEach(member -> selected.add(member.address()));
+    pollSource.ifPresent(member -> selected.add(member.address()));
     selected.remove(self.address());
     return selected;
   }
@@ -78,6 +80,11 @@ final class Contacts {
     if (roundCount++ % ROUNDS_PER_LOOKUP == 0) {
       seeds.resolveAll();
     }
+  }
+
+  /** The last member that has polled this one may be the only one at a known address. */
+  void setPollSource(Peer member) {
+    pollSource = Optional.of(member);
   }
 
   void recordSeedAnswer(String seedAddress, Peer member) {

@@ -155,6 +155,13 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
     }
   }
 
+  /** {@code source} may be of a later generation, which sends no removal notice to this one. */
+  public void recordPoll(Peer source) {
+    if (getPhase() == Phase.STALLED) {
+      contacts.setPollSource(source);
+    }
+  }
+
   public ArchiveStatus getStatus() {
     if (durability != null) {
       return new ArchiveStatus(

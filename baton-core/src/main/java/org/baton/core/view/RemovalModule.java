@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
@@ -68,6 +69,7 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private final OwnNode node;
   private final BooleanSupplier isDelegate;
   private final LongSupplier stableSlot;
+  private final Consumer<Peer> onPolled;
   private final Clock clock;
   private final SeedAddresses seeds;
   private final Channel<RemovalMessage> channel;
@@ -85,16 +87,18 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
   private boolean isRemoved;
   private boolean hasLeft;
 
-  /** {@code stableSlot} supplies 0 on a follower. */
+  /** {@code stableSlot} supplies 0 on a follower. {@code onPolled} gets the source of each poll. */
   public RemovalModule(
       ModuleContext context,
       LocalMember local,
       BooleanSupplier isDelegate,
-      LongSupplier stableSlot) {
+      LongSupplier stableSlot,
+      Consumer<Peer> onPolled) {
     this.self = local.self();
     this.node = context.require(OwnNode.SERVICE);
     this.isDelegate = isDelegate;
     this.stableSlot = stableSlot;
+    this.onPolled = onPolled;
     this.clock = context.require(Clock.SERVICE);
     this.seeds = new SeedAddresses(local, local.config().seeds());
     this.channel =
@@ -220,8 +224,10 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
       return;
     }
     switch (message) {
-      case RemovalMessage.Poll _ ->
-          channel.send(source, hasLeft ? new RemovalMessage.Finished() : createQuery(current));
+      case RemovalMessage.Poll _ -> {
+        onPolled.accept(source);
+        channel.send(source, hasLeft ? new RemovalMessage.Finished() : createQuery(current));
+      }
       case RemovalMessage.Finished _ -> leavingNodes.recordTermination(source);
       case RemovalMessage.Query query -> answerQuery(source, query, current);
       case RemovalMessage.Answer answer ->
