@@ -124,7 +124,11 @@ record MemberModules(
             FixedModule.REMOVAL,
             context ->
                 new RemovalModule(
-                    context, local, delegation::isDelegate, delegation::getStableSlot, restart::recordPoll));
+                    context,
+                    local,
+                    delegation::isDelegate,
+                    delegation::getStableSlot,
+                    restart::recordPoll));
     DiagnosticsModule diagnostics =
         stack.install(
             FixedModule.DIAGNOSTICS,
