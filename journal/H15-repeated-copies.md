@@ -64,3 +64,7 @@ On real processes, four members had uplinks of 2 Mbit/s, and the leader sent 60 
 In two traced runs, every remaining repetition went to another writer because its own had become a leaf. Behind a slow uplink of the leader, healthy writers look late.
 
 Waiting for a probe there too passes `queuedRunsAreNotRepeatedForANewLeaf`, but fails two cases of `LeafTest`: every sender then waits for a silent writer. So that test is marked as expected to fail.
+
+A second attempt waited for the probe only while the writer answers pings. In that test's scenario, on three seeds, it repeated no run in place of 2 to 6. But the other members then waited 501 to 502 ms
+for an acceptance in place of 24 to 28 ms, because the first copy is behind the writer's queue of 500 ms. Only a second copy can avoid that wait, so the attempt was dropped.
+Not tried: sparing the copy when a probe of other nodes shows that the queue is on the sender's own uplink. That would not pass the test either.
