@@ -1,6 +1,7 @@
 package org.baton.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -147,6 +148,37 @@ class ArchiveCommandsTest {
     assertThat(result.output()).contains("first", "third", "fifth").hasLineCount(4);
     assertThat(result.errors()).contains("lacks the indexes 4 to 4");
     assertThat(readArchive("--from=1").assertExitCode(1).output()).hasLineCount(3);
+  }
+
+  @Test
+  void failsIfAGenerationEndsBeforeTheRecoveredIndex(@TempDir Path copy) throws Exception {
+    members.get("a").close();
+    for (Path file : listFiles("")) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    members.get("b").multicast("fourth".getBytes(UTF_8)).get();
+    closeMembers();
+    String firstSeed = joinMember("a").getSelf().address();
+    joinMember("c", firstSeed, joinMember("b", firstSeed).getSelf().address());
+    for (Member member : members.values()) {
+      member.whenJoined().get();
+    }
+    // The copy keeps the short archive, even if the restart has extended the original.
+    List<String> command = List.of("archive", "read", copy.toString(), "--generation=1");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              Files.copy(directory.resolve("a/view"), copy.resolve("view"), REPLACE_EXISTING);
+              return CommandResult.execute(command).errors().contains("after index 4");
+            });
+
+    CommandResult result = CommandResult.execute(command).assertExitCode(1);
+
+    assertThat(result.output()).hasLineCount(3);
+    assertThat(result.errors()).contains("stops before index 4", "generation ends at index 4");
+    CommandResult.execute(Stream.concat(command.stream(), Stream.of("--to=3")).toList())
+        .assertExitCode(0);
   }
 
   @Test

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:The whole range was printed.",
-      "1:The output is incomplete: the archive is corrupt, has a gap or ends before --to, or a write failed.",
+      "1:The output is incomplete: the archive is corrupt, has a gap, ends before --to or before its generation does, or a write failed.",
       "2:Bad input, or the archive no longer has --from."
     })
 final class ArchiveReadCommand implements Callable<Integer> {
@@ -86,6 +86,11 @@ final class ArchiveReadCommand implements Callable<Integer> {
       }
       if (!printRange(messages, lastIndex)) {
         return AdminCommand.EXIT_FAILED;
+      }
+      Optional<Long> recoveredIndex = messages.findRecoveredIndex();
+      if (toIndex == null && recoveredIndex.isPresent() && nextIndex <= recoveredIndex.get()) {
+        return reportIncomplete(
+            "the archive ends there, and its generation ends at index " + recoveredIndex.get());
       }
     } catch (CorruptFileException | CancellationException e) {
       return reportIncomplete(String.valueOf(e.getMessage()));

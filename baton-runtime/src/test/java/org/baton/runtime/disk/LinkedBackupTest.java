@@ -30,6 +30,12 @@ class LinkedBackupTest {
   @TempDir private Path backupDirectory;
 
   private void linkFilesDuringWrites(long usableBytes) throws IOException {
+    linkFilesDuringWrites(usableBytes, 1);
+  }
+
+  /** Like {@code cp -al}, lists the files after slot 1, and links them after {@code linkSlot}. */
+  private void linkFilesDuringWrites(long usableBytes, int linkSlot) throws IOException {
+    List<String> names = List.of();
     try (FileDisk disk = FileDisk.open(dataDirectory);
         var marks = new EndMark.Writer(disk);
         ArchiveWriter writer =
@@ -40,7 +46,10 @@ class LinkedBackupTest {
         writer.sync();
         marks.writeMark(new EndMark(new Generation(1, 1), slot, slot));
         if (slot == 1) {
-          for (String name : disk.listFiles()) {
+          names = disk.listFiles();
+        }
+        if (slot == linkSlot) {
+          for (String name : names) {
             Files.createLink(backupDirectory.resolve(name), dataDirectory.resolve(name));
           }
         }
@@ -70,6 +79,18 @@ class LinkedBackupTest {
 
     assertThat(backup.damage()).isEmpty();
     assertThat(backup.end().slotIndex()).isEqualTo(2);
+  }
+
+  /** The manual has the operator repeat a backup that lacks a segment of the directory. */
+  @Test
+  void linksOfAnOutdatedListingAreDamagedAndLackASegment() throws IOException {
+    linkFilesDuringWrites(Long.MAX_VALUE, 3);
+
+    assertThat(inspectArchive(backupDirectory).damage().orElseThrow())
+        .contains("the segment is missing");
+    assertThat(FileDisk.openReadOnly(dataDirectory).listFiles())
+        .filteredOn(name -> name.endsWith(".segment"))
+        .anyMatch(name -> Files.notExists(backupDirectory.resolve(name)));
   }
 
   @Test
