@@ -407,6 +407,15 @@ class Member:
             elif frame_type == _FrameType.SNAPSHOT_REQUEST:
                 self._snapshot_request = SnapshotRequest(*_U64.unpack(body))
                 self._connection.queue_frame(_FrameType.SNAPSHOT_STARTED, body)
+            elif frame_type == _FrameType.REFUSED:
+                fields = _FieldReader(body)
+                first_sequence, reason, end_sequence = fields.read_u64(), fields.read_string(), 0
+                while end_sequence != self._last_sequence + 1:  # Repeats if a handler has sent.
+                    end_sequence = self._last_sequence + 1
+                    event = Refused(range(first_sequence, end_sequence), reason)
+                # No call may follow: a handler's send would reuse a sequence of the event.
+                self._unreported_bounds = first_sequence, end_sequence
+                self._last_sequence = first_sequence - 1
             else:
                 event = self._decode_event(frame_type, _FieldReader(body))
             if event is not None:
@@ -537,8 +546,6 @@ class Member:
         match frame_type:
             case _FrameType.ACCEPTED:
                 return self._accept_sends(fields.read_u64())
-            case _FrameType.REFUSED:
-                return self._refuse_sends(fields.read_u64(), fields.read_string())
             case _FrameType.VIEW:
                 view_id, last_index = fields.read_u64(), fields.read_u64()
                 members = [fields.read_peer() for _ in range(fields.read_u32())]
@@ -567,11 +574,6 @@ class Member:
         for sequence in range(previous_sequence, last_sequence):
             del self._cumulative_bytes[sequence]
         return Accepted(last_sequence)
-
-    def _refuse_sends(self, first_sequence: int, reason: str) -> Refused:
-        self._unreported_bounds = first_sequence, self._last_sequence + 1
-        self._last_sequence = first_sequence - 1
-        return Refused(range(*self._unreported_bounds), reason)
 
 
 def _decode_error(frame_type: int, fields: _FieldReader) -> BatonError:

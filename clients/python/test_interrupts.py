@@ -284,7 +284,8 @@ class InterruptTest(unittest.TestCase):
             self.assertEqual(sorted(ids.values()), [(7, 1), *member.get_pending_ids()])
         self.assertGreater(call_count, 20)
 
-    def test_refusal_covers_a_signal_handlers_send_or_precedes_it(self):
+    def test_refusal_covers_a_signal_handlers_send_before_its_return(self):
+        outcomes = []
         for call_count in itertools.count():
             member, daemon = self.connect_member()
             ids, events = [member.send_message(b"a")], []
@@ -296,8 +297,10 @@ class InterruptTest(unittest.TestCase):
             ):
                 break
 
-            outcome = ids[1].sequence, events[0].sequences, member.get_pending_ids()
-            self.assertIn(outcome, [(2, range(1, 3), []), (1, range(1, 2), [(7, 1)])])
+            outcomes.append((ids[1].sequence, events[0].sequences, member.get_pending_ids()))
+        self.assertEqual(outcomes[:-1], [(2, range(1, 3), [])] * (call_count - 1))
+        # The last handler ran when receive_event had returned.
+        self.assertEqual(outcomes[-1], (1, range(1, 2), [(7, 1)]))
         self.assertGreater(call_count, 20)
 
     def test_default_timeout_does_not_apply(self):
