@@ -15,6 +15,7 @@ import org.baton.api.View;
 import org.baton.checker.fixture.ScriptedGroup.Sent;
 import org.baton.checker.fixture.ScriptedMember;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the invariants about views, swaps, majorities, removals and joins. */
 class MembershipCheckTest extends CheckerTestBase {
@@ -321,6 +322,16 @@ class MembershipCheckTest extends CheckerTestBase {
     announceRemovalAfterThirdCrash(2500);
     group.installView(group.active);
     assertNoViolation();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O10: a history shows when a view was announced, not when it was committed",
+      withExceptions = AssertionError.class)
+  void minorityMustNotRemoveMembersThatCrashedBeforeItsOutage() {
+    announceRemovalAfterThirdCrash(2500);
+    group.installView(group.active);
+    assertOnlyViolation(MAJORITY_REQUIRED, "committed view");
   }
 
   @Test

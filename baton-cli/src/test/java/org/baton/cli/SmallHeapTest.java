@@ -18,29 +18,16 @@ import org.baton.runtime.admin.AdminClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class SmallHeapTest {
   @Test
   void contactedMemberRejectsAJarThatExceedsItsHeap(@TempDir Path directory) throws Exception {
-    ProcessBuilder builder =
-        CommandProcess.createFounder(directory, "--data-directory=" + directory.resolve("data"));
-    builder.command().remove("--memory-only");
-    builder
-        .command()
-        .addAll(
-            1,
-            List.of(
-                "-Xmx192m",
-                "-XX:+UseSerialGC",
-                "-Xmn80m",
-                "-XX:SurvivorRatio=3",
-                "-XX:+ExitOnOutOfMemoryError"));
-    Process member = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    Process member = startMember(directory);
     try (var refusingSocket = new Socket()) {
       refusingSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      String address =
-          new Scanner(member.inputReader()).findWithinHorizon("127\\.0\\.0\\.1:\\d+", 0);
+      String address = readAddress(member);
       var client = new AdminClient(List.of(address), "orders", Optional.empty());
 
       SwapRecord tooLarge = swapJar(client, Artifact.MAX_BYTES);
@@ -61,6 +48,42 @@ class SmallHeapTest {
     } finally {
       member.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H12: a load keeps several copies of the jar on the heap",
+      withExceptions = AssertionError.class)
+  void memberReadsAFileOfTheMaximumJarSize(@TempDir Path directory) throws Exception {
+    Process member = startMember(directory);
+    try {
+      var client = new AdminClient(List.of(readAddress(member)), "orders", Optional.empty());
+
+      assertThat(swapJar(client, Artifact.MAX_BYTES).reason()).doesNotContain("-Xmx");
+    } finally {
+      member.destroyForcibly().waitFor();
+    }
+  }
+
+  private static Process startMember(Path directory) throws Exception {
+    ProcessBuilder builder =
+        CommandProcess.createFounder(directory, "--data-directory=" + directory.resolve("data"));
+    builder.command().remove("--memory-only");
+    builder
+        .command()
+        .addAll(
+            1,
+            List.of(
+                "-Xmx192m",
+                "-XX:+UseSerialGC",
+                "-Xmn80m",
+                "-XX:SurvivorRatio=3",
+                "-XX:+ExitOnOutOfMemoryError"));
+    return builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+  }
+
+  private static String readAddress(Process member) {
+    return new Scanner(member.inputReader()).findWithinHorizon("127\\.0\\.0\\.1:\\d+", 0);
   }
 
   private static SwapRecord swapJar(AdminClient client, int byteCount) throws Exception {

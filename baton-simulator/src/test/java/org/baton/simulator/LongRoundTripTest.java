@@ -57,10 +57,11 @@ final class LongRoundTripTest {
         });
   }
 
-  @Test
-  void removesTwoSuccessiveCrashesInOneView() {
+  @ParameterizedTest
+  @ValueSource(ints = {460, 500})
+  void removesTwoSuccessiveCrashesInOneView(int roundTripMillis) {
     runScript(
-        460,
+        roundTripMillis,
         cluster ->
             crashTwoMembers(
                 cluster, Duration.ofMillis(300), Scripts.listOrdinary(cluster).getLast()));

@@ -25,6 +25,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.schedule.RandomRun;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -113,6 +114,37 @@ final class SoleVoterTest {
           awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
 
           assertThat(last.send(new byte[16])).isPositive();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L13: a view of one has no second copy, so it refuses sends",
+      withExceptions = AssertionError.class)
+  void lastMemberOfAShrunkGroupAcceptsSends() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember last = shrinkToOneMember(cluster);
+          cluster.runFor(Duration.ofSeconds(5));
+
+          assertThat(last.send(new byte[16])).isPositive();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L13: without the second-last leaver, the directory may be a backup",
+      withExceptions = AssertionError.class)
+  void lastLeaverRestartsAlone() {
+    runScript(
+        3,
+        cluster -> {
+          SimulatedMember last = shrinkToOneMember(cluster);
+          leave(cluster, last);
+
+          awaitCondition(
+              cluster, cluster.getFaults().restartAsFounder(last, List.of())::isActive, TIMEOUT);
         });
   }
 
@@ -268,6 +300,13 @@ final class SoleVoterTest {
   @ValueSource(longs = {9012, 14161, 20598})
   void archiveSeedPasses(long seed) {
     assertThat(RandomRun.runWithArchive(seed, 0, null).violations()).isEmpty();
+  }
+
+  /** Both seeds exposed a false alarm of the checker's {@code majority_required}. */
+  @ParameterizedTest
+  @CsvSource({"702445, 0", "3, 3"})
+  void archiveSeedKeepsTheMajorityRule(long seed, int memberCount) {
+    assertThat(RandomRun.runWithArchive(seed, memberCount, null).violations()).isEmpty();
   }
 
   static SimulatedMember shrinkToOneMember(Cluster cluster) {

@@ -2,9 +2,15 @@ package org.baton.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.baton.transport.TestCluster.GROUP;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -22,10 +28,13 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberCredentialsTest {
   @TempDir private Path directory;
@@ -81,6 +90,47 @@ class MemberCredentialsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> MemberCredentials.loadCredentials(files, GROUP))
         .withMessageContainingAll("member.pem", "a chain of over 20 kB");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H22: BoringSSL's default signature algorithms exclude P-521",
+      withExceptions = AssertionError.class)
+  void certificateWithAP521KeyIsLoaded() throws Exception {
+    Credentials files = createCredentials("secp521r1");
+
+    assertThatNoException().isThrownBy(() -> MemberCredentials.loadCredentials(files, GROUP));
+  }
+
+  @Test
+  void certificateWithAP384KeyIsLoaded() throws Exception {
+    Credentials files = createCredentials("secp384r1");
+
+    assertThatNoException().isThrownBy(() -> MemberCredentials.loadCredentials(files, GROUP));
+  }
+
+  private Credentials createCredentials(String curveName) throws Exception {
+    CredentialGenerator.generateAll(directory, GROUP, Duration.ofDays(1));
+    Credentials files = Credentials.inDirectory(directory, "member");
+    X509Certificate template = LoadedCredentials.load(files).certificateChain().getFirst();
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec(curveName));
+    KeyPair keys = generator.generateKeyPair();
+    var builder =
+        new JcaX509v3CertificateBuilder(
+                template.getIssuerX500Principal(),
+                template.getSerialNumber(),
+                template.getNotBefore(),
+                template.getNotAfter(),
+                template.getSubjectX500Principal(),
+                keys.getPublic())
+            .copyAndAddExtension(Extension.subjectAlternativeName, false, template);
+    TestCertificates.signAndWrite(
+        builder, LoadedCredentials.load(Credentials.inDirectory(directory, "ca")), files);
+    try (var writer = new JcaPEMWriter(Files.newBufferedWriter(directory.resolve("member.key")))) {
+      writer.writeObject(new JcaPKCS8Generator(keys.getPrivate(), null));
+    }
+    return files;
   }
 
   private Credentials addNames(Role role, int nameCount) throws Exception {

@@ -153,6 +153,25 @@ class StalledSendQueueTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "H13: a second queue leaves after 10 s, because a callback may wait for its results",
+      withExceptions = AssertionError.class)
+  void hungCallbackStopsASenderAfterOneQueue() {
+    long lastSequence = fillQueue();
+    runGroup(2000);
+    assertThat(fillQueue()).isGreaterThan(lastSequence);
+    runGroup(60_000);
+
+    assertThat(queue.getAcceptedSequence()).isEqualTo(lastSequence);
+  }
+
+  @Test
+  void hungCallbackStopsASenderAfterOneQueueIfTheBacklogIsLarge() {
+    backlogUsage = 0.75;
+    hungCallbackStopsASenderAfterOneQueue();
+  }
+
+  @Test
   void hungCallbackStopsASenderAfterTwoQueues() {
     long firstEnd = fillQueue();
     runGroup(2000);
@@ -168,7 +187,7 @@ class StalledSendQueueTest {
   @Test
   void hungCallbackStopsASenderThatWaitsForEachResult() {
     for (int i = 0; i < 50; i++) {
-      var _ = sendAndWait();
+      sendAndWaitUnlessRefused();
       runGroup(2000);
     }
 
@@ -197,6 +216,16 @@ class StalledSendQueueTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "H13: beyond the exemptions, a send that a callback waits for is refused",
+      withExceptions = AssertionError.class)
+  void everySendThatACallbackWaitsForIsAccepted() {
+    everySendThatACallbackWaitsForGetsAResult();
+
+    assertThat(queue.getRefusalCount(Refusal.BACKPRESSURE)).isZero();
+  }
+
+  @Test
   void sendsAfterTheLastExemptionAreRefusedUntilTheCallbackReturns() {
     for (int i = 0; i < CallbackWaits.MAX_EXEMPTIONS_PER_CALLBACK; i++) {
       CompletableFuture<SendResult> result = sendAndWait();
@@ -204,7 +233,7 @@ class StalledSendQueueTest {
       assertThat(result.getNow(null)).isInstanceOf(SendResult.Accepted.class);
     }
 
-    assertThat(sendAndWait()).isCompletedWithValue(REFUSED);
+    assertThat(queue.multicast(payload)).isCompletedWithValue(REFUSED);
     callbackPosition++;
     assertThat(sendAndWait()).isNotDone();
   }
@@ -334,7 +363,7 @@ class StalledSendQueueTest {
   /** Sends once for each callback, until a send gets no result. Returns the accepted count. */
   private long sendForSlowCallbacks() {
     for (; callbackPosition < 5000 && queue.isFullyAccepted(); callbackPosition++) {
-      var _ = sendAndWait();
+      sendAndWaitUnlessRefused();
       runGroup(2000);
     }
     return queue.getAcceptedSequence();
@@ -358,10 +387,19 @@ class StalledSendQueueTest {
 
   private CompletableFuture<SendResult> sendAndWait() {
     CompletableFuture<SendResult> result = queue.multicast(payload);
-    if (!REFUSED.equals(result.getNow(null))) {
-      assertThatThrownBy(() -> result.get(0, MILLISECONDS)).isInstanceOf(TimeoutException.class);
-    }
+    assertWaitTimesOut(result);
     return result;
+  }
+
+  private void sendAndWaitUnlessRefused() {
+    CompletableFuture<SendResult> result = queue.multicast(payload);
+    if (!REFUSED.equals(result.getNow(null))) {
+      assertWaitTimesOut(result);
+    }
+  }
+
+  private static void assertWaitTimesOut(CompletableFuture<SendResult> result) {
+    assertThatThrownBy(() -> result.get(0, MILLISECONDS)).isInstanceOf(TimeoutException.class);
   }
 
   private void runGroup(long durationMillis) {

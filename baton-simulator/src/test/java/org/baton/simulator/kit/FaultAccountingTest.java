@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults count against an installation, and only those of several hosts roll it back. */
 final class FaultAccountingTest {
@@ -153,6 +154,37 @@ final class FaultAccountingTest {
           }
 
           assertThat(getModules(cluster)).contains(module);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O4: while a link of the routes is cut, the repair is not held against the module",
+      withExceptions = AssertionError.class)
+  void multicastModuleThatDropsBlocksIsRolledBackBesideACutLink() {
+    assertDroppingModuleRolledBack(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void multicastModuleThatDropsBlocksIsRolledBackAfterACutLinkReturns() {
+    assertDroppingModuleRolledBack(Duration.ofSeconds(3));
+  }
+
+  private static void assertDroppingModuleRolledBack(Duration cutDuration) {
+    Scripts.assertPasses(
+        1,
+        ClusterSettings.of(3).withHostCount(3),
+        cluster -> {
+          Scripts.swap(cluster, ModuleSpec.of(ModuleKind.FAILURE_DETECTOR, "swim"));
+          List<ModuleSpec> correct = getModules(cluster);
+          installUntilOnset(cluster, FaultyModule.DROPS_BLOCKS, 1);
+          List<SimulatedMember> coordinators = cluster.listCoordinators();
+          cluster
+              .getFaults()
+              .breakLink(coordinators.get(1), coordinators.get(2), false, cutDuration);
+
+          Scripts.awaitCondition(
+              cluster, () -> getModules(cluster).equals(correct), ROLLBACK_TIMEOUT);
         });
   }
 

@@ -19,6 +19,8 @@ final class ScaledOverloadTest {
   private static final int MESSAGES_PER_SECOND = 30_000;
   private static final int SLOW_HOST_SEED_COUNT = 9;
   private static final Incident BURST = new Incident.Burst(2000, 3000, 200_000);
+  private static final Incident SLOW_HOST =
+      new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1);
 
   private static List<Violation> listViolations(int hostCount, Incident... incidents) {
     return OverloadResults.listViolations(1, createSettings(hostCount, incidents));
@@ -43,6 +45,22 @@ final class ScaledOverloadTest {
                     3000, ModuleSpec.of(ModuleKind.TOTAL_ORDER, "rotating-sequencer")),
                 new Incident.Crash(4500, 10, true)))
         .isEmpty();
+  }
+
+  @Test
+  @Tag("search")
+  void burstBesideASlowHostKeepsItsGoodput() {
+    assertThat(listViolations(6, BURST, SLOW_HOST))
+        .extracting(Violation::check)
+        .isSubsetOf("quiet_sender_latency");
+  }
+
+  @Test
+  @Tag("search")
+  void burstBesideASlowHostKeepsItsGoodputWithTheMedianSeed() {
+    assertThat(listSlowHostViolations())
+        .filteredOn(it -> it.check().equals("goodput"))
+        .hasSizeLessThanOrEqualTo(SLOW_HOST_SEED_COUNT / 2);
   }
 
   @Test
@@ -73,8 +91,7 @@ final class ScaledOverloadTest {
   }
 
   private static List<Violation> listSlowHostViolations() {
-    OverloadSettings settings =
-        createSettings(6, BURST, new Incident.SlowHost(2000, 4000, 4, Incident.Resource.LINK, 0.1));
+    OverloadSettings settings = createSettings(6, BURST, SLOW_HOST);
     return IntStream.rangeClosed(1, SLOW_HOST_SEED_COUNT)
         .boxed()
         .flatMap(seed -> OverloadResults.listViolations(seed, settings).stream())
