@@ -18,6 +18,7 @@ restart held all jars in a list.
 
 Concurrent loads now hold at most 64 MiB of jars, and a restart reads its jars one at a time. A member refuses a jar above a sixth of its maximum heap.
 Unlike the first option's limit, that bounds one load and not the retained jars, and only heaps below 384 MiB lose a documented size. The rule for this bug was that a swap that does not fit is refused.
+That limit is ours, since a load could stream the jar, so it is open as H12: `SmallHeapTest.memberReadsAFileOfTheMaximumJarSize` is an expected failure.
 
 ## Test and cost
 

@@ -46,6 +46,7 @@ So `join` and `get` throw there, and a latch waits: `sendBehindAQueueThatExceeds
 others' backlog, so its sends also wait while most applications stop, as the guarantees say. And an application that retries a refusal for ever still hangs.
 
 `hungCallbackStopsASenderAfterOneQueue` required the second queue to stay pending for 60 s. Its replacement, `hungCallbackStopsASenderAfterTwoQueues`, requires that for 10 s, and then its results and a refusal.
+The original [runs again](weakened-checks.md#original-forms).
 
 **Cost.** If most applications hang, each sender passes up to two more queues, or 16 if it waits for its results, within that share. It is then
 refused, where it used to fill its send buffer.

@@ -50,4 +50,5 @@ that stored the record.
 
 **Test.** `FailedDiskRepairTest`.
 
-**The reproduction script for a full disk** must leave 0 bytes free, not 32 KiB, with which an archive [now continues](H63-segment-fills-the-disk.md).
+**The reproduction script for a full disk** needs a snapshot that does not fit into its free 32 KiB, or the archive [now continues](H63-segment-fills-the-disk.md).
+With snapshots of 256 KiB, it failed on ad1cc13 and passed on ae979b0f, in one run each.

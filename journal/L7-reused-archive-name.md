@@ -25,5 +25,6 @@ archive only by its name.
 `ArchiveStorageTest.bookmarkOfAReplacedSegmentSkipsNoEntry` and `DeliveryQueueTest.repeatedOrSkippedIndexFailsTheMember`.
 The first passed on the old code under traffic, and failed only once the group was idle.
 
-**The reproduction script** waits for a file of the old name pattern, so it needs `*_000000002[m-]*.snapshot`. A model-run check found that copy
-as strict: it fails on ad1cc13, and passes with the fix.
+**The reproduction script** waits for a file of the old name pattern, so it needs `*_000000002[m-]*.snapshot`. A second model-run check found that this was not
+enough: the script must also recognize the copied segment by its first index, or the reader continues for 40 s first. With two CPUs of its own, it then failed on ad1cc13 and passed on ae979b0f,
+in one run each. Beside another case on those CPUs, it passed on ad1cc13 twice.

@@ -73,7 +73,7 @@ Seconds until the last survivor has the view without the first crash:
 
 **Cost.** Between round trips of 70 and 760 ms, a standby takes over sooner, so two successive losses of one packet can replace a healthy leader.
 
-**Tests.** `removesACrashedLeaderWhoseLastDecisionArrivesLate` and `removesTwoSuccessiveCrashesInOneView` failed without the fixes. The first draft of the latter used 500 ms, and took 5.1 s with them. It uses 460 ms.
+**Tests.** `removesACrashedLeaderWhoseLastDecisionArrivesLate` and `removesTwoSuccessiveCrashesInOneView` failed without the fixes. The first draft of the latter used 500 ms, and took 5.1 s with them, so it was lowered to 460 ms. It now runs both, and passes at 500 ms too.
 
 ## Still open
 

@@ -13,6 +13,7 @@ their measurements, which would otherwise outlast the cut. Probing all pairs was
 large group. Our first version restarted the 2 s whenever no check had passed yet. A module that drops blocks then stayed,
 because it gets each leader demoted within about that time. The cost: a faulty multicast module stays while such a link is cut, and repair carries its traffic.
 The group cannot tell that case from a correct module beside the cut link, since both send by repair, and undoing a correct swap is the worse error.
+The manual had promised that rollback, so it is open as O4: `multicastModuleThatDropsBlocksIsRolledBackBesideACutLink` is an expected failure.
 
 ## A faulty order module stayed beside a distant voter
 

@@ -21,3 +21,4 @@ A directory that an earlier build has migrated keeps its targets until the next 
 
 **The script for a past load failure** must free 4 MiB of its small temporary directory before each restart, because the native libraries of the first member use them up.
 It must also run without an archive, as a model-run check found: since [H29](H29-full-temporary-directory.md), the jar is otherwise spooled to the data directory, and no load fails.
+It now gives no verdict unless both members have logged such a failure. Both variants failed on ad1cc13 and passed on ae979b0f, in one run each.

@@ -10,5 +10,5 @@
 | During a replay, the view and the index were 0 | The status knew only the running generation | It follows the replay until the admission | `FinalAnswerTest.statusFollowsTheReplayOfTheArchive` |
 | `onRoles` kept naming a coordinator that had left | A slot that ends an epoch left the roles to the next view, but a learner's removal makes no view | The slot reports them unless the view changes | `DepartureTest.leaveOfACoordinatingLearnerIsReportedAsARoleChange` |
 
-**The first row's reproduction script** must also restart the joiner, which has become an archive member since [H3's fix](H3-too-few-working-disks.md). It then still
-fails on ad1cc13. An added comparison with the synced indexes was wrong, as a model-run check found: a failed archive reports 0.
+**The first row's reproduction script** must also restart the joiner, which has become an archive member since [H3's fix](H3-too-few-working-disks.md). The joiner's single copy could then
+hide an undurable index, so one of the first three directories must hold that index too. In that form it failed on ad1cc13, and passed on ae979b0f. An added comparison with the synced indexes was wrong, as a model-run check found: a failed archive reports 0.

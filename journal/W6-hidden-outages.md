@@ -13,4 +13,5 @@ Measuring from the admission alone would clear the alert for 5 s at each join, a
 
 `swap`, `send` and `evict` keep the exit code of their outcome when their output is lost. A failure there would make a script repeat the operation.
 
-**The reproduction script for a full disk** must leave 0 bytes free, not 32 KiB, with which an archive [now continues](H63-segment-fills-the-disk.md).
+**The reproduction script for a full disk** needs a snapshot that does not fit, or the archive [now continues](H63-segment-fills-the-disk.md). Leaving 0 bytes is too weak: a failed
+segment write raised an alert before the fix too. With 512 KiB free and snapshots of 1 MiB, a model-run check saw no alert on ad1cc13, and one on ae979b0f, in one run each.

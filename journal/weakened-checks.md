@@ -72,4 +72,37 @@ This is the outcome of each. The judgments are model-labelled. Those on removals
 | `LongRoundTripTest` | Restored from 300 to 400 ms; see [its entry](O1-long-round-trips.md) |
 | `KnownFailureTest`, a pause that ends in a view change | The original timing is restored beside the changed one. It passes if the dead member shared its host, and is otherwise an [expected failure](O3-rejecting-firewall.md) |
 | `SlowConsumerHostTest` | Its first version [filled 93% of a link](O10-slow-members-of-one-host.md), and is back as an expected failure. The one with a faster link runs six seeds, which all fail without the fix |
-| `ScaledOverloadTest` | Still weaker: it demands 70% of three of nine seeds, and of all as an expected failure. Release 0.2.0 passed by its seed, and reaches it with three of eight. [One cause is fixed](O30-leaf-overloads-one-writer.md) |
+| `ScaledOverloadTest` | It demands 70% of three of nine seeds, and of all as an expected failure, beside its [original form](#original-forms). Release 0.2.0 passed by its seed, and reaches it with three of eight. [One cause is fixed](O30-leaf-overloads-one-writer.md) |
+
+## Original forms
+
+A later model-run audit put each relaxed assertion back, with its first limits, timing, workload and seed. The relaxed forms still run.
+
+| Test or check | The original | Judgment |
+| --- | --- | --- |
+| `ScaledOverloadTest` | Seed 1 passes again, and so does the median of nine | Both run as passing tests. Four seeds miss 70%, with 58 to 66%, so a change of timing can fail either. It then becomes an expected failure, and keeps its bound |
+| `LongRoundTripTest`, two crashes at 500 ms | Passes | It had taken 5.1 s, and should have stayed as an expected failure. The draft was never committed, so its other values are taken from the committed test |
+| `KnownFailureTest`, a removal within 1 s | Already an expected failure, with the seed, group, sends and timing of ad1cc13 | No change. The bound of 2 s is an extra test, so that the expected failure hides no other violation |
+| `StalledSendQueueTest`, one queue for 60 s | Expected failure; it passes with a large backlog | The change was right. The original demands that sends stay without a result, which was the bug, and its purpose, bounded memory, still holds |
+| `StalledSendQueueTest`, no refusal of an awaited send | Expected failure | A shared method had begun to accept refusals in every test. Now only the two callers that reach the limit do |
+| `StalledSendQueueTest`, a wait that throws after 10 s | Runs with a large backlog only | Not restored: without one, the send now gets its result, which another test demands |
+| `MajorityCheck`, refusals in a view of one | Expected failure, in `SoleVoterTest` | The allowance follows a narrowed promise, not a false alarm. It is open as L13 |
+| `MajorityCheck`, a late view | Expected failure, in `MembershipCheckTest` | The allowance is needed, because a correct run has the same history. It also hides a minority that removes long-dead members |
+
+Both seeds of those allowances now run in `SoleVoterTest`, with the current checker.
+
+## Narrowed promises
+
+The same audit compared the manual with that of ad1cc13.
+
+| Promise | Judgment |
+| --- | --- |
+| Every request gets a result while a majority is connected | No system can, without working disks or consuming applications. The guarantees now say so. The other waits are known issues |
+| One old copy loses nothing, and forms no second group | Restated, with L13 and L14. Recognizing an old copy of an only archive is impossible. The copy of a later view of one is [a choice](L13-last-member.md) |
+| The last leaver continues and restarts alone | Restated, with L13 and two new expected failures |
+| A killed member is removed at once; 5 s at round trips below 750 ms | Restated, with O3 and O1 |
+| A multicast module that depends on repair is rolled back | Restated, with O4 and a new expected failure |
+| Ordered messages are delivered before an eviction | Restated, with O22. Impossible only for those that the member never received |
+| Jars of up to 64 MiB; any EC key | Restated, with H12 and H22 and a new expected failure each |
+| What a restart needs, which now includes the jars | No system can run a module that no directory has. The restart rolls it back |
+| `archive read` selects any earlier generation | It selects 31. Older files can be read from a copy, so no issue is listed |
