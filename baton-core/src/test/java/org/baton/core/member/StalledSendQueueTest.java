@@ -157,18 +157,22 @@ class StalledSendQueueTest {
       value = "H13: a second queue leaves after 10 s, because a callback may wait for its results",
       withExceptions = AssertionError.class)
   void hungCallbackStopsASenderAfterOneQueue() {
+    assertSecondQueueStaysPending();
+  }
+
+  @Test
+  void hungCallbackStopsASenderAfterOneQueueIfTheBacklogIsLarge() {
+    backlogUsage = 0.75;
+    assertSecondQueueStaysPending();
+  }
+
+  private void assertSecondQueueStaysPending() {
     long lastSequence = fillQueue();
     runGroup(2000);
     assertThat(fillQueue()).isGreaterThan(lastSequence);
     runGroup(60_000);
 
     assertThat(queue.getAcceptedSequence()).isEqualTo(lastSequence);
-  }
-
-  @Test
-  void hungCallbackStopsASenderAfterOneQueueIfTheBacklogIsLarge() {
-    backlogUsage = 0.75;
-    hungCallbackStopsASenderAfterOneQueue();
   }
 
   @Test
@@ -220,8 +224,7 @@ class StalledSendQueueTest {
       value = "H13: beyond the exemptions, a send that a callback waits for is refused",
       withExceptions = AssertionError.class)
   void everySendThatACallbackWaitsForIsAccepted() {
-    everySendThatACallbackWaitsForGetsAResult();
-
+    assertThat(sendForSlowCallbacks()).isEqualTo(queue.peekLastSequence());
     assertThat(queue.getRefusalCount(Refusal.BACKPRESSURE)).isZero();
   }
 
