@@ -77,6 +77,11 @@ final class ChunkAllocator {
     return allocateFreeChunks(1, Reserve.NONE) != NO_CHUNK;
   }
 
+  int countFreeReservedChunks(long publishedStart) {
+    scanChunks(publishedStart);
+    return RESERVED_CHUNK_COUNT - occupied.get(0, RESERVED_CHUNK_COUNT).cardinality();
+  }
+
   /** The chunks that the slots of {@code isExcludedSlot} keep from being reused are not usable. */
   LogSpace measureSpace(long publishedStart, IntPredicate isExcludedSlot) {
     scanChunks(publishedStart);

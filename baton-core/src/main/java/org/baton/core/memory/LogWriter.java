@@ -17,6 +17,9 @@ public final class LogWriter extends LogView {
   /** A record continues in the next chunk if it would otherwise waste this part of a chunk. */
   private static final int MAX_WASTE_DIVISOR = 8;
 
+  /** One reserved chunk for the next records of the protocol, and one for a successor's segment. */
+  private static final int MIN_FREE_RESERVED_CHUNK_COUNT = 2;
+
   private static final long NO_ADDRESS = -1;
 
   private final ChunkAllocator allocator;
@@ -112,6 +115,15 @@ public final class LogWriter extends LogView {
   /** Tells whether a chunk beyond the reserved memory is available. Appends nothing. */
   public boolean hasUnreservedSpace() {
     return allocator.hasUnreservedChunk(getStart());
+  }
+
+  /**
+   * Returns the size of the free reserved memory beyond {@link #MIN_FREE_RESERVED_CHUNK_COUNT}
+   * chunks. Appends nothing.
+   */
+  public long measureSpareReserveBytes() {
+    int spareCount = allocator.countFreeReservedChunks(getStart()) - MIN_FREE_RESERVED_CHUNK_COUNT;
+    return (long) Math.max(spareCount, 0) * region.getChunkBytes();
   }
 
   /** Sets {@link NodeState#checkpoint} with the next commit. */

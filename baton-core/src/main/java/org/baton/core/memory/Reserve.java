@@ -2,7 +2,7 @@ package org.baton.core.memory;
 
 /** Whether a record may use the reserved memory, the first chunks, when no other memory is free. */
 public enum Reserve {
-  /** For a block, or for a copy that a compaction makes. */
+  /** For a block, and for any other record that the protocol can do without. */
   NONE(8),
   /** For the records that keep the protocol running, so that it can evict a member. */
   PROTOCOL(0);

@@ -192,15 +192,21 @@ final class RecoveryLog {
     sortedSlotPositions.add(position);
   }
 
-  /** Appends the slots again that lie before all blocks, as far as there is space. */
+  /**
+   * Appends the slots again that lie before all blocks, as far as there is space. The copies may
+   * use the spare part of the reserve, because the originals can retain every unreserved chunk.
+   */
   private void relocateSlots() {
     long floorPosition = nodeLog.getFloorPosition();
+    long maxReserveEnd = writer.getEnd() + writer.measureSpareReserveBytes();
     for (Map.Entry<Long, Long> slot : slotPositions.entrySet()) {
       if (slot.getValue() < floorPosition) {
         ByteBuffer record = writer.read(slot.getValue());
+        int byteCount = record.remaining();
+        Reserve reserve =
+            writer.getEnd() + byteCount < maxReserveEnd ? Reserve.PROTOCOL : Reserve.NONE;
         long position =
-            writer.tryAppend(
-                RecordTypes.SLOT, record.remaining(), Reserve.NONE, body -> body.put(record));
+            writer.tryAppend(RecordTypes.SLOT, byteCount, reserve, body -> body.put(record));
         if (position == NodeMemory.NO_POSITION) {
           return;
         }
