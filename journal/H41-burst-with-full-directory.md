@@ -85,7 +85,8 @@ All of this ran in the simulator only.
 **Wrong guess.** The first check of the release reported 1 MiB as a leak. That was the last block that `BlockReader` had decompressed.
 
 **Cost.** Each follower copies about 20 MiB at each unloading, and keeps up to its `retentionBytes` until the lagging node has caught up or is evicted. A successor has no copies if it attached after the unloading,
-ran out of direct memory, or has an earlier version. The lagging node then depends on the other holders, as before. That is read from the code, and was not reproduced.
+ran out of direct memory, or has an earlier version. The lagging node then depends on the other holders, as before. `UnloadedBlocksJoinerTest` shows the first case as an expected failure, and passes if
+the same successor joins before the unloading. The other two are read from the code.
 
 ## Held-back runs
 

@@ -142,6 +142,17 @@ class NodeMemoryTest {
   }
 
   @Test
+  void spareReserveExcludesTwoChunks() {
+    node.setFull(true);
+    fillChunks(Reserve.NONE);
+
+    for (int spareCount : new int[] {6, 5, 4, 3, 2, 1, 0, 0, 0}) {
+      assertThat(writer.measureSpareReserveBytes()).isEqualTo((long) spareCount * CHUNK_BYTES);
+      writer.tryAppend(1, 1000, Reserve.PROTOCOL, _ -> {});
+    }
+  }
+
+  @Test
   void capacityExcludesThePinsOfFormerMembers() {
     node.setLogCapacityBytes(124 * CHUNK_BYTES);
     for (int i = 0; i < 30; i++) {
