@@ -3,17 +3,21 @@ package org.baton.runtime.disk;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Comparator.naturalOrder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.baton.core.text.PlainTextLogger;
 import org.slf4j.Logger;
 
@@ -68,8 +72,9 @@ final class GradualDeletion {
     }
     FileChannel file = FileChannel.open(path, WRITE);
     try {
+      Path realPath = path.toRealPath();
       Files.delete(path);
-      if (!tryLock(file, 0, Long.MAX_VALUE, false)) {
+      if (!tryLock(file, 0, Long.MAX_VALUE, false) || !hasNoLinks(realPath)) {
         file.close();
         return;
       }
@@ -95,6 +100,30 @@ final class GradualDeletion {
   /** Truncation would also destroy the target of a symbolic link, or a backup by hard link. */
   private static boolean isOnlyName(Path path) throws IOException {
     return Files.isRegularFile(path, NOFOLLOW_LINKS) && FileDisk.countLinks(path) == 1;
+  }
+
+  /**
+   * Tells whether the open file that was deleted at {@code realPath} has no other name. A backup
+   * can add one after {@link #isOnlyName}, but not once the count is 0. Java has no {@code fstat}.
+   */
+  private static boolean hasNoLinks(Path realPath) {
+    Path target = realPath.resolveSibling(realPath.getFileName() + " (deleted)");
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return descriptors.flatMap(it -> findLinkCount(it, target).stream()).max(naturalOrder()).equals(Optional.of(0));
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  private static Optional<Integer> findLinkCount(Path descriptor, Path target) {
+    try {
+      return Files.readSymbolicLink(descriptor).equals(target)
+          ? Optional.of(FileDisk.countLinks(descriptor))
+          : Optional.empty();
+    } catch (IOException _) {
+      // Another thread has closed that descriptor.
+      return Optional.empty();
+    }
   }
 
   private static void truncateInSteps(FileChannel file, long stepBytes) {

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.baton.core.platform.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,6 +35,46 @@ class GradualDeletionTest {
     assertThat(directory.toFile().list()).containsExactlyInAnyOrder("backup", "target");
     assertThat(backup).hasSize(FILE_BYTES);
     assertThat(target).hasSize(FILE_BYTES);
+  }
+
+  @Test
+  @Timeout(120)
+  void keepsAFileCompleteThatIsLinkedDuringItsDeletion() throws Exception {
+    Path backup = directory.resolve("backup");
+    for (int round = 0; round < 2000; round++) {
+      Path segment = directory.resolve("segment");
+      try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+        file.setLength(FILE_BYTES);
+      }
+      var started = new CountDownLatch(1);
+      var isLinked = new FutureTask<>(() -> linkUntilDeleted(segment, backup, started));
+      Thread.ofPlatform().start(isLinked);
+      started.await();
+
+      GradualDeletion.deleteIfExists(segment);
+
+      if (isLinked.get()) {
+        assertThat(backup).hasSize(FILE_BYTES);
+        Files.delete(backup);
+      }
+    }
+  }
+
+  /** Returns whether {@code link} existed when {@code path} was deleted. */
+  private static boolean linkUntilDeleted(Path path, Path link, CountDownLatch started)
+      throws IOException {
+    try {
+      while (true) {
+        Files.createLink(link, path);
+        if (Files.notExists(path)) {
+          return true;
+        }
+        Files.delete(link);
+        started.countDown();
+      }
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   @Test
