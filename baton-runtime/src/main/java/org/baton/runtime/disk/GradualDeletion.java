@@ -109,7 +109,10 @@ final class GradualDeletion {
   private static boolean hasNoLinks(Path realPath) {
     Path target = realPath.resolveSibling(realPath.getFileName() + " (deleted)");
     try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
-      return descriptors.flatMap(it -> findLinkCount(it, target).stream()).max(naturalOrder()).equals(Optional.of(0));
+      return descriptors
+          .flatMap(it -> findLinkCount(it, target).stream())
+          .max(naturalOrder())
+          .equals(Optional.of(0));
     } catch (IOException | UncheckedIOException _) {
       return false;
     }
