@@ -9,8 +9,10 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.archive.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
@@ -18,6 +20,7 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
@@ -199,6 +202,58 @@ final class DepartureTest {
         Termination.Cause.RESTARTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evictedMemberIsToldAfterAFirewallHasRejectedItsPolls(boolean hasArchive) {
+    assertNoViolations(
+        1,
+        createSettings(3, hasArchive).withHostCount(5),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listActive();
+          SimulatedMember evicted = members.getLast();
+          cluster.getFaults().rejectConnections(evicted, FOREVER);
+          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, evicted), TIMEOUT);
+          replaceAtNewAddresses(cluster, members.subList(0, 2));
+          cluster.runFor(Duration.ofSeconds(8));
+          cluster.getFaults().liftAll();
+
+          assertThat(awaitTermination(cluster, evicted).cause())
+              .isEqualTo(Termination.Cause.EVICTED);
+        });
+  }
+
+  @Test
+  void refusingAddressIsPolledUntilAnotherGroupListensThere() {
+    assertNoViolations(
+        1,
+        ClusterSettings.of(3),
+        cluster -> {
+          SimulatedMember crashed = cluster.listCoordinators().getLast();
+          Peer peer = crashed.getSelf();
+          cluster.getFaults().crash(crashed, false);
+          cluster.runFor(Duration.ofSeconds(10));
+          List<Frame> polls = new ArrayList<>();
+          cluster
+              .getWorld()
+              .getNetwork()
+              .setInterceptor(
+                  frame -> {
+                    if (frame.destination().equals(peer)) {
+                      polls.add(frame);
+                    }
+                    return frame;
+                  });
+          cluster.runFor(Duration.ofSeconds(18));
+          assertThat(polls).hasSizeBetween(3, 4);
+
+          polls.getLast().source().reportHandshakeRefused(peer, "the group differs");
+          polls.clear();
+          cluster.runFor(Duration.ofSeconds(12));
+
+          assertThat(polls).isEmpty();
+        });
+  }
+
   private static void assertEvictedMemberIsTold(boolean hasArchive, Duration isolation) {
     assertEvictedMemberIsTold(
         hasArchive, cluster -> cluster.runFor(isolation), Termination.Cause.EVICTED);
@@ -219,12 +274,7 @@ final class DepartureTest {
           cluster.getWorld().getNetwork().block(links);
           cluster.getFaults().partition(List.of(evicted), false, FOREVER);
           awaitCondition(cluster, () -> Scripts.isRemoved(cluster, evicted), TIMEOUT);
-          for (SimulatedMember member : members.subList(0, 2)) {
-            awaitCondition(
-                cluster, cluster.getFaults().joinThrough(List.of(member))::isActive, TIMEOUT);
-            cluster.getFaults().leave(member);
-            awaitTermination(cluster, member);
-          }
+          replaceAtNewAddresses(cluster, members.subList(0, 2));
           duringIsolation.accept(cluster);
           cluster.getFaults().liftAll();
           cluster.getWorld().getNetwork().unblock(links);
@@ -356,6 +406,14 @@ final class DepartureTest {
     cluster.getFaults().leave(member);
     awaitTermination(cluster, member);
     awaitCondition(cluster, cluster.getFaults().restart(member)::isActive, TIMEOUT);
+  }
+
+  private static void replaceAtNewAddresses(Cluster cluster, List<SimulatedMember> members) {
+    for (SimulatedMember member : members) {
+      awaitCondition(cluster, cluster.getFaults().joinThrough(List.of(member))::isActive, TIMEOUT);
+      cluster.getFaults().leave(member);
+      awaitTermination(cluster, member);
+    }
   }
 
   private static void assertAllLeave(Cluster cluster) {

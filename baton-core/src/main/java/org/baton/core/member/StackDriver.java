@@ -140,7 +140,11 @@ final class StackDriver implements Network.Receiver {
 
   @Override
   public void onHandshakeRefused(Peer peer, String reason) {
-    lifecycle.runGuarded(() -> modules.joinClient().onHandshakeRefused(peer, reason));
+    lifecycle.runGuarded(
+        () -> {
+          modules.joinClient().onHandshakeRefused(peer, reason);
+          modules.removal().onHandshakeRefused(peer);
+        });
   }
 
   /** See {@link StackMember#runOnce}. */

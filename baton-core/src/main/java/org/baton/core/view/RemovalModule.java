@@ -151,9 +151,13 @@ public final class RemovalModule implements ProtocolModule, OwnNode.Events {
     hasLeft = true;
   }
 
+  public void onHandshakeRefused(Peer member) {
+    evictedMembers.recordRefusedHandshake(member);
+  }
+
   private void onPeerDown(Peer member) {
     leavingNodes.recordTermination(member);
-    evictedMembers.recordTermination(member);
+    evictedMembers.recordRefusedConnection(member, clock.getNanos());
   }
 
   private boolean isLeadingDelegate() {
