@@ -157,6 +157,20 @@ final class SwapRequestTest {
   }
 
   @Test
+  void groupAboveTheRecommendedSizeOfAModuleCanRollBackToIt() {
+    int memberCount = 33;
+    assertThat(ModuleCatalog.listBuiltIn(SECOND.kind(), memberCount)).doesNotContain(SECOND);
+    Scripts.assertPasses(
+        memberCount,
+        cluster -> {
+          Stream.of(SECOND, FIRST).forEach(module -> Scripts.swap(cluster, module));
+
+          assertThat(rollBack(cluster).state()).isEqualTo(State.COMPLETED);
+          assertThat(getModules(cluster)).contains(SECOND);
+        });
+  }
+
+  @Test
   void secondRollbackIsRejected() {
     Scripts.assertPasses(
         3,
