@@ -26,4 +26,5 @@ With more than 20 refusing addresses the polls take turns, and beyond 40 a membe
 No format changed.
 
 **Tests.** `DepartureTest.evictedMemberIsToldAfterAFirewallHasRejectedItsPolls` and `refusingAddressIsPolledUntilAnotherGroupListensThere` failed before the fix.
-`EvictedMembersTest` checks the rate with 400 refusing addresses.
+`EvictedMembersTest` checks the rate with 400 refusing addresses. Its `everyRefusingAddressIsPolledWithinTenSeconds` is expected to fail.
+On real processes, the member was told after 2.6 to 3.1 s in 3 of 3 runs.

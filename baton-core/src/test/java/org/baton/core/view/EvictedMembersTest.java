@@ -12,6 +12,7 @@ import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.core.state.Membership;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EvictedMembersTest {
   private static final int MAX_COUNT = 4;
@@ -23,11 +24,7 @@ final class EvictedMembersTest {
 
   @Test
   void refusingAddressesTakeTurnsAndDelayNoOtherPoll() {
-    List<Peer> evicted =
-        LongStream.rangeClosed(SILENT.id(), SILENT.id() + 400)
-            .mapToObj(EvictedMembersTest::createPeer)
-            .toList();
-    collectPolls(evicted, 200);
+    List<Peer> evicted = evictAndPoll(400);
 
     List<Peer> polls = collectPolls(evicted, 100);
 
@@ -44,6 +41,26 @@ final class EvictedMembersTest {
     evictedMembers.recordRefusedConnection(evicted.getLast(), nowNanos);
 
     assertThat(collectPolls(evicted, 20)).containsOnly(SILENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H74: more than 40 refusing addresses take turns for over 10 s",
+      withExceptions = AssertionError.class)
+  void everyRefusingAddressIsPolledWithinTenSeconds() {
+    List<Peer> evicted = evictAndPoll(41);
+
+    assertThat(collectPolls(evicted, 10)).containsAll(evicted);
+  }
+
+  /** Returns {@link #SILENT} and {@code refusingCount} others, each polled at least once. */
+  private List<Peer> evictAndPoll(int refusingCount) {
+    List<Peer> evicted =
+        LongStream.rangeClosed(SILENT.id(), SILENT.id() + refusingCount)
+            .mapToObj(EvictedMembersTest::createPeer)
+            .toList();
+    collectPolls(evicted, 200);
+    return evicted;
   }
 
   /** Searches once a second. Every polled member except {@link #SILENT} refuses the connection. */
