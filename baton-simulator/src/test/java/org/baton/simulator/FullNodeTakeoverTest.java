@@ -1,13 +1,13 @@
 package org.baton.simulator;
 
+import static org.baton.simulator.SharedMemoryScripts.FAST_NETWORK;
+import static org.baton.simulator.SharedMemoryScripts.listMembers;
+import static org.baton.simulator.SharedMemoryScripts.sendLargeMessages;
+
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
-import org.baton.api.Member;
-import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Test;
  * free chunk when its directory fills. The first host crashes after the partition.
  */
 class FullNodeTakeoverTest {
-  private static final NetworkConditions FAST_NETWORK =
-      new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false);
 
   @Test
   void fullNodeFreesItsLogWithoutATakeover() {
@@ -62,11 +60,5 @@ class FullNodeTakeoverTest {
         });
   }
 
-  private static List<SimulatedMember> listMembers(Cluster cluster, Integer... indexes) {
-    return Stream.of(indexes).map(cluster.getMembers()::get).toList();
-  }
 
-  private static void sendLargeMessages(List<SimulatedMember> senders) {
-    senders.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
-  }
 }

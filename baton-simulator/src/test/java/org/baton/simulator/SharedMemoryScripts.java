@@ -2,15 +2,23 @@ package org.baton.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.baton.api.Member;
 import org.baton.core.memory.InProcessNode;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;
+import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
+import org.baton.simulator.platform.NetworkConditions;
 
 /** Runs scripted simulations with the production sizes of the chunks and of the reserve. */
 final class SharedMemoryScripts {
+  static final NetworkConditions FAST_NETWORK =
+      new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false);
+
   private SharedMemoryScripts() {}
 
   static void assertPasses(long seed, ClusterSettings settings, Consumer<Cluster> script) {
@@ -32,5 +40,13 @@ final class SharedMemoryScripts {
         .getWorld()
         .findNode(cluster.getMembers().getFirst().getSelf().id())
         .orElseThrow();
+  }
+
+  static List<SimulatedMember> listMembers(Cluster cluster, Integer... indexes) {
+    return Stream.of(indexes).map(cluster.getMembers()::get).toList();
+  }
+
+  static void sendLargeMessages(List<SimulatedMember> senders) {
+    senders.forEach(it -> it.send(new byte[Member.MAX_MESSAGE_BYTES]));
   }
 }

@@ -1,15 +1,16 @@
 package org.baton.simulator;
 
+import static org.baton.simulator.SharedMemoryScripts.FAST_NETWORK;
+import static org.baton.simulator.SharedMemoryScripts.listMembers;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.baton.api.Member;
 import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.baton.simulator.platform.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -19,8 +20,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class UnloadedBlocksJoinerTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final NetworkConditions FAST_NETWORK =
-      new NetworkConditions(50_000, 0, 2_000_000_000, 0, 0, 0, false);
 
   @Test
   void laggingNodeCatchesUpFromASuccessorThatJoinedBeforeTheUnloading() {
@@ -88,9 +87,6 @@ class UnloadedBlocksJoinerTest {
         });
   }
 
-  private static List<SimulatedMember> listMembers(Cluster cluster, Integer... indexes) {
-    return Stream.of(indexes).map(cluster.getMembers()::get).toList();
-  }
 
   private static void restartJoiner(Cluster cluster) {
     SimulatedMember joiner = cluster.getFaults().restart(cluster.getMembers().get(8));

@@ -192,7 +192,7 @@ final class Follower {
       if (position > readPosition && reader.refresh()) {
         readPosition = position;
         memory.acknowledge(position);
-        addFloorAfterLastSlot(floorPosition);
+        pins.addFloor(floorPosition);
       }
     }
   }
@@ -212,7 +212,7 @@ final class Follower {
           position = reader.getNextPosition(position)) {
         if (reader.getType(position) == RecordTypes.EXECUTED
             && decoder.tryAttachRuns(reader.read(position), slot, state)) {
-          pins.addSlot(slot);
+          pins.addSlot(slot, StreamDecoder.peekFirstBlockPosition(reader.read(position)));
           return;
         }
       }
@@ -291,18 +291,16 @@ final class Follower {
       case RecordTypes.DURABLE ->
           consumer.accept(StreamDecoder.decodeDurable(body), publishedNanos);
       case RecordTypes.NOTICE -> consumer.accept(StreamDecoder.decodeNotice(body), publishedNanos);
-      case RecordTypes.FLOOR -> addFloorAfterLastSlot(body.getLong());
+      case RecordTypes.FLOOR -> pins.addFloor(body.getLong());
       case RecordTypes.UNLOADED_RANGE ->
           copyUnloadedBlocks(body.getLong(), body.getLong(), body.getLong());
       case RecordTypes.STABLE_SLOT -> unloadedBlocks.releaseBlocks(body.getLong());
       default -> {
         var executed = decoder.decodeSlot(body, consumer.findState(), consumer.isArchiving());
         executed.slot().setLogPosition(record.endPosition());
-        pins.addSlot(executed.slot());
+        pins.addSlot(executed.slot(), StreamDecoder.peekFirstBlockPosition(body));
         consumer.accept(executed, publishedNanos);
-        pins.addFloor(
-            consumer.hasEntered() ? executed.slot().getSlotIndex() : 0,
-            StreamDecoder.peekFloorPosition(body));
+        pins.addFloor(StreamDecoder.peekFloorPosition(body));
       }
     }
   }
@@ -326,10 +324,6 @@ final class Follower {
         // The application shares that memory, so it can end before the limit.
       }
     }
-  }
-
-  private void addFloorAfterLastSlot(long position) {
-    pins.addFloor(consumer.getExecutedPosition().slotIndex() + 1, position);
   }
 
   /** Also releases the records that the application has consumed or dropped. */

@@ -12,12 +12,15 @@ import org.baton.core.memory.PinnedRecords;
  * wait for the application, and the records to which future slots may refer. Thread-safe.
  */
 final class LogPins {
-  /** No slot from {@code slotIndex} on refers to a record before {@code position}. */
-  private record Floor(long slotIndex, long position) {}
+  /** {@code position} is that of the first record to which the slot refers. */
+  private record SlotStart(long slotIndex, long position) {}
 
   private final LogReader reader;
   private final PinnedRecords backlog;
-  private final ArrayDeque<Floor> floors = new ArrayDeque<>();
+
+  /** The unreleased slots that start before all later slots, so the positions ascend. */
+  private final ArrayDeque<SlotStart> slotStarts = new ArrayDeque<>();
+
   private long backlogEnd;
   private long lastFloorPosition;
 
@@ -26,18 +29,24 @@ final class LogPins {
     this.backlog = memory.pinRecords(reader.getStart(), reader.getStart());
   }
 
-  /** Called before the floor that follows {@code slot} is added. */
-  synchronized void addSlot(ExecutedSlot slot) {
+  /**
+   * Pins {@code slot} from {@code startPosition}, its first block. The blocks before that must not
+   * wait for it, because it may need their memory to become durable. Called before the floor that
+   * follows {@code slot} is added.
+   */
+  synchronized void addSlot(ExecutedSlot slot, long startPosition) {
     if (slot.isInNodeLog()) {
       backlogEnd = slot.getLogPosition();
+      while (!slotStarts.isEmpty() && slotStarts.getLast().position() >= startPosition) {
+        slotStarts.removeLast();
+      }
+      slotStarts.add(new SlotStart(slot.getSlotIndex(), startPosition));
     }
   }
 
-  synchronized void addFloor(long slotIndex, long position) {
-    if (position > lastFloorPosition) {
-      lastFloorPosition = position;
-      floors.add(new Floor(slotIndex, position));
-    }
+  /** No slot that is added later refers to a record before {@code position}. */
+  synchronized void addFloor(long position) {
+    lastFloorPosition = Math.max(lastFloorPosition, position);
   }
 
   /** Returns the first position that stays readable until the next {@link #addFloor}. */
@@ -47,11 +56,12 @@ final class LogPins {
 
   /** Releases the records that only the slots up to {@code releasedSlot} need. */
   synchronized void releaseRecords(long releasedSlot) {
-    long backlogStart = 0;
-    while (!floors.isEmpty() && floors.element().slotIndex() <= releasedSlot + 1) {
-      backlogStart = floors.remove().position();
+    while (!slotStarts.isEmpty() && slotStarts.element().slotIndex() <= releasedSlot) {
+      slotStarts.remove();
     }
-    backlog.advanceRange(backlogStart, backlogEnd);
+    long firstPosition = slotStarts.isEmpty() ? Long.MAX_VALUE : slotStarts.element().position();
+    // A pin's start cannot decrease, so it must not pass the blocks of future slots.
+    backlog.advanceRange(Math.min(firstPosition, lastFloorPosition), backlogEnd);
     reader.release(lastFloorPosition);
   }
 

@@ -33,6 +33,16 @@ public final class StreamDecoder {
     return executedSlot.getLong(0);
   }
 
+  /** Returns the lowest position of the slot's blocks, or Long.MAX_VALUE if it has none. */
+  public static long peekFirstBlockPosition(ByteBuffer executedSlot) {
+    long position = Long.MAX_VALUE;
+    for (int index = 0; index < executedSlot.getInt(BLOCK_TABLE_OFFSET); index++) {
+      int offset = BLOCK_TABLE_OFFSET + Integer.BYTES + index * Long.BYTES;
+      position = Math.min(position, executedSlot.getLong(offset));
+    }
+    return position;
+  }
+
   public static StreamRecord decodeDurable(ByteBuffer body) {
     return new StreamRecord.Durable(body.getLong(), body.getLong());
   }
