@@ -229,6 +229,24 @@ final class FaultyMemberRestartTest {
   }
 
   @Test
+  void slowDiskWithTheLongestArchiveServesItsLastEntries() {
+    runScript(
+        3,
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          members.stream().skip(1).forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          cluster.runFor(Duration.ofMillis(400));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          SimulatedMember longest = restart(cluster, members).getFirst();
+          // Each export writes its first chunk after the idle timeout of a download.
+          cluster.getFaults().slowDisk(longest, Duration.ofSeconds(8), FOREVER);
+
+          awaitAcceptedSend(cluster, Duration.ofSeconds(120));
+        });
+  }
+
+  @Test
   void diskWhoseReadsHangAnswersForItsMember() {
     runScript(
         3,

@@ -19,39 +19,53 @@ import org.baton.core.archive.storage.FileCopy;
 import org.baton.core.archive.storage.HistoryFile;
 import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
-import org.baton.core.transfer.FileTransfer;
+import org.baton.core.platform.ProgressDisk;
+import org.baton.core.transfer.MonitoredExport;
+import org.baton.api.Snapshot;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Answers requests from this member's data directory. Thread-safe, and every method blocks. */
-final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
+/** Answers requests from this member's data directory. Thread-safe. */
+final class HistoryExporter {
   private static final int MAX_BOOKMARK_COUNT = 256;
 
-  private final ArchiveCatalog catalog;
+  private final Disk disk;
   private final Compression compression;
   private final LongSupplier epochSeconds;
 
-  /** Where the latest batches ended, which is where their readers continue. */
+  /** Where the latest batches started and ended, which is where their readers retry or continue. */
   private final Deque<ArchiveReader.Bookmark> bookmarks = new ConcurrentLinkedDeque<>();
 
   HistoryExporter(Disk disk, Compression compression, LongSupplier epochSeconds) {
     this.compression = compression;
-    this.catalog = new ArchiveCatalog(disk);
+    this.disk = disk;
     this.epochSeconds = epochSeconds;
   }
 
-  @Override
-  public void exportFile(HistoryRequest request, OutputStream output) throws IOException {
-    DataOutputStream data = new DataOutputStream(output);
-    switch (request) {
-      case HistoryRequest.Entries entries -> exportEntries(entries, data);
+  /**
+   * A download of a segment waits for as long as the disk makes progress. One of entries does not,
+   * because its member must try another source before it is evicted. Its retry uses a bookmark.
+   */
+  Snapshot prepareExport(HistoryRequest request) {
+    return switch (request) {
+      case HistoryRequest.Entries entries ->
+          output -> exportEntries(entries, new DataOutputStream(output));
       case HistoryRequest.ProxiedEntries _ ->
-          throw new IOException("only a proxy answers " + request);
-      case HistoryRequest.Segment segment -> exportSegment(segment, data);
-    }
+          _ -> {
+            throw new IOException("only a proxy answers " + request);
+          };
+      case HistoryRequest.Segment segment -> {
+        var hasProgress = new AtomicBoolean();
+        var catalog = new ArchiveCatalog(new ProgressDisk(disk, () -> hasProgress.set(true)));
+        yield new MonitoredExport(
+            output -> exportSegment(catalog, segment, new DataOutputStream(output)),
+            () -> hasProgress.getAndSet(false));
+      }
+    };
   }
 
   private void exportEntries(HistoryRequest.Entries request, DataOutputStream output)
       throws IOException {
-    for (Archive archive : catalog.listWithHistory(request.generation()).reversed()) {
+    for (Archive archive : new ArchiveCatalog(disk).listWithHistory(request.generation()).reversed()) {
       if (archive.getStart().slotIndex() <= request.afterSlot()) {
         List<ArchiveReader.Entry> entries = readEntries(archive, request);
         if (!entries.isEmpty()) {
@@ -77,18 +91,28 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
         if (entry == null || entry.position().slotIndex() > request.lastSlot()) {
           break;
         }
+        if (entries.isEmpty()) {
+          reader.getLastSkippedBookmark().ifPresent(this::addBookmark);
+        }
         entry = compressBlocks(entry);
         entries.add(entry);
         end = reader.getBookmark();
         remainingBytes -= EntryBatch.countBytes(entry);
       }
-      if (end != null && bookmarks.add(end) && bookmarks.size() > MAX_BOOKMARK_COUNT) {
-        bookmarks.poll();
+      if (end != null) {
+        addBookmark(end);
       }
     } catch (CorruptFileException _) {
       // The entries so far are intact, and another archive may have the rest.
     }
     return entries;
+  }
+
+  private void addBookmark(ArchiveReader.Bookmark bookmark) {
+    bookmarks.add(bookmark);
+    if (bookmarks.size() > MAX_BOOKMARK_COUNT) {
+      bookmarks.poll();
+    }
   }
 
   /**
@@ -102,7 +126,7 @@ final class HistoryExporter implements FileTransfer.Exporter<HistoryRequest> {
         entry.previous(), entry.position(), entry.formatVersion(), blocks, entry.payload());
   }
 
-  private void exportSegment(HistoryRequest.Segment request, DataOutputStream output)
+  private void exportSegment(ArchiveCatalog catalog, HistoryRequest.Segment request, DataOutputStream output)
       throws IOException {
     ArchivePosition end = request.end();
     Archive archive = catalog.findArchiveWithEntry(request.generation(), end).orElse(null);

@@ -27,6 +27,7 @@ import org.baton.core.archive.storage.ArchiveState;
 import org.baton.core.archive.storage.FileCopy;
 import org.baton.core.archive.storage.HistoryFile;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.ProgressDisk;
 import org.baton.core.restart.Inventory.Extent;
 import org.baton.core.state.Generation;
 import org.baton.core.state.GroupState;

@@ -64,6 +64,11 @@ final class DiskWatchdog {
     return isHung;
   }
 
+  /** Tells whether {@code task} is unfinished, and no task is hung. */
+  boolean isProgressing(Task task) {
+    return !task.isFinished && !isHung;
+  }
+
   /** Counts ticks, so that a pause of the whole process is no timeout. */
   private void checkProgress() {
     tasks.removeIf(task -> task.isFinished);

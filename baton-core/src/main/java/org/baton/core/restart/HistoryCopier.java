@@ -14,6 +14,7 @@ import org.baton.core.platform.Disk;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.FileTransfer;
+import org.baton.core.transfer.MonitoredExport;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ final class HistoryCopier {
 
   private Snapshot prepareExport(StoredFile file, Consumer<String> onStaleInventory) {
     DiskWatchdog.Task task = watchdog.startTask();
-    return output -> {
+    Snapshot writer = output -> {
       try (task) {
         openDirectory(task).exportFile(file, task.watchWrites(output));
       } catch (StaleInventoryException e) {
@@ -73,6 +74,7 @@ final class HistoryCopier {
         throw e;
       }
     };
+    return new MonitoredExport(writer, () -> watchdog.isProgressing(task));
   }
 
   private void reportHang() {

@@ -45,7 +45,7 @@ final class ChunkTransfer {
     /** A receiver has called {@link ChunkTransfer#sendRelease}. The message can be lost. */
     default void onReleased(Peer receiver, ContentKey key) {}
 
-    /** Tells whether a receiver should wait for {@code content}, which has no chunk yet. */
+    /** Tells whether a receiver should wait for {@code content}, whose next chunk is pending. */
     default boolean isPreparing(Content content) {
       return false;
     }

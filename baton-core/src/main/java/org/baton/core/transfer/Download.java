@@ -97,7 +97,7 @@ final class Download {
     restartTimeouts(nowNanos);
   }
 
-  /** The source has no chunk yet, but is preparing the content. */
+  /** The source does not have the next chunk yet, but is preparing the content. */
   void recordAnswer(long nowNanos) {
     answered = true;
     progressNanos = nowNanos;

@@ -2,9 +2,7 @@ package org.baton.core.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.baton.api.Peer;
@@ -35,12 +34,6 @@ public final class FileTransfer<F> {
   /** Ends a download without progress, and deletes a spooled file without requests. */
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  /** Reads a file of this member, on a background thread. */
-  @FunctionalInterface
-  public interface Exporter<F> {
-    void exportFile(F file, OutputStream output) throws IOException;
-  }
-
   /** Determines how many bytes a download may queue on its path. */
   public enum Priority {
     FOREGROUND,
@@ -53,6 +46,7 @@ public final class FileTransfer<F> {
     final Content content;
     long requestedNanos;
     boolean isProxied;
+    BooleanSupplier hasProgress = () -> false;
 
     Export(Peer receiver, ContentKey fileKey, Content content) {
       this.receiver = receiver;
@@ -75,24 +69,11 @@ public final class FileTransfer<F> {
   private long lastExportId;
   private boolean closed;
 
-  /** This member refuses a download while it serves {@code maxUploadCount} others. */
-  public FileTransfer(
-      ModuleContext context,
-      LocalMember local,
-      Executor protocolExecutor,
-      Class<F> fileType,
-      int maxUploadCount,
-      Exporter<F> exporter) {
-    this(
-        context,
-        local,
-        protocolExecutor,
-        fileType,
-        maxUploadCount,
-        file -> output -> exporter.exportFile(file, output));
-  }
-
-  /** {@code capturer} runs on the protocol thread, and its result on a background thread. */
+  /**
+   * This member refuses a download while it serves {@code maxUploadCount} others. {@code capturer}
+   * runs on the protocol thread, and its result on a background thread. That must be a {@link
+   * MonitoredExport} if a receiver should wait for longer than the idle timeout for one chunk.
+   */
   public FileTransfer(
       ModuleContext context,
       LocalMember local,
@@ -183,11 +164,17 @@ public final class FileTransfer<F> {
     }
     Content content = transfer.createContent(new ContentKey.Export(++lastExportId));
     content.enableMemoryFallback();
-    Consumer<Snapshot> producer = snapshot -> content.produce(exportExecutor, snapshot::writeTo);
+    Export export = new Export(receiver, key, content);
+    Consumer<Snapshot> producer =
+        snapshot -> {
+          if (snapshot instanceof MonitoredExport monitored) {
+            export.hasProgress = monitored.hasProgress();
+          }
+          content.produce(exportExecutor, snapshot::writeTo);
+        };
     proxied.ifPresentOrElse(
         result -> result.thenAccept(producer), () -> producer.accept(capturer.apply(file)));
     expiryTimer.scheduleIfIdle(IDLE_TIMEOUT_NANOS);
-    Export export = new Export(receiver, key, content);
     export.isProxied = proxied.isPresent();
     exports.add(export);
     return export;
@@ -224,6 +211,13 @@ public final class FileTransfer<F> {
       }
       export.requestedNanos = clock.getNanos();
       return export.content;
+    }
+
+    @Override
+    public boolean isPreparing(Content content) {
+      return !content.isComplete()
+          && exports.stream()
+              .anyMatch(it -> it.content == content && it.hasProgress.getAsBoolean());
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.baton.core.archive.storage.RecordHeader.RecordKind;
 import org.baton.core.archive.storage.RecordReader.FileRecord;
@@ -26,6 +27,7 @@ public final class ArchiveReader implements Closeable {
   private RecordReader segment;
   private ArchivePosition position;
   private ArchivePosition syncedPosition;
+  private @Nullable Bookmark lastSkippedBookmark;
   private long entryOffset;
   private boolean segmentEnded;
   private boolean finished;
@@ -75,6 +77,7 @@ public final class ArchiveReader implements Closeable {
         if (!isSkipped.test(entry.position())) {
           return entry;
         }
+        lastSkippedBookmark = getBookmark();
       } else if (next.position().equals(position)) {
         syncedPosition = position;
         segmentEnded = next.kind() == RecordKind.END;
@@ -154,6 +157,11 @@ public final class ArchiveReader implements Closeable {
   /** Call it after {@link #readNext} has returned an entry. */
   public Bookmark getBookmark() {
     return new Bookmark(segment.getOriginalName(), entryOffset, position);
+  }
+
+  /** Returns the bookmark of the last entry that {@link #readNext} has read and skipped. */
+  public Optional<Bookmark> getLastSkippedBookmark() {
+    return Optional.ofNullable(lastSkippedBookmark);
   }
 
   /**

@@ -1,16 +1,15 @@
-package org.baton.core.restart;
+package org.baton.core.platform;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.baton.core.platform.Disk;
 
 /** Runs {@code onProgress} before each operation, so that only a single one can time out. */
-final class ProgressDisk implements Disk {
+public final class ProgressDisk implements Disk {
   private final Disk disk;
   private final Runnable onProgress;
 
-  ProgressDisk(Disk disk, Runnable onProgress) {
+  public ProgressDisk(Disk disk, Runnable onProgress) {
     this.disk = disk;
     this.onProgress = onProgress;
   }
