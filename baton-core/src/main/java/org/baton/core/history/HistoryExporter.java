@@ -2,14 +2,15 @@ package org.baton.core.history;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.baton.api.Compression;
+import org.baton.api.Snapshot;
 import org.baton.core.archive.ArchiveCatalog;
 import org.baton.core.archive.storage.Archive;
 import org.baton.core.archive.storage.ArchivePosition;
@@ -21,8 +22,6 @@ import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.ProgressDisk;
 import org.baton.core.transfer.MonitoredExport;
-import org.baton.api.Snapshot;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Answers requests from this member's data directory. Thread-safe. */
 final class HistoryExporter {
@@ -65,7 +64,8 @@ final class HistoryExporter {
 
   private void exportEntries(HistoryRequest.Entries request, DataOutputStream output)
       throws IOException {
-    for (Archive archive : new ArchiveCatalog(disk).listWithHistory(request.generation()).reversed()) {
+    for (Archive archive :
+        new ArchiveCatalog(disk).listWithHistory(request.generation()).reversed()) {
       if (archive.getStart().slotIndex() <= request.afterSlot()) {
         List<ArchiveReader.Entry> entries = readEntries(archive, request);
         if (!entries.isEmpty()) {
@@ -126,7 +126,8 @@ final class HistoryExporter {
         entry.previous(), entry.position(), entry.formatVersion(), blocks, entry.payload());
   }
 
-  private void exportSegment(ArchiveCatalog catalog, HistoryRequest.Segment request, DataOutputStream output)
+  private void exportSegment(
+      ArchiveCatalog catalog, HistoryRequest.Segment request, DataOutputStream output)
       throws IOException {
     ArchivePosition end = request.end();
     Archive archive = catalog.findArchiveWithEntry(request.generation(), end).orElse(null);

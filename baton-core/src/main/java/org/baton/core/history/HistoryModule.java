@@ -82,7 +82,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
             retention::getEpochSeconds);
     transfer =
         new FileTransfer<>(
-            context, local, protocolExecutor, HistoryRequest.class, MAX_UPLOAD_COUNT, exporter::prepareExport);
+            context,
+            local,
+            protocolExecutor,
+            HistoryRequest.class,
+            MAX_UPLOAD_COUNT,
+            exporter::prepareExport);
     catchUpClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);

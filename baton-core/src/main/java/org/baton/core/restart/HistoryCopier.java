@@ -66,14 +66,15 @@ final class HistoryCopier {
 
   private Snapshot prepareExport(StoredFile file, Consumer<String> onStaleInventory) {
     DiskWatchdog.Task task = watchdog.startTask();
-    Snapshot writer = output -> {
-      try (task) {
-        openDirectory(task).exportFile(file, task.watchWrites(output));
-      } catch (StaleInventoryException e) {
-        onStaleInventory.accept(String.valueOf(e.getMessage()));
-        throw e;
-      }
-    };
+    Snapshot writer =
+        output -> {
+          try (task) {
+            openDirectory(task).exportFile(file, task.watchWrites(output));
+          } catch (StaleInventoryException e) {
+            onStaleInventory.accept(String.valueOf(e.getMessage()));
+            throw e;
+          }
+        };
     return new MonitoredExport(writer, () -> watchdog.isProgressing(task));
   }
 
