@@ -242,7 +242,7 @@ final class FaultyMemberRestartTest {
           // Each export writes its first chunk after the idle timeout of a download.
           cluster.getFaults().slowDisk(longest, Duration.ofSeconds(8), FOREVER);
 
-          awaitAcceptedSend(cluster, Duration.ofSeconds(120));
+          awaitAcceptedSend(cluster, Duration.ofMinutes(2));
         });
   }
 
