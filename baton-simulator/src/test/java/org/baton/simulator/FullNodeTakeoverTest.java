@@ -59,6 +59,4 @@ class FullNodeTakeoverTest {
               Duration.ofSeconds(15));
         });
   }
-
-
 }

@@ -87,7 +87,6 @@ class UnloadedBlocksJoinerTest {
         });
   }
 
-
   private static void restartJoiner(Cluster cluster) {
     SimulatedMember joiner = cluster.getFaults().restart(cluster.getMembers().get(8));
     requireCondition(cluster, "the joiner is active", joiner::isActive);
