@@ -1,6 +1,6 @@
 # L25: a deletion could truncate a file of a backup
 
-**Found by** a model's reading of the code during a test of the operator's tools. A stress test then showed it, in 3 of 3 runs. It was not seen on a running member.
+**Found by** a model's reading of the code during a test of the operator's tools. A stress test then showed it, in 3 of 3 runs. So did a model-run test on real processes, after thousands of backups: one lacked 11 messages.
 
 **Cause.** `GradualDeletion` counted a file's links, removed its name, and truncated it. If `cp -al` linked the file between the first two steps, the backup's file shrank to nothing, without an error.
 The member's own data was not affected.

@@ -6,7 +6,7 @@ One archive member crashed seconds before the others. After the restart, its gen
 
 **Cause.** [W11's fix](W11-abandoned-end-of-a-generation.md) used the recovered index to cut a longer archive, but compared the end of the output only with `--to`.
 
-**Fix.** Without `--to`, an output that ends before the recovered index is reported as incomplete. A forced restart stores no such index, and keeps its warning.
+**Fix.** Without `--to`, an output that ends before the recovered index is reported as incomplete. That left [forced restarts](W19-archive-read-after-a-forced-restart.md).
 
 **Failed attempt.** The first test restarted its members on new ports without seeds, so they never met.
 

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Runs {@code baton archive} against three members with data directories in this JVM. */
@@ -150,16 +152,22 @@ class ArchiveCommandsTest {
     assertThat(readArchive("--from=1").assertExitCode(1).output()).hasLineCount(3);
   }
 
-  @Test
-  void failsIfAGenerationEndsBeforeTheRecoveredIndex(@TempDir Path copy) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsIfAGenerationEndsBeforeTheRecoveredIndex(boolean isForced, @TempDir Path copy) throws Exception {
     members.get("a").close();
     for (Path file : listFiles("")) {
       Files.copy(file, copy.resolve(file.getFileName()));
     }
     members.get("b").multicast("fourth".getBytes(UTF_8)).get();
     closeMembers();
-    String firstSeed = joinMember("a").getSelf().address();
-    joinMember("c", firstSeed, joinMember("b", firstSeed).getSelf().address());
+    Member seed = joinMember("b");
+    if (isForced) {
+      List<String> force = List.of("archive", "force-restart", "--accept-loss-after=4");
+      await().atMost(Duration.ofMinutes(1)).until(() -> runAdmin(seed, force).exitCode() == 0);
+    }
+    String firstSeed = seed.getSelf().address();
+    joinMember("c", firstSeed, joinMember("a", firstSeed).getSelf().address());
     for (Member member : members.values()) {
       member.whenJoined().get();
     }
@@ -170,7 +178,7 @@ class ArchiveCommandsTest {
         .until(
             () -> {
               Files.copy(directory.resolve("a/view"), copy.resolve("view"), REPLACE_EXISTING);
-              return CommandResult.execute(command).errors().contains("after index 4");
+              return CommandResult.execute(command).errors().contains("has restarted");
             });
 
     CommandResult result = CommandResult.execute(command).assertExitCode(1);
@@ -245,9 +253,13 @@ class ArchiveCommandsTest {
   }
 
   private CommandResult runAdmin(String... arguments) {
-    List<String> command = new ArrayList<>(List.of(arguments));
+    return runAdmin(members.get("a"), List.of(arguments));
+  }
+
+  private CommandResult runAdmin(Member member, List<String> arguments) {
+    List<String> command = new ArrayList<>(arguments);
     command.addAll(List.of("--group=" + GROUP, "--disable-security"));
-    command.add("--address=" + members.get("a").getSelf().address());
+    command.add("--address=" + member.getSelf().address());
     return CommandResult.execute(command);
   }
 

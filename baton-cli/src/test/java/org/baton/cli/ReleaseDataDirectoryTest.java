@@ -77,7 +77,9 @@ class ReleaseDataDirectoryTest {
     "d65abc1/active-jar, a b c, 1, 81",
     "d65abc1/shut-down, a b, 19, 33",
     "b3c22d47/active-jar, a b c, 1, 81",
-    "b3c22d47/shut-down, a b, 19, 33"
+    "b3c22d47/shut-down, a b, 19, 33",
+    "ae979b0f/active-jar, a b c, 1, 81",
+    "ae979b0f/shut-down, a b, 19, 33"
   })
   void archiveReadPrintsEveryMessage(String name, String members, int firstIndex, int lastIndex)
       throws IOException {
@@ -102,7 +104,9 @@ class ReleaseDataDirectoryTest {
     "d65abc1/active-jar, a b c,     COMPLETED, chain{chain_length=2}",
     "d65abc1/shut-down,  a b c,     COMPLETED, sequencer{}",
     "b3c22d47/active-jar, a b c,    COMPLETED, chain{chain_length=2}",
-    "b3c22d47/shut-down, a b c,     COMPLETED, sequencer{}"
+    "b3c22d47/shut-down, a b c,     COMPLETED, sequencer{}",
+    "ae979b0f/active-jar, a b c,    COMPLETED, chain{chain_length=2}",
+    "ae979b0f/shut-down, a b c,     COMPLETED, sequencer{}"
   })
   void groupRestartsAndContinues(
       String name, String members, SwapRecord.State lastSwapState, String rollbackModule)

@@ -87,10 +87,10 @@ final class ArchiveReadCommand implements Callable<Integer> {
       if (!printRange(messages, lastIndex)) {
         return AdminCommand.EXIT_FAILED;
       }
-      Optional<Long> recoveredIndex = messages.findRecoveredIndex();
-      if (toIndex == null && recoveredIndex.isPresent() && nextIndex <= recoveredIndex.get()) {
+      Optional<Long> endIndex = messages.findEndIndex();
+      if (toIndex == null && endIndex.isPresent() && nextIndex <= endIndex.get()) {
         return reportIncomplete(
-            "the archive ends there, and its generation ends at index " + recoveredIndex.get());
+            "the archive ends there, and its generation ends at index " + endIndex.get());
       }
     } catch (CorruptFileException | CancellationException e) {
       return reportIncomplete(String.valueOf(e.getMessage()));

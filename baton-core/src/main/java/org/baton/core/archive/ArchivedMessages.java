@@ -193,6 +193,11 @@ public final class ArchivedMessages {
     return record.flatMap(it -> it.lineage().findRecoveredIndex(generation));
   }
 
+  /** See {@link Lineage#findEndIndex}. */
+  public Optional<Long> findEndIndex() {
+    return record.flatMap(it -> it.lineage().findEndIndex(generation));
+  }
+
   /** Passes each message of a range once, in order. */
   private static final class RangeReader implements Application {
     private final long lastIndex;

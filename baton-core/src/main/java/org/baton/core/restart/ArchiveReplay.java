@@ -162,10 +162,7 @@ final class ArchiveReplay implements RecoveryPort.Replay {
           lineage.withLegacyMemberIds(
               Stream.concat(fenced.listMemberIds().stream(), departedIds).distinct().toList());
     }
-    // The messages that a forced restart gave up may have been delivered, so they stay readable.
-    return restart.forced()
-        ? lineage
-        : lineage.withRecoveredIndex(parent, restart.recoveredIndex());
+    return lineage.withRecoveredIndex(parent, restart.recoveredIndex(), restart.forced());
   }
 
   private void restoreSnapshot(Inventory.Extent extent, Application application)

@@ -16,13 +16,16 @@ import java.util.TreeMap;
  *     from it. An archive's later messages are not part of this history
  * @param legacyMemberIds all voters of the generations without a founder, or empty if some are
  *     unknown. The departures of a view record expire
+ * @param forcedIndexes like {@code recoveredIndexes}, for forced restarts. An archive's later
+ *     messages may have been delivered, so they stay readable
  */
 public record Lineage(
     List<Generation> generations,
     long lastForcedNumber,
     Map<Long, Long> recoveredIndexes,
-    List<Long> legacyMemberIds) {
-  public static final Lineage UNRECORDED = new Lineage(List.of(), 0, Map.of(), List.of());
+    List<Long> legacyMemberIds,
+    Map<Long, Long> forcedIndexes) {
+  public static final Lineage UNRECORDED = new Lineage(List.of(), 0, Map.of(), List.of(), Map.of());
 
   private static final int MAX_GENERATION_COUNT = 32;
 
@@ -31,7 +34,7 @@ public record Lineage(
 
   /** Returns the lineage of a new group. */
   public static Lineage createFirst(long founderId) {
-    return new Lineage(List.of(new Generation(1, founderId)), 0, Map.of(), List.of());
+    return new Lineage(List.of(new Generation(1, founderId)), 0, Map.of(), List.of(), Map.of());
   }
 
   /** Returns the lineage of {@code child}, which has restored the history of {@code parent}. */
@@ -46,20 +49,23 @@ public record Lineage(
         retained,
         forced ? child.number() : lastForcedNumber,
         new TreeMap<>(new TreeMap<>(recoveredIndexes).subMap(oldest.number(), parent.number())),
-        oldest.hasFounder() ? List.of() : legacyMemberIds);
+        oldest.hasFounder() ? List.of() : legacyMemberIds,
+        new TreeMap<>(new TreeMap<>(forcedIndexes).subMap(oldest.number(), parent.number())));
   }
 
   /** Records that the history continues after {@code recoveredIndex} of {@code parent}. */
-  public Lineage withRecoveredIndex(Generation parent, long recoveredIndex) {
-    Map<Long, Long> indexes = new TreeMap<>(recoveredIndexes);
+  public Lineage withRecoveredIndex(Generation parent, long recoveredIndex, boolean forced) {
+    Map<Long, Long> indexes = new TreeMap<>(forced ? forcedIndexes : recoveredIndexes);
     indexes.put(parent.number(), recoveredIndex);
-    return new Lineage(generations, lastForcedNumber, indexes, legacyMemberIds);
+    return forced
+        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, legacyMemberIds, indexes)
+        : new Lineage(generations, lastForcedNumber, indexes, legacyMemberIds, forcedIndexes);
   }
 
   /** {@code memberIds} must include every voter since the founding. */
   public Lineage withLegacyMemberIds(List<Long> memberIds) {
     return legacyMemberIds.isEmpty() && hasLegacyGenerations()
-        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, memberIds)
+        ? new Lineage(generations, lastForcedNumber, recoveredIndexes, memberIds, forcedIndexes)
         : this;
   }
 
@@ -70,6 +76,13 @@ public record Lineage(
   /** Returns the last index of {@code generation} that belongs to this history, if it is known. */
   public Optional<Long> findRecoveredIndex(Generation generation) {
     return Optional.ofNullable(recoveredIndexes.get(generation.number()))
+        .filter(_ -> generations.contains(generation));
+  }
+
+  /** Like {@link #findRecoveredIndex}, also if a forced restart ended {@code generation}. */
+  public Optional<Long> findEndIndex(Generation generation) {
+    return findRecoveredIndex(generation)
+        .or(() -> Optional.ofNullable(forcedIndexes.get(generation.number())))
         .filter(_ -> generations.contains(generation));
   }
 
