@@ -154,7 +154,8 @@ class ArchiveCommandsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void failsIfAGenerationEndsBeforeTheRecoveredIndex(boolean isForced, @TempDir Path copy) throws Exception {
+  void failsIfAGenerationEndsBeforeTheRecoveredIndex(boolean isForced, @TempDir Path copy)
+      throws Exception {
     members.get("a").close();
     for (Path file : listFiles("")) {
       Files.copy(file, copy.resolve(file.getFileName()));
