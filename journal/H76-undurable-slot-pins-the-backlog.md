@@ -12,6 +12,7 @@ from sync reports in later slots. Those did not fit, and the unloading freed not
 
 **Tests.** `FullNodeDurabilityTest.undurableSlotsDoNotPinTheBlocksOfEarlierSlots` and the 4 seeds failed before the fix, and pass with it. Also passing are 150 seeds of that sweep with archives, and
 130 ordinary seeds with 2 to 4 members per host, whose checker compares every payload.
+On real processes, the script stopped the group in three of three further runs without the fix, and in none of three with it.
 
 **Limit,** read from the code. The undurable slots still pin their own blocks. If those and a decided next slot together exceed a full node's log, the node waits for free space in its directory.
 Scripted attempts, with up to 16 MiB of undurable slots, did not reach that.
