@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced member loads the active jar more slowly than the other survivor. */
 final class ForcedRestartLoadTest {
@@ -60,11 +59,55 @@ final class ForcedRestartLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H69: the first view waits only 20 s for the forced member's load",
-      withExceptions = AssertionError.class)
   void survivorOutlastsALoadThatFailsAfter25Seconds() {
     assertSurvivorOutlastsRollback(3, 25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void survivorOutlastsAFallbackThatLoadsNowhere(int hostCount) {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(3).withHostCount(hostCount),
+        cluster -> {
+          Artifact fallbackJar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec fallback = swapToSequencer(cluster, fallbackJar);
+          Restarting restart = forceRestart(cluster, Duration.ofSeconds(8));
+          cluster.getCatalog().setLoadable(fallbackJar, false);
+          cluster.getCatalog().setLoadable(restart.jar(), false);
+
+          awaitBothMembers(cluster, restart);
+
+          assertThat(restart.forced().getStatus().modules())
+              .isNotEmpty()
+              .doesNotContain(restart.module(), fallback);
+        });
+  }
+
+  /** Both joiners wait for the forced member's load. Their faults would be those of two hosts. */
+  @Test
+  void twoMisconfiguredJoinersTerminateWithoutARollback() {
+    Consumer<Cluster> script =
+        cluster -> {
+          RestartScripts.awaitFullArchive(cluster);
+          Restarting restart = forceRestart(cluster, Duration.ofSeconds(8), 3);
+          List<SimulatedMember> joiners =
+              cluster.listRunning().stream().filter(it -> !it.equals(restart.forced())).toList();
+          joiners.forEach(it -> it.getProcess().setModuleLoader(createEmptyCatalog(cluster)));
+
+          awaitCondition(
+              cluster, () -> joiners.stream().noneMatch(SimulatedMember::isRunning), TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(10));
+
+          assertThat(restart.forced().getStatus().modules()).contains(restart.module());
+        };
+
+    Outcome outcome =
+        new Simulation(1, RestartScripts.createSettings(6).withHostCount(6), null)
+            .run(Scripts.addLoad(script));
+
+    assertThat(outcome.violations())
+        .hasSize(2)
+        .allSatisfy(it -> assertThat(it.toString()).contains("member_failed", "cannot load"));
   }
 
   private static void assertSurvivorOutlastsRollback(int hostCount, int loadSeconds) {
@@ -149,18 +192,27 @@ final class ForcedRestartLoadTest {
         .containsExactlyInAnyOrder(restart.forced(), restart.survivor());
   }
 
-  /** Returns before either member has started to load the jar. */
-  private static Restarting forceRestart(Cluster cluster, Duration loadDuration) {
-    Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+  private static ModuleSpec swapToSequencer(Cluster cluster, Artifact jar) {
     ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
     assertThat(Scripts.swap(cluster, module, jar).state()).isEqualTo(SwapRecord.State.COMPLETED);
+    return module;
+  }
+
+  private static Restarting forceRestart(Cluster cluster, Duration loadDuration) {
+    return forceRestart(cluster, loadDuration, 2);
+  }
+
+  /** Returns before any member has started to load the jar. */
+  private static Restarting forceRestart(Cluster cluster, Duration loadDuration, int memberCount) {
+    Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+    ModuleSpec module = swapToSequencer(cluster, jar);
     List<SimulatedMember> members = cluster.listActive();
     cluster.runFor(Duration.ofSeconds(1));
     RestartScripts.losePower(cluster, members);
-    List<SimulatedMember> waiting = RestartScripts.restart(cluster, members.subList(0, 2));
+    List<SimulatedMember> waiting = RestartScripts.restart(cluster, members.subList(0, memberCount));
     SimulatedMember forced = RestartScripts.forceRestart(cluster, waiting);
     SimulatedProcess process = forced.getProcess();
     process.setModuleLoader(new SlowLoader(cluster.getCatalog(), process, loadDuration));
-    return new Restarting(jar, module, forced, waiting.get(1 - waiting.indexOf(forced)));
+    return new Restarting(jar, module, forced, waiting.get(waiting.indexOf(forced) == 0 ? 1 : 0));
   }
 }

@@ -12,7 +12,10 @@ public interface Replacement {
   /** Tells whether each module that the group has installed runs here, or has failed here. */
   boolean isRunningCurrentModules();
 
-  /** Returns this member's recent faults of the installed modules. */
+  /**
+   * Returns this member's recent faults of the installed modules. A node without a vote omits a
+   * failed load, unless the group awaits a second fault.
+   */
   List<ModuleFault> listFaults();
 
   /** Tells whether the module of {@code kind} is late because another one stalls the thread. */
