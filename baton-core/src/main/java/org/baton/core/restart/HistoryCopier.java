@@ -14,6 +14,7 @@ import org.baton.core.platform.Disk;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.core.transfer.FileTransfer;
+import org.baton.core.transfer.MonitoredExport;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
@@ -65,14 +66,16 @@ final class HistoryCopier {
 
   private Snapshot prepareExport(StoredFile file, Consumer<String> onStaleInventory) {
     DiskWatchdog.Task task = watchdog.startTask();
-    return output -> {
-      try (task) {
-        openDirectory(task).exportFile(file, task.watchWrites(output));
-      } catch (StaleInventoryException e) {
-        onStaleInventory.accept(String.valueOf(e.getMessage()));
-        throw e;
-      }
-    };
+    Snapshot writer =
+        output -> {
+          try (task) {
+            openDirectory(task).exportFile(file, task.watchWrites(output));
+          } catch (StaleInventoryException e) {
+            onStaleInventory.accept(String.valueOf(e.getMessage()));
+            throw e;
+          }
+        };
+    return new MonitoredExport(writer, () -> watchdog.isProgressing(task));
   }
 
   private void reportHang() {
