@@ -69,7 +69,8 @@ final class ForcedRestartLoadTest {
     RestartScripts.runScript(
         RestartScripts.createSettings(3).withHostCount(hostCount),
         cluster -> {
-          Artifact fallbackJar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          Artifact fallbackJar =
+              cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
           ModuleSpec fallback = swapToSequencer(cluster, fallbackJar);
           Restarting restart = forceRestart(cluster, Duration.ofSeconds(8));
           cluster.getCatalog().setLoadable(fallbackJar, false);
@@ -209,7 +210,8 @@ final class ForcedRestartLoadTest {
     List<SimulatedMember> members = cluster.listActive();
     cluster.runFor(Duration.ofSeconds(1));
     RestartScripts.losePower(cluster, members);
-    List<SimulatedMember> waiting = RestartScripts.restart(cluster, members.subList(0, memberCount));
+    List<SimulatedMember> waiting =
+        RestartScripts.restart(cluster, members.subList(0, memberCount));
     SimulatedMember forced = RestartScripts.forceRestart(cluster, waiting);
     SimulatedProcess process = forced.getProcess();
     process.setModuleLoader(new SlowLoader(cluster.getCatalog(), process, loadDuration));
