@@ -9,7 +9,7 @@ An application that repeats what was refused would double it.
 
 **Fix.** The event is built first, again if a handler has sent meanwhile. No call lies between the rewind and the return. The tester's script then had no such send in 1,958 refusals.
 
-**What the application must do.** A handler that sends after the return, before the application has handled the event, reuses a sequence that the application still holds. The library cannot
-tell that from the application's own repetition, so the manual forbids it. Rewinding only at the next `receive_event` was rejected: every immediate repetition would be refused for ever.
+**What remains.** A handler that sends after the return, before the application has handled the event, reuses a sequence that the application still holds. The library cannot
+tell that from the application's own repetition. `test_refusal_lists_no_send_of_a_handler_at_its_return` is the expected failure. Rewinding only at the next `receive_event` was rejected: every immediate repetition would be refused for ever.
 
 **Test.** `test_refusal_covers_a_signal_handlers_send_before_its_return` replaces that test, allows the outcome only after the return, and fails without the fix.

@@ -303,6 +303,17 @@ class InterruptTest(unittest.TestCase):
         self.assertEqual(outcomes[-1], (1, range(1, 2), [(7, 1)]))
         self.assertGreater(call_count, 20)
 
+    @unittest.expectedFailure  # W18: the next sends reuse the refused sequences.
+    def test_refusal_lists_no_send_of_a_handler_at_its_return(self):
+        member, daemon = self.connect_member()
+        member.send_message(b"a")
+        daemon.sendall(encode_frame(FrameType.REFUSED, struct.pack(">QI", 1, 0)))
+
+        refusal = member.receive_event()
+        handler_id = member.send_message(b"b")
+
+        self.assertNotIn(handler_id.sequence, refusal.sequences)
+
     def test_default_timeout_does_not_apply(self):
         self.addCleanup(socket.setdefaulttimeout, None)
         socket.setdefaulttimeout(0.2)
