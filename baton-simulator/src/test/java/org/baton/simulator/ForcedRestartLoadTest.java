@@ -145,6 +145,23 @@ final class ForcedRestartLoadTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"mesh, 2", "mesh, 3", "mesh, 4", "grid, 2", "grid, 3", "striped-tree, 2", "striped-tree, 3", "direct, 2", "direct, 3"})
+  void multicastModuleThatIsStillLoadingIsNotRolledBack(String name, int survivorCount) {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(2 * survivorCount).withHostCount(2 * survivorCount),
+        cluster -> {
+          Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec module = swapToModule(cluster, jar, ModuleKind.RELIABLE_MULTICAST, name);
+          Restarting restart = forceRestart(cluster, jar, module, Duration.ofSeconds(12), survivorCount);
+
+          awaitCondition(cluster, () -> cluster.listActive().size() == survivorCount, TIMEOUT);
+          cluster.runFor(Duration.ofSeconds(18));
+
+          assertThat(restart.forced().getStatus().modules()).contains(module);
+        });
+  }
+
   @Test
   void onlyMemberThatCannotLoadTheModuleStillTerminates() {
     Consumer<Cluster> script =
@@ -194,7 +211,11 @@ final class ForcedRestartLoadTest {
   }
 
   private static ModuleSpec swapToSequencer(Cluster cluster, Artifact jar) {
-    ModuleSpec module = jar.selectModule(ModuleKind.TOTAL_ORDER, "sequencer");
+    return swapToModule(cluster, jar, ModuleKind.TOTAL_ORDER, "sequencer");
+  }
+
+  private static ModuleSpec swapToModule(Cluster cluster, Artifact jar, ModuleKind kind, String name) {
+    ModuleSpec module = jar.selectModule(kind, name);
     assertThat(Scripts.swap(cluster, module, jar).state()).isEqualTo(SwapRecord.State.COMPLETED);
     return module;
   }
@@ -206,7 +227,11 @@ final class ForcedRestartLoadTest {
   /** Returns before any member has started to load the jar. */
   private static Restarting forceRestart(Cluster cluster, Duration loadDuration, int memberCount) {
     Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
-    ModuleSpec module = swapToSequencer(cluster, jar);
+    return forceRestart(cluster, jar, swapToSequencer(cluster, jar), loadDuration, memberCount);
+  }
+
+  private static Restarting forceRestart(
+      Cluster cluster, Artifact jar, ModuleSpec module, Duration loadDuration, int memberCount) {
     List<SimulatedMember> members = cluster.listActive();
     cluster.runFor(Duration.ofSeconds(1));
     RestartScripts.losePower(cluster, members);

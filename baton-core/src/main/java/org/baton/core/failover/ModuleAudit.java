@@ -71,8 +71,10 @@ final class ModuleAudit {
             .flatMap(it -> it.moduleFaults().stream())
             .filter(it -> it.hasStopped(multicast))
             .count();
+    // After a restart a voter may still load the module, and no route through it works.
     boolean dependsOnRepair =
-        2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount
+        statuses.stream().allMatch(Status::runsCurrentModules)
+            && 2 * statuses.stream().filter(Status::multicastFailing).count() >= voterCount
             && 2 * stoppedCount < voterCount;
     if (dependsOnRepair && multicast.hasFallback()) {
       linkChecks.startCheck();
