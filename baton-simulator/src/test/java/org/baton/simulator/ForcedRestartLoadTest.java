@@ -148,12 +148,25 @@ final class ForcedRestartLoadTest {
   @ParameterizedTest
   @CsvSource({"mesh, 2", "mesh, 3", "mesh, 4", "grid, 2", "grid, 3", "striped-tree, 2", "striped-tree, 3", "direct, 2", "direct, 3"})
   void multicastModuleThatIsStillLoadingIsNotRolledBack(String name, int survivorCount) {
+    assertMulticastModuleStays(name, survivorCount, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mesh, 2", "grid, 3", "grid, 4", "striped-tree, 3"})
+  void multicastModuleThatFailsOnlyOnTheForcedMemberIsNotRolledBack(String name, int survivorCount) {
+    assertMulticastModuleStays(name, survivorCount, false);
+  }
+
+  private static void assertMulticastModuleStays(String name, int survivorCount, boolean isLoadable) {
     RestartScripts.runScript(
         RestartScripts.createSettings(2 * survivorCount).withHostCount(2 * survivorCount),
         cluster -> {
           Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
           ModuleSpec module = swapToModule(cluster, jar, ModuleKind.RELIABLE_MULTICAST, name);
           Restarting restart = forceRestart(cluster, jar, module, Duration.ofSeconds(12), survivorCount);
+          if (!isLoadable) {
+            restart.forced().getProcess().setModuleLoader(createEmptyCatalog(cluster));
+          }
 
           awaitCondition(cluster, () -> cluster.listActive().size() == survivorCount, TIMEOUT);
           cluster.runFor(Duration.ofSeconds(18));
