@@ -6,13 +6,16 @@
 
 **Cause.** A joiner stays after a failed load only if the state has a failure of the only voter. Without one, it took that voter for healthy, although the voter was still loading.
 
-**First fix.** The first view of a forced restart waited until the forced member ran its modules, or the group had recorded a failure. [H75](H75-survivor-fails-on-the-fallback.md) replaced that wait: the joiner now asks the voters.
+**Fix.** The first view of a forced restart waits until the forced member runs its modules, or the group has recorded a failure (`ForcedMemberLoad`). The rule only delays a view, so the model needs no change.
 
 | Rejected on paper | Why |
 | --- | --- |
 | Delay the admissions instead | From 5 s after the view, the forced member alone is a majority. Its local failure would drop a jar that the survivors can run, as in [L23](L23-candidate-rolls-module-back.md) |
 | Let every joiner of a forced view of one stay | A misconfigured one would never end, and two would roll the module back |
 
-**Why it was replaced.** The wait needed a limit of 20 s, so that a load that hangs did not block the restart. A survivor still failed first after a longer load, or after a rollback.
+**Cost.** A forced restart takes as long as that load, up to 20 s. The loader gives a jar's code 15 s, and the limit keeps a load that hangs elsewhere from blocking the restart.
 
-**Tests.** `ForcedRestartLoadTest`. The four cases of `survivorOutlastsAModuleThatLoadsNowhere` failed without the fix. The other tests pass without it too, and guard the two rows above and a load that hangs.
+**What remains.** A survivor still fails first if the forced member's load fails after over 20 s, which is an expected failure. By reading, it also can if the state has a failure on another member of the forced member's host
+that is less than a minute old, because the group then records no second one. Start that survivor again after the rollback.
+
+**Tests.** `ForcedRestartLoadTest`. The four cases of `survivorOutlastsAModuleThatLoadsNowhere` failed without the fix. The other tests pass without it too, and guard the two rows above and the limit.

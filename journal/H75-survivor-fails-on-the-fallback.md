@@ -1,23 +1,29 @@
-# H75: a survivor of a forced restart failed on the fallback module
+# H75: a survivor of a forced restart fails on the fallback module (open)
 
 **Found by** a model-run attempt to break the fix of [H69](H69-survivor-fails-before-forced-member.md), on real processes.
 
-**How it showed.** Neither the active jar nor its predecessor loaded on any member, and the forced member's loads took 8 s. The group rolled back to the predecessor,
-and the other survivor ended as `FAILED`. The forced member rolled back again 7 s later, and continued alone.
+**How it shows.** Neither the active jar nor its predecessor loads on any member, and the forced member's loads take 8 s. The group rolls back to the predecessor,
+and the other survivor ends as `FAILED`. The forced member rolls back again 7 s later, and continues alone. Nothing is lost, and the survivor can be started again.
 
-**Cause.** A joiner took the absence of a recorded failure for proof that the voters run a module. A rollback makes a new installation, which has no such record.
-[H58](H58-unloadable-module-blocks-sole-node.md) and H69 were the same mistake, and their fixes covered one moment each.
+**Cause.** A joiner takes the absence of a recorded failure for proof that the voters run a module. A rollback makes a new installation, which has no such record.
+[H58](H58-unloadable-module-blocks-sole-node.md) and H69 are the same mistake, and their fixes cover one moment each.
 
-**Fix.** A learner whose load has failed asks the voters in turn, and terminates once one of them has loaded that module (`LoadFailureCheck`). Until then its node withholds the fault,
-so two misconfigured joiners roll nothing back. It reports the fault when the group awaits a second one, as before. H69's delay of the first view is removed. No quorum changes, so the model does not.
+**Failed attempt** (57f25f57, undone). A learner whose load had failed asked the voters in turn, and terminated only once one of them had loaded that module. Until then its node withheld the fault.
+That passed this case and H69's remainder, and replaced H69's delay. A model-run attempt to break it then had correct modules rolled back, on real processes:
+
+| Trigger | Cause |
+| --- | --- |
+| The forced member's load takes 8 s | Without H69's delay, [O37](O37-loading-module-is-rolled-back.md) appeared |
+| Two survivors fail their first load, and succeed in the second | They no longer ended, and their earlier faults were then reported as those of two hosts |
+| In a running group, misconfigured joiners share voters' hosts, and a delegate is killed | Reported once, before its cause was known |
+
+A wrong rollback in ordinary operation is worse than this bug, so the change was undone.
+
+**Wrong guess.** We took the joiner's immediate termination for the mistake alone. It is also what keeps a joiner's faults from ever counting.
 
 | Rejected on paper | Why |
 | --- | --- |
-| Record in the state that a voter runs the module | It changes a stored format, and members of an earlier release would derive another state |
-| Let the leader ignore the faults of learners | During an upgrade, the leader may be of an earlier release |
+| Record in the state that a voter runs the module | It changes a stored format, and members of an earlier build would derive another state |
+| Let the leader ignore the faults of learners | During an upgrade, the leader may be of an earlier build |
 
-**Cost.** One new channel, within the same wire version. A misconfigured joiner terminates one round trip later. Voters of an earlier release drop the query,
-so a joiner also terminates after 20 unanswered queries, which take 5 s. Beside such voters, the bug remains for a longer load. A joiner waits for as long as every voter's load hangs.
-
-**Tests.** `ForcedRestartLoadTest`. Both cases of `survivorOutlastsAFallbackThatLoadsNowhere` failed without the fix, and `survivorOutlastsALoadThatFailsAfter25Seconds` was H69's expected failure.
-`twoMisconfiguredJoinersTerminateWithoutARollback` guards the withheld fault.
+**Tests.** `ForcedRestartLoadTest.survivorOutlastsAFallbackThatLoadsNowhere` is the expected failure. `twoMisconfiguredJoinersTerminateWithoutARollback` guards a later attempt.

@@ -61,11 +61,6 @@ final class LoadedModules implements ModuleLibrary.Results {
     return factories.get(spec);
   }
 
-  /** Starts no load. */
-  boolean isLoaded(ModuleSpec spec) {
-    return factories.containsKey(spec);
-  }
-
   /** Tells whether the last completed attempt to load {@code spec} has failed. */
   boolean hasFailed(ModuleSpec spec) {
     return failedModules.contains(spec);

@@ -12,10 +12,7 @@ public interface Replacement {
   /** Tells whether each module that the group has installed runs here, or has failed here. */
   boolean isRunningCurrentModules();
 
-  /**
-   * Returns this member's recent faults of the installed modules. A node without a vote omits a
-   * failed load, unless the group awaits a second fault.
-   */
+  /** Returns this member's recent faults of the installed modules. */
   List<ModuleFault> listFaults();
 
   /** Tells whether the module of {@code kind} is late because another one stalls the thread. */

@@ -90,17 +90,7 @@ public final class ReplacementModule implements ProtocolModule, Replacement, Gro
 
   @Override
   public List<ModuleFault> listFaults() {
-    return running.listFaults().stream().filter(fault -> !isWithheld(fault)).toList();
-  }
-
-  /** A joiner that cannot load the group's modules must not make the group roll them back. */
-  private boolean isWithheld(ModuleFault fault) {
-    GroupState state = requireNonNull(groupState);
-    Roster nodes = requireNonNull(roster);
-    return !nodes.isVoter(nodes.getSelf().id())
-        && state.deployment().installations().stream()
-            .filter(fault::hasStopped)
-            .anyMatch(it -> loaded.hasFailed(it.spec()) && !state.awaitsSecondFault(it));
+    return running.listFaults();
   }
 
   @Override

@@ -3,12 +3,10 @@ package org.baton.core.replacement;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
@@ -47,7 +45,6 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
   private final OwnNode node;
   private final Consumer<Termination> terminator;
   private final LoadedModules loaded;
-  private final LoadFailureCheck failureCheck;
   private final Timer requestTimer;
   private final Map<String, SwapProposal> ownRequests = new LinkedHashMap<>();
   private final List<SwapRecord> finishedSwaps = new ArrayList<>();
@@ -60,7 +57,6 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     this.node = context.require(OwnNode.SERVICE);
     this.terminator = terminator;
     this.loaded = new LoadedModules(context, this::reconcile);
-    this.failureCheck = new LoadFailureCheck(context, loaded, this::terminateAfterLoadFailure);
     this.requestTimer = new Timer(context, this::submitRequests);
     context.subscribe(OwnNode.SERVICE, this);
   }
@@ -130,19 +126,16 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
   private void reconcile() {
     GroupState current = requireNonNull(state);
     hasLoadedModules = true;
-    Set<ModuleSpec> missingModules = new HashSet<>();
     for (Installation installation : current.deployment().installations()) {
       loaded.preload(installation.fallback());
       if (!loaded.preload(installation.spec())) {
         hasLoadedModules &= current.isProvisional() && loaded.hasFailed(installation.spec());
         if (current.membership().learners().contains(self)
-            && !current.awaitsSecondFault(installation)) {
-          missingModules.add(installation.spec());
-          checkLoadFailure(installation);
+            && !awaitsSecondFault(current, installation)) {
+          terminateIfUnloadable(installation.spec());
         }
       }
     }
-    failureCheck.updateState(missingModules, current.membership().voters());
     PendingSwap swap = current.deployment().pendingSwap().orElse(null);
     if (swap == null) {
       preparation = Optional.empty();
@@ -153,29 +146,30 @@ public final class SwapPreparer implements ProtocolModule, OwnNode.Events {
     }
   }
 
-  /** A learner stays while a rollback may still replace a module that loads nowhere. */
-  private void checkLoadFailure(Installation installation) {
-    String failure = loaded.takeFailure(installation.spec());
-    if (failure == null) {
-      return;
-    }
-    if (installation.hasFallback() && !hasSeenOutage()) {
-      failureCheck.addFailure(installation.spec(), failure);
-    } else {
-      terminateAfterLoadFailure(installation.spec(), failure);
-    }
+  /**
+   * A restart's candidate, or a sole voter on which the module has failed, rolls it back only if
+   * this learner reports its fault too.
+   */
+  private static boolean awaitsSecondFault(GroupState state, Installation installation) {
+    List<Peer> voters = state.membership().voters();
+    return state.isProvisional()
+        || (voters.size() == 1
+            && installation.lastFailure().filter(it -> it.isOn(voters.getFirst())).isPresent());
   }
 
-  /** After an outage the jar may only have been unreachable, so the application should rejoin. */
-  private void terminateAfterLoadFailure(ModuleSpec spec, String failure) {
-    terminator.accept(
-        new Termination(
-            hasSeenOutage() ? Termination.Cause.EVICTED : Termination.Cause.FAILED,
-            "cannot load " + spec + ": " + failure));
-  }
-
-  private boolean hasSeenOutage() {
-    return node.getMaxSlotGapNanos() > OUTAGE_NANOS;
+  /**
+   * A joiner that cannot run the group's modules must not make the group roll them back. After an
+   * outage the jar may only have been unreachable, so the application should rejoin.
+   */
+  private void terminateIfUnloadable(ModuleSpec spec) {
+    String failure = loaded.takeFailure(spec);
+    if (failure != null) {
+      boolean hadOutage = node.getMaxSlotGapNanos() > OUTAGE_NANOS;
+      terminator.accept(
+          new Termination(
+              hadOutage ? Termination.Cause.EVICTED : Termination.Cause.FAILED,
+              "cannot load " + spec + ": " + failure));
+    }
   }
 
   /** Each member verifies the signature, but the clocks of half of the voters overrule its own. */

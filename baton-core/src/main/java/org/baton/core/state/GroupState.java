@@ -79,17 +79,6 @@ public record GroupState(
     return isProvisional() || lacksSecondCopy();
   }
 
-  /**
-   * A restart's candidate, or a sole voter on which {@code installation} has failed, rolls it back
-   * only if a learner reports its fault too.
-   */
-  public boolean awaitsSecondFault(Installation installation) {
-    List<Peer> voters = membership.voters();
-    return isProvisional()
-        || (voters.size() == 1
-            && installation.lastFailure().filter(it -> it.isOn(voters.getFirst())).isPresent());
-  }
-
   /** See {@link Durability}. */
   public boolean isProvisional() {
     return durability.isPresent() && !durability.get().established();

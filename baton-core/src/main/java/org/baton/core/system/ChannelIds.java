@@ -26,7 +26,6 @@ public final class ChannelIds {
   public static final int RELAYED_LOG = 32;
   public static final int REMOVAL_NOTICES = 33;
   public static final int REMOVAL_QUERIES = 34;
-  public static final int LOAD_QUERIES = 35;
   public static final int FLOW_REPORTS = 40;
   public static final int FLOW_GRANTS = 41;
 
