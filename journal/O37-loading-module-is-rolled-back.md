@@ -10,4 +10,4 @@
 
 **Cost.** A faulty multicast module stays for as long as any voter loads.
 
-**Test.** `ForcedRestartLoadTest.multicastModuleThatIsStillLoadingIsNotRolledBack`.
+**Test.** The five cases of `ForcedRestartLoadTest.multicastModuleThatIsStillLoadingIsNotRolledBack` fail without the fix.

@@ -67,12 +67,23 @@ final class ForcedRestartLoadTest {
     assertSurvivorOutlastsRollback(3, 25);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @Test
   @ExpectedToFail(
       value = "H75: the fallback has no recorded failure while the forced member loads it",
       withExceptions = AssertionError.class)
-  void survivorOutlastsAFallbackThatLoadsNowhere(int hostCount) {
+  void survivorOutlastsAFallbackThatLoadsNowhere() {
+    assertSurvivorOutlastsTwoRollbacks(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H75: the fallback has no recorded failure while the forced member loads it",
+      withExceptions = AssertionError.class)
+  void survivorOnTheSameHostOutlastsAFallbackThatLoadsNowhere() {
+    assertSurvivorOutlastsTwoRollbacks(1);
+  }
+
+  private static void assertSurvivorOutlastsTwoRollbacks(int hostCount) {
     RestartScripts.runScript(
         RestartScripts.createSettings(3).withHostCount(hostCount),
         cluster -> {
@@ -159,18 +170,30 @@ final class ForcedRestartLoadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mesh, 2", "striped-tree, 3"})
+  @CsvSource({"mesh, 2", "grid, 3", "grid, 4", "striped-tree, 3"})
   void multicastModuleThatFailsOnlyOnTheForcedMemberIsNotRolledBack(String name, int survivorCount) {
     assertMulticastModuleStays(name, survivorCount, false);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
+  @Test
   @ExpectedToFail(
       value = "O38: one node without the module leaves half of a small grid to the repair",
       withExceptions = AssertionError.class)
-  void gridThatFailsOnlyOnTheForcedMemberIsNotRolledBack(int survivorCount) {
-    assertMulticastModuleStays("grid", survivorCount, false);
+  void gridThatFailsOnOneOfThreeHostsIsNotRolledBack() {
+    RestartScripts.runScript(
+        RestartScripts.createSettings(3).withHostCount(3),
+        cluster -> {
+          Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
+          ModuleSpec module = swapToModule(cluster, jar, ModuleKind.RELIABLE_MULTICAST, "grid");
+          List<SimulatedMember> members = cluster.listActive();
+          RestartScripts.losePower(cluster, members);
+          SimulatedMember faulty = RestartScripts.restart(cluster, members).getFirst();
+          faulty.getProcess().setModuleLoader(createEmptyCatalog(cluster));
+
+          cluster.runFor(TIMEOUT);
+
+          assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
+        });
   }
 
   private static void assertMulticastModuleStays(String name, int survivorCount, boolean isLoadable) {
