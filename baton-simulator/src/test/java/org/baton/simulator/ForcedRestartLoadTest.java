@@ -171,7 +171,8 @@ final class ForcedRestartLoadTest {
 
   @ParameterizedTest
   @CsvSource({"mesh, 2", "grid, 3", "grid, 4", "striped-tree, 3"})
-  void multicastModuleThatFailsOnlyOnTheForcedMemberIsNotRolledBack(String name, int survivorCount) {
+  void multicastModuleThatFailsOnlyOnTheForcedMemberIsNotRolledBack(
+      String name, int survivorCount) {
     assertMulticastModuleStays(name, survivorCount, false);
   }
 
@@ -196,18 +197,21 @@ final class ForcedRestartLoadTest {
         });
   }
 
-  private static void assertMulticastModuleStays(String name, int survivorCount, boolean isLoadable) {
+  private static void assertMulticastModuleStays(
+      String name, int survivorCount, boolean isLoadable) {
     RestartScripts.runScript(
         RestartScripts.createSettings(2 * survivorCount).withHostCount(2 * survivorCount),
         cluster -> {
           Artifact jar = cluster.getCatalog().createJar(ModuleCatalog.getBuiltInFactories());
           ModuleSpec module = swapToModule(cluster, jar, ModuleKind.RELIABLE_MULTICAST, name);
-          Restarting restart = forceRestart(cluster, jar, module, Duration.ofSeconds(30), survivorCount);
+          Restarting restart =
+              forceRestart(cluster, jar, module, Duration.ofSeconds(30), survivorCount);
           if (!isLoadable) {
             restart.forced().getProcess().setModuleLoader(createEmptyCatalog(cluster));
           }
 
-          awaitCondition(cluster, () -> cluster.listActive().size() == survivorCount, TIMEOUT.multipliedBy(2));
+          awaitCondition(
+              cluster, () -> cluster.listActive().size() == survivorCount, TIMEOUT.multipliedBy(2));
           cluster.runFor(Duration.ofSeconds(18));
 
           assertThat(restart.forced().getStatus().modules()).contains(module);
@@ -266,7 +270,8 @@ final class ForcedRestartLoadTest {
     return swapToModule(cluster, jar, ModuleKind.TOTAL_ORDER, "sequencer");
   }
 
-  private static ModuleSpec swapToModule(Cluster cluster, Artifact jar, ModuleKind kind, String name) {
+  private static ModuleSpec swapToModule(
+      Cluster cluster, Artifact jar, ModuleKind kind, String name) {
     ModuleSpec module = jar.selectModule(kind, name);
     assertThat(Scripts.swap(cluster, module, jar).state()).isEqualTo(SwapRecord.State.COMPLETED);
     return module;
