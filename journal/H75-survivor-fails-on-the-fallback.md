@@ -15,7 +15,7 @@ That passed this case and H69's remainder, and replaced H69's delay. A model-run
 | --- | --- |
 | The forced member's load takes 8 s | Without H69's delay, [O37](O37-loading-module-is-rolled-back.md) appeared |
 | Two survivors fail their first load, and succeed in the second | They no longer ended, and their earlier faults were then reported as those of two hosts |
-| In a running group, misconfigured joiners share voters' hosts, and a delegate is killed | Reported once, before its cause was known |
+| In a running group, misconfigured joiners share voters' hosts, and their delegates pause | A joiner took over a voter's node, so its fault counted. It showed in 3 of 4 runs |
 
 A wrong rollback in ordinary operation is worse than this bug, so the change was undone.
 
