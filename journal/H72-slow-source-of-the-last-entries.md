@@ -20,7 +20,7 @@ A review of the other exports found two more instances, in the history:
 
 A lagging member does not wait for a slow source, because it is evicted after 10 s without a message, and another archive may be fast.
 
-**Cost.** A restart gives up a hung source after about 35 s instead of 5 s, also if another member offers the same file. It stays with a slow source.
+**Cost.** A restart gives up a hung source after about 35 s instead of 5 s, also if another member offers the same file. It [stays with a slow source](H77-slow-disk-delays-a-restart.md).
 
 **Not changed.** A file download still ends if one chunk of 256 KiB takes over 5 s on the link, or in a temporary directory.
 

@@ -9,6 +9,8 @@ import static org.baton.simulator.RestartScripts.runScript;
 import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -243,6 +245,42 @@ final class FaultyMemberRestartTest {
           cluster.getFaults().slowDisk(longest, Duration.ofSeconds(8), FOREVER);
 
           awaitAcceptedSend(cluster, Duration.ofMinutes(2));
+        });
+  }
+
+  @Test
+  void restartBypassesACandidateWhoseDiskTasksTimeOut() {
+    assertRestartWithCandidateDisk(Duration.ofSeconds(8));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H77: a restart keeps a source or a candidate for as long as it makes progress",
+      withExceptions = AssertionError.class)
+  void restartBypassesASlowDiskWhoseEntriesAnotherArchiveHas() {
+    assertRestartWithCandidateDisk(Duration.ofSeconds(4));
+  }
+
+  /** Two of five archives have the last entries. The one with the higher id is the candidate. */
+  private static void assertRestartWithCandidateDisk(Duration diskLatency) {
+    runScript(
+        ClusterSettings.of(5).withArchive(new ClusterSettings.Archive(5, 1 << 20)),
+        cluster -> {
+          List<SimulatedMember> members = cluster.listRunning();
+          List<SimulatedMember> shorter = members.subList(2, 5);
+          shorter.forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
+          cluster.runFor(Duration.ofMillis(400));
+          losePower(cluster, members);
+          cluster.getFaults().liftAll();
+          List<SimulatedMember> longest = restart(cluster, members.subList(0, 2));
+          cluster.runFor(Duration.ofSeconds(2));
+          SimulatedMember candidate =
+              Collections.max(longest, Comparator.comparingLong(it -> it.getSelf().id()));
+          cluster.getFaults().slowDisk(candidate, diskLatency, FOREVER);
+
+          restart(cluster, shorter);
+
+          awaitAcceptedSend(cluster, Duration.ofSeconds(12));
         });
   }
 
