@@ -4,6 +4,7 @@
 
 **How it shows.** Neither the active jar nor its predecessor loads on any member, and the forced member's loads take 8 s. The group rolls back to the predecessor,
 and the other survivor ends as `FAILED`. The forced member rolls back again 7 s later, and continues alone. Nothing is lost, and the survivor can be started again.
+A later model-run test showed it in an unforced restart too: three members on one host, of which two took 4 s to fail their loads, in 2 of 3 runs.
 
 **Cause.** A joiner takes the absence of a recorded failure for proof that the voters run a module. A rollback makes a new installation, which has no such record.
 [H58](H58-unloadable-module-blocks-sole-node.md) and H69 are the same mistake, and their fixes cover one moment each.
