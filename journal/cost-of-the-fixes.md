@@ -11,9 +11,11 @@ The FIX payloads have a mean of 395 B, and compress 2.9 to 3.0 times. Every run 
 | 4 | c26f5ee | 20.5, 18.7, 18.4 | 34.3, 31.2, 29.0 | 1.97, 1.90, 2.03 |
 | 4 | ad1cc13, in a later series | 19.5, 21.4, 18.1 | 41.2, 60.3, 32.0 | 2.09, 1.96, 2.04 |
 | 4 | 343bdf0 | 23.9, 24.8, 18.1 | 56.4, 67.6, 30.4 | 1.91, 2.01, 2.04 |
+| 4 | ad1cc13, in the last series | 14.8, 9.4, 10.3 | 30.7, 16.6, 18.5 | 2.15, 1.85, 1.91 |
+| 4 | 8050b85, with all fixes | 15.5, 14.2, 13.6 | 25.8, 22.4, 22.7 | 1.95, 1.93, 1.91 |
 
 With shared hosts, the median latency has risen by about 6 ms, and the p99 by about 9 ms. Which fix causes that has not been examined.
-The later series had more steal time, and its ranges overlap.
+The later series had more steal time, and its ranges overlap. In the last, the medians differ by 4 ms at p50 and at p99, and the first run of ad1cc13 had the most steal time.
 
 ## A saturated machine
 
