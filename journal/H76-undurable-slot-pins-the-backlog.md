@@ -14,7 +14,7 @@ from sync reports in later slots. Those did not fit, and the unloading freed not
 130 ordinary seeds with 2 to 4 members per host, whose checker compares every payload.
 On real processes, the script stopped the group in three of three further runs without the fix, and in none of three with it.
 
-**Limit,** read from the code. The undurable slots still pin their own blocks. If those and a decided next slot together exceed a full node's log, the node waits for free space in its directory.
-Scripted attempts, with up to 16 MiB of undurable slots, did not reach that.
+**Limit.** The undurable slots still pin their own blocks. If those and a decided next slot together exceed a full node's log, the node waits for free space in its directory.
+Scripted attempts with up to 16 MiB of undurable slots did not reach that, but a burst during a pause does: [H78](H78-undurable-slots-fill-a-full-node.md) is open.
 
 **Cost.** Each member reads a slot's table of block positions twice. This was not measured.

@@ -6,11 +6,18 @@ import static org.baton.simulator.SharedMemoryScripts.listMembers;
 import static org.baton.simulator.SharedMemoryScripts.sendLargeMessages;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.baton.api.Member;
+import org.baton.core.memory.InProcessNode;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullNodeDurabilityTest {
   /**
@@ -46,6 +53,68 @@ class FullNodeDurabilityTest {
               () -> holders.stream().allMatch(it -> it.getAcceptedSequence() == 1),
               Duration.ofSeconds(15));
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H78: the sync reports for a full node's undurable slots do not fit in its log",
+      withExceptions = AssertionError.class)
+  void majorityDeliversAfterUndurableSlotsFillANode() {
+    assertDeliveryAfterBurstAndCrash(false);
+  }
+
+  @Test
+  void majorityResumesOnceTheDirectoryHasSpace() {
+    assertDeliveryAfterBurstAndCrash(true);
+  }
+
+  /** Host 2 pauses and fills as the other hosts send 36 MiB, then host 0 crashes. */
+  private static void assertDeliveryAfterBurstAndCrash(boolean freesSpace) {
+    SharedMemoryScripts.assertPasses(
+        1,
+        ClusterSettings.of(27)
+            .withHostCount(3)
+            .withArchive(new ClusterSettings.Archive(3, 1L << 30, 1L << 30)),
+        cluster -> {
+          List<SimulatedMember> holders = listHostMembers(cluster, 2);
+          SimulatedMember delegate = holders.getFirst();
+          InProcessNode node = cluster.getWorld().findNode(delegate.getSelf().id()).orElseThrow();
+          cluster.runFor(Duration.ofMillis(4060));
+          cluster.getWorld().getNetwork().setConditions(FAST_NETWORK);
+          holders.forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(1200)));
+          node.setFull(true);
+          sendUndurableBurst(cluster);
+          cluster.runFor(Duration.ofSeconds(2));
+          listHostMembers(cluster, 0).forEach(it -> cluster.getFaults().crash(it, true));
+          holders.forEach(it -> it.send(new byte[8]));
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(delegate.getStatus().orderedIndex()).isPositive();
+          node.setFull(!freesSpace);
+
+          Scripts.awaitCondition(
+              cluster,
+              () -> holders.stream().allMatch(it -> it.getAcceptedSequence() == 1),
+              Duration.ofSeconds(15));
+        });
+  }
+
+  /** Each member of hosts 0 and 1 sends two messages while its disk hangs for 600 ms. */
+  private static void sendUndurableBurst(Cluster cluster) {
+    List<SimulatedMember> senders = new ArrayList<>(listHostMembers(cluster, 0));
+    senders.addAll(listHostMembers(cluster, 1));
+    senders.forEach(it -> cluster.getFaults().hangDisk(it, Duration.ofMillis(600)));
+    var random = new SplittableRandom(1);
+    byte[] prefix = new byte[576_000];
+    for (int index = 0; index < 2; index++) {
+      for (SimulatedMember sender : senders) {
+        random.nextBytes(prefix);
+        sender.send(Arrays.copyOf(prefix, Member.MAX_MESSAGE_BYTES));
+      }
+    }
+  }
+
+  private static List<SimulatedMember> listHostMembers(Cluster cluster, int hostIndex) {
+    return IntStream.range(0, 9).mapToObj(it -> cluster.getMembers().get(3 * it + hostIndex)).toList();
   }
 
   /** The senders' disks hang for 600 ms before their last messages. */
