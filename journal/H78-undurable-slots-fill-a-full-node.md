@@ -11,5 +11,6 @@ The node learns that they are durable only by executing a later slot, for which 
 **Fix.** None was tried. The first to try is to send the durable point to a node that reports no space, outside the log, and to pass it to `Archives.learnDurablePoint`.
 The node could then deliver those slots and release their pins.
 
-**Tests.** `FullNodeDurabilityTest.majorityDeliversAfterUndurableSlotsFillANode` is expected to fail at its final wait. Its control, `majorityResumesOnceTheDirectoryHasSpace`, frees the space and passes.
+**Tests.** `FullNodeDurabilityTest.majorityDeliversAfterUndurableSlotsFillANode` is expected to fail at its final wait. Its control, `majorityResumesOnceTheDirectoryHasSpace`, frees the space 2 s after the crash and passes.
+Its first form freed it after 5 s, so the stall made the removal of the crashed members miss its deadline of 5 s.
 With 27 members, the simulator needs the senders' disks to hang for 600 ms; with 60 it stalled without that. A partition of 500 ms instead of the pause did not show the stall.

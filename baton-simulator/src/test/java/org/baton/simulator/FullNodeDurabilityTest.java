@@ -87,8 +87,9 @@ class FullNodeDurabilityTest {
           cluster.runFor(Duration.ofSeconds(2));
           listHostMembers(cluster, 0).forEach(it -> cluster.getFaults().crash(it, true));
           holders.forEach(it -> it.send(new byte[8]));
-          cluster.runFor(Duration.ofSeconds(5));
+          cluster.runFor(Duration.ofSeconds(2));
           assertThat(delegate.getStatus().orderedIndex()).isPositive();
+          assertThat(delegate.getApplication().getLastIndex()).isZero();
           node.setFull(!freesSpace);
 
           Scripts.awaitCondition(
