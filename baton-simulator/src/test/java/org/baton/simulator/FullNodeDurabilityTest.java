@@ -115,7 +115,9 @@ class FullNodeDurabilityTest {
   }
 
   private static List<SimulatedMember> listHostMembers(Cluster cluster, int hostIndex) {
-    return IntStream.range(0, 9).mapToObj(it -> cluster.getMembers().get(3 * it + hostIndex)).toList();
+    return IntStream.range(0, 9)
+        .mapToObj(it -> cluster.getMembers().get(3 * it + hostIndex))
+        .toList();
   }
 
   /** The senders' disks hang for 600 ms before their last messages. */
