@@ -28,3 +28,5 @@ Its first 20 s without events, alternating the commits, show that release 0.2.0 
 | ae979b0 | 118, 165, 208 | 293, 25, 11 | 1,417, 1,335, 1,313 |
 
 The rate follows the steal time. The run takes 9% more CPU time, and its processes start 2 to 6 s later.
+
+One run of `one_machine_400` at 56ad570 delivered 182,000 messages/s with a p99 of 59 s, and one at ad1cc13 74,000 with 65 s. They were not alternated, so they show no gain.
