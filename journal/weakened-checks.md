@@ -106,3 +106,4 @@ The same audit compared the manual with that of ad1cc13.
 | Jars of up to 64 MiB; any EC key | Restated, with H12 and H22 and a new expected failure each |
 | What a restart needs, which now includes the jars | No system can run a module that no directory has. The restart rolls it back |
 | `archive read` selects any earlier generation | It selects 31. Older files can be read from a copy, so no issue is listed |
+| `ClientProgressTest.verySlowClientOfVersion2IsNotEvicted` | This expected failure passed once. Its 900 kB can fit into the daemon's queue, the socket and the test client's read buffer, so the daemon need not stall. It now sends twice as much, with the same timing and assertion |

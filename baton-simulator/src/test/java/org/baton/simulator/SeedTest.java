@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("search")
 final class SeedTest {
@@ -44,6 +45,14 @@ final class SeedTest {
   @MethodSource("listSampleSeeds")
   void sampleSeedPasses(long seed) {
     assertThat(RandomRun.run(seed, 0, null).violations()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O1: the removal is 31 ms late while pauses keep changing the leader",
+      withExceptions = AssertionError.class)
+  void crashIsRemovedInTimeWhileTheLeaderKeepsChanging() {
+    assertThat(RandomRun.run(3_010_106, 0, null).violations()).isEmpty();
   }
 
   @Test

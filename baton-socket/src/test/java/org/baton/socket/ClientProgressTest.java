@@ -122,7 +122,8 @@ class ClientProgressTest extends SocketTestBase {
   void verySlowClientOfVersion2IsNotEvicted() throws Exception {
     protocolVersion = 2;
     joinAsThirdMember();
-    sendMessages(30_000);
+    // These 1.8 MB exceed the 1 MB of the daemon's queue, the socket and the client's read buffer.
+    sendMessages(60_000);
 
     for (int i = 0; i < 120; i++) {
       client.skipTo(FrameType.MESSAGE);
