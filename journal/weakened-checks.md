@@ -81,7 +81,7 @@ A later model-run audit put each relaxed assertion back, with its first limits, 
 | Test or check | The original | Judgment |
 | --- | --- | --- |
 | `ScaledOverloadTest` | Seed 1 passes again, and so does the median of nine | Both run as passing tests. Four seeds miss 70%, with 58 to 66%, so a change of timing can fail either. It then becomes an expected failure, and keeps its bound |
-| `ClientProgressTest.verySlowClientOfVersion2IsNotEvicted` | This expected failure passed once. Its 900 kB can fit into the daemon's queue, the socket and the test client's read buffer, so the daemon need not stall. It now sends twice as much, with the same timing and assertion |
+| `ClientProgressTest.verySlowClientOfVersion2IsNotEvicted` | This expected failure passed once | Its 900 kB can fit into the daemon's queue, the socket and the test client's read buffer, so the daemon need not stall. It now sends twice as much, with the same timing and assertion |
 | `LongRoundTripTest`, two crashes at 500 ms | Passes | It had taken 5.1 s, and should have stayed as an expected failure. The draft was never committed, so its other values are taken from the committed test |
 | `KnownFailureTest`, a removal within 1 s | Already an expected failure, with the seed, group, sends and timing of ad1cc13 | No change. The bound of 2 s is an extra test, so that the expected failure hides no other violation |
 | `StalledSendQueueTest`, one queue for 60 s | Expected failure; it passes with a large backlog | The change was right. The original demands that sends stay without a result, which was the bug, and its purpose, bounded memory, still holds |

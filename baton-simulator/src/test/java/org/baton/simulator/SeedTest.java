@@ -56,6 +56,14 @@ final class SeedTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "O3: a firewall's resets between the nodes of one host evict running members",
+      withExceptions = AssertionError.class)
+  void resetsWithinOneHostEvictNobody() {
+    assertThat(RandomRun.run(3_013_056, 0, null).violations()).isEmpty();
+  }
+
+  @Test
   void backlogSeedsPassUntilOneReadsFromTheArchives() {
     long fetchedCount = 0;
     for (long seed = 1; fetchedCount == 0 && seed <= 200; seed++) {
