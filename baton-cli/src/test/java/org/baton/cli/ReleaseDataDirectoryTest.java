@@ -74,12 +74,20 @@ class ReleaseDataDirectoryTest {
     "0.2.0/shut-down, b, 19, 33",
     "0.2.0/shut-down, c, 19, 27",
     "0.2.0/pending-swap, a b c, 1, 33",
-    "d65abc1/active-jar, a b c, 1, 81",
-    "d65abc1/shut-down, a b, 19, 33",
-    "b3c22d47/active-jar, a b c, 1, 81",
-    "b3c22d47/shut-down, a b, 19, 33",
-    "ae979b0f/active-jar, a b c, 1, 81",
-    "ae979b0f/shut-down, a b, 19, 33"
+    "0.3.0-dev1/active-jar, a b c, 1, 81",
+    "0.3.0-dev1/shut-down, a b, 19, 33",
+    "0.3.0-dev2/active-jar, a b c, 1, 81",
+    "0.3.0-dev2/shut-down, a b, 19, 33",
+    "0.3.0-dev3/active-jar, a b c, 1, 81",
+    "0.3.0-dev3/shut-down, a b, 19, 33",
+    "0.3.0/killed, a b c, 1, 129",
+    "0.3.0/active-jar, a b c, 1, 81",
+    "0.3.0/shut-down, a b, 19, 33",
+    "0.3.0/shut-down, c, 19, 27",
+    "0.3.0/pending-swap, a b c, 1, 33",
+    "0.3.0/forced, a c, 1, 18",
+    "0.3.0/forced, b d e, 19, 27",
+    "0.3.0/sole-founder, a, 1, 3"
   })
   void archiveReadPrintsEveryMessage(String name, String members, int firstIndex, int lastIndex)
       throws IOException {
@@ -93,20 +101,25 @@ class ReleaseDataDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0.1.0/killed,       a b c,     COMPLETED, sequencer{}",
-    "0.1.0/active-jar,   a b c,     COMPLETED, chain{chain_length=2}",
-    "0.1.0/shut-down,    a b c,     COMPLETED, sequencer{}",
-    "0.1.0/pending-swap, a b c d e, ABORTED,   sequencer{}",
-    "0.2.0/killed,       a b c,     COMPLETED, sequencer{}",
-    "0.2.0/active-jar,   a b c,     COMPLETED, chain{chain_length=2}",
-    "0.2.0/shut-down,    a b c,     COMPLETED, sequencer{}",
-    "0.2.0/pending-swap, a b c d e, ABORTED,   sequencer{}",
-    "d65abc1/active-jar, a b c,     COMPLETED, chain{chain_length=2}",
-    "d65abc1/shut-down,  a b c,     COMPLETED, sequencer{}",
-    "b3c22d47/active-jar, a b c,    COMPLETED, chain{chain_length=2}",
-    "b3c22d47/shut-down, a b c,     COMPLETED, sequencer{}",
-    "ae979b0f/active-jar, a b c,    COMPLETED, chain{chain_length=2}",
-    "ae979b0f/shut-down, a b c,     COMPLETED, sequencer{}"
+    "0.1.0/killed, a b c, COMPLETED, sequencer{}",
+    "0.1.0/active-jar, a b c, COMPLETED, chain{chain_length=2}",
+    "0.1.0/shut-down, a b c, COMPLETED, sequencer{}",
+    "0.1.0/pending-swap, a b c d e, ABORTED, sequencer{}",
+    "0.2.0/killed, a b c, COMPLETED, sequencer{}",
+    "0.2.0/active-jar, a b c, COMPLETED, chain{chain_length=2}",
+    "0.2.0/shut-down, a b c, COMPLETED, sequencer{}",
+    "0.2.0/pending-swap, a b c d e, ABORTED, sequencer{}",
+    "0.3.0-dev1/active-jar, a b c, COMPLETED, chain{chain_length=2}",
+    "0.3.0-dev1/shut-down, a b c, COMPLETED, sequencer{}",
+    "0.3.0-dev2/active-jar, a b c, COMPLETED, chain{chain_length=2}",
+    "0.3.0-dev2/shut-down, a b c, COMPLETED, sequencer{}",
+    "0.3.0-dev3/active-jar, a b c, COMPLETED, chain{chain_length=2}",
+    "0.3.0-dev3/shut-down, a b c, COMPLETED, sequencer{}",
+    "0.3.0/killed, a b c, COMPLETED, sequencer{}",
+    "0.3.0/active-jar, a b c, COMPLETED, chain{chain_length=2}",
+    "0.3.0/shut-down, a b c, COMPLETED, sequencer{}",
+    "0.3.0/pending-swap, a b c d e, ABORTED, sequencer{}",
+    "0.3.0/forced, b d e, COMPLETED, sequencer{}"
   })
   void groupRestartsAndContinues(
       String name, String members, SwapRecord.State lastSwapState, String rollbackModule)
@@ -152,7 +165,7 @@ class ReleaseDataDirectoryTest {
 
   /** No directory is complete, so whichever restarts the group copies files of the release. */
   @ParameterizedTest
-  @CsvSource({"0.1.0/active-jar", "0.2.0/active-jar"})
+  @CsvSource({"0.1.0/active-jar", "0.2.0/active-jar", "0.3.0/active-jar"})
   void groupRestartsFromTheFilesOfSeveralDirectories(String name) throws IOException {
     copyGroup(name);
     deleteFiles("c", "*.segment");

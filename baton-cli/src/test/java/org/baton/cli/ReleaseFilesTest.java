@@ -21,9 +21,10 @@ import tools.jackson.databind.json.JsonMapper;
 class ReleaseFilesTest {
   @TempDir Path directory;
 
-  @Test
-  void scenarioCheckReadsTheRunRecordAndTheHistories() throws IOException {
-    Path run = copyFixture("0.1.0/run", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0/run", "0.3.0/run"})
+  void scenarioCheckReadsTheRunRecordAndTheHistories(String name) throws IOException {
+    Path run = copyFixture(name, directory);
 
     CommandResult.execute(List.of("scenario", "check", run.toString())).assertExitCode(0);
 
