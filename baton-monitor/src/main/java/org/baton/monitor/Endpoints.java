@@ -27,8 +27,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import org.baton.core.diagnostics.Diagnostics.Coverage;
-import org.baton.core.member.ManagedMember;
+import org.baton.core.assembly.ManagedMember;
+import org.baton.core.member.diagnostics.Diagnostics.Coverage;
 import org.baton.runtime.admin.MemberReport;
 
 /** Answers HTTP requests about the attached member. Each has its own thread, and may block. */

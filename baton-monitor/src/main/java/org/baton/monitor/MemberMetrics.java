@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
-import org.baton.core.diagnostics.LatencyHistogram;
-import org.baton.core.health.MemberHealth;
-import org.baton.core.member.ManagedMember;
+import org.baton.core.assembly.ManagedMember;
+import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.node.health.MemberHealth;
 import org.baton.runtime.admin.MemberReport;
 
 /**

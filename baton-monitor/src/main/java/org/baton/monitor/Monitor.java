@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.baton.api.Member;
-import org.baton.core.member.ManagedMember;
+import org.baton.core.assembly.ManagedMember;
 import org.baton.core.text.PlainTextLogger;
 import org.baton.runtime.NettyLogging;
 import org.baton.transport.Addresses;

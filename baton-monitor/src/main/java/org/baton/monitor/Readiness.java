@@ -1,8 +1,8 @@
 package org.baton.monitor;
 
 import java.util.Optional;
-import org.baton.core.diagnostics.Stall;
-import org.baton.core.health.MemberHealth;
+import org.baton.core.member.diagnostics.Stall;
+import org.baton.core.node.health.MemberHealth;
 import org.baton.runtime.admin.MemberReport;
 
 /** A member is ready if it is caught up, in a majority that accepts messages. */

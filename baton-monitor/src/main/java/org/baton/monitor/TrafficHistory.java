@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.OptionalDouble;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
-import org.baton.core.diagnostics.LatencyHistogram;
-import org.baton.core.member.ManagedMember;
+import org.baton.core.assembly.ManagedMember;
+import org.baton.core.member.diagnostics.LatencyHistogram;
 import org.jspecify.annotations.Nullable;
 
 /** The recent throughput and latency, for the web page. Thread-safe. */

@@ -15,7 +15,7 @@ import org.baton.api.MemberConfig;
 import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
-import org.baton.core.member.StackMember;
+import org.baton.core.assembly.StackMember;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.runtime.loader.DetachedInstance;
 import org.baton.runtime.loader.JarModuleLoader;

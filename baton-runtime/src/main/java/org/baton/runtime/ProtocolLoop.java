@@ -4,7 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.baton.core.member.StackMember;
+import org.baton.core.assembly.StackMember;
 import org.baton.runtime.memory.Linux;
 import org.baton.transport.TcpNetwork;
 

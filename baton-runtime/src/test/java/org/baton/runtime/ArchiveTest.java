@@ -24,7 +24,7 @@ import org.baton.api.PendingRestart;
 import org.baton.api.Resolution;
 import org.baton.api.Restart;
 import org.baton.api.Termination;
-import org.baton.core.archive.ArchivedMessages;
+import org.baton.core.storage.record.ArchivedMessages;
 import org.baton.runtime.disk.FileDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

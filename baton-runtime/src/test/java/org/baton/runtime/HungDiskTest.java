@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
-import org.baton.core.member.StackMember;
+import org.baton.core.assembly.StackMember;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -27,7 +27,7 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
-import org.baton.core.member.StackMember;
+import org.baton.core.assembly.StackMember;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.loader.JarModuleLoader;

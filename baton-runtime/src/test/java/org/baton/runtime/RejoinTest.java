@@ -8,7 +8,7 @@ import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
-import org.baton.core.member.ManagedMember;
+import org.baton.core.assembly.ManagedMember;
 import org.baton.runtime.ApiGuideTest.Total;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

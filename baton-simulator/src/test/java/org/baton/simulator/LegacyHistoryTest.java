@@ -16,7 +16,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.baton.core.archive.ArchivedMessages;
+import org.baton.core.storage.record.ArchivedMessages;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;

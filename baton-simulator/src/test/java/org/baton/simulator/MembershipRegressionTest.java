@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
-import org.baton.core.FixedModule;
+import org.baton.core.system.FixedModule;
 import org.baton.core.system.TransportModule;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;

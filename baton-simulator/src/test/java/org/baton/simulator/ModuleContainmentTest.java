@@ -22,7 +22,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
-import org.baton.core.state.Deployment;
+import org.baton.core.system.FixedModule;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Simulation;
@@ -220,7 +220,7 @@ class ModuleContainmentTest {
     UnaryOperator<Frame> truncateOnce =
         frame -> {
           long moduleId = ByteBuffer.wrap(frame.header()).getLong();
-          if (moduleId <= Deployment.LAST_FIXED_MODULE_ID || isTruncated.getAndSet(true)) {
+          if (moduleId <= FixedModule.LAST_ID || isTruncated.getAndSet(true)) {
             return frame;
           }
           byte[] envelope = Arrays.copyOf(frame.header(), ENVELOPE_BYTES);

@@ -15,7 +15,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.api.Restart;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
-import org.baton.core.archive.MemberRecord;
+import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;

@@ -20,7 +20,7 @@ import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.SwapRecord;
-import org.baton.core.FixedModule;
+import org.baton.core.system.FixedModule;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.platform.Frame;

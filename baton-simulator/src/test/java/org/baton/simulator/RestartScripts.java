@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
-import org.baton.core.archive.MemberRecord;
+import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.Outcome;

@@ -9,7 +9,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 
 import java.time.Duration;
 import java.util.List;
-import org.baton.core.admission.SeedAddresses;
+import org.baton.core.member.join.SeedAddresses;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 

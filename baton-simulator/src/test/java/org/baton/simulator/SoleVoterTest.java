@@ -17,7 +17,7 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
-import org.baton.core.diagnostics.Stall;
+import org.baton.core.member.diagnostics.Stall;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;

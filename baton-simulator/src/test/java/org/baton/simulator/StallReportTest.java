@@ -7,7 +7,7 @@ import static org.baton.simulator.Scripts.awaitCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
-import org.baton.core.diagnostics.Stall;
+import org.baton.core.member.diagnostics.Stall;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;

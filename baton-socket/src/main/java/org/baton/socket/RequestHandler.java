@@ -5,8 +5,8 @@ import org.baton.api.Member;
 import org.baton.api.MemberStatus;
 import org.baton.api.MessageId;
 import org.baton.api.Refusal;
-import org.baton.core.member.ManagedMember;
-import org.baton.core.member.PipelinedSender;
+import org.baton.core.assembly.ManagedMember;
+import org.baton.core.member.send.PipelinedSender;
 
 /** Turns a client's frames into calls of its member. It never waits for the client or the group. */
 final class RequestHandler {

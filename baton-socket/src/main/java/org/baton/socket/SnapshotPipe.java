@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import org.baton.api.Snapshot;
-import org.baton.core.transfer.SnapshotDelay;
+import org.baton.core.member.transfer.SnapshotDelay;
 import org.jspecify.annotations.Nullable;
 
 /**

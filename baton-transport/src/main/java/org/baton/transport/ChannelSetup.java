@@ -20,7 +20,7 @@ final class ChannelSetup implements AutoCloseable {
 
   /**
    * A channel is writable only while Netty holds none of its bytes. Until then, frames stay in
-   * their {@link SendQueue}, where they outlive the connection.
+   * their {@link FrameQueue}, where they outlive the connection.
    */
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1, 1);
 

@@ -91,7 +91,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     links.forEach(Link::scheduleFlush);
   }
 
-  void writeFrames(SendQueue queue) {
+  void writeFrames(FrameQueue queue) {
     if (!queue.isEmpty()) {
       used = true;
       silence.recordDataWritten();

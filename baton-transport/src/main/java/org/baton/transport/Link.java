@@ -41,7 +41,7 @@ final class Link implements Connector.Listener {
   final Priority priority;
 
   private final LinkTable table;
-  private final SendQueue queue;
+  private final FrameQueue queue;
   private @Nullable Connection connection;
 
   /** The other connection of a simultaneous open. */
@@ -57,7 +57,7 @@ final class Link implements Connector.Listener {
   private long probeDeadlineNanos = System.nanoTime();
   private long waitingSinceNanos;
 
-  Link(Peer peer, Priority priority, LinkTable table, SendQueue queue) {
+  Link(Peer peer, Priority priority, LinkTable table, FrameQueue queue) {
     this.peer = peer;
     this.priority = priority;
     this.table = table;

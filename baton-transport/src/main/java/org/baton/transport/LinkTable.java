@@ -54,10 +54,10 @@ final class LinkTable {
 
     final ArrayDeque<Link> pendingFlushes = new ArrayDeque<>();
     final ArrayDeque<Link> pendingConnects = new ArrayDeque<>();
-    final SendQueue.Budget budget;
+    final FrameQueue.Budget budget;
 
     PriorityClass(QueueLimits limits) {
-      budget = new SendQueue.Budget(limits);
+      budget = new FrameQueue.Budget(limits);
     }
 
     void flushLinks() {
@@ -114,7 +114,7 @@ final class LinkTable {
   }
 
   private Link createLink(Peer peer, Priority priority) {
-    var queue = new SendQueue(getPriorityClass(priority).budget, counters);
+    var queue = new FrameQueue(getPriorityClass(priority).budget, counters);
     return new Link(peer, priority, this, queue);
   }
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.baton.api.Departure;
 import org.baton.api.Peer;
-import org.baton.core.diagnostics.Diagnostics;
+import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import org.baton.cli.BatonCommand;
 
 /**
  * A {@code baton member} process that outlives the command that started it.
@@ -15,6 +14,7 @@ import org.baton.cli.BatonCommand;
  *     same {@code pid}. A start time cannot: on Linux it shifts when the clock is set.
  */
 record MemberProcess(String name, long pid, String token) {
+  private static final String MAIN_CLASS = "org.baton.cli.BatonCommand";
   private static final String TOKEN_OPTION = "-Dbaton.process.token=";
 
   static MemberProcess start(
@@ -27,7 +27,7 @@ record MemberProcess(String name, long pid, String token) {
     command.add(TOKEN_OPTION + token);
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(BatonCommand.class.getName(), "member", "--json", "--name", name));
+    command.addAll(List.of(MAIN_CLASS, "member", "--json", "--name", name));
     command.addAll(options);
     Process process =
         new ProcessBuilder(command)

@@ -7,10 +7,10 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.baton.api.Peer;
-import org.baton.core.diagnostics.Diagnostics;
-import org.baton.core.diagnostics.Diagnostics.MemberSummary;
-import org.baton.core.health.MemberHealth;
-import org.baton.core.health.Suspicion;
+import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.diagnostics.Diagnostics.MemberSummary;
+import org.baton.core.node.health.MemberHealth;
+import org.baton.core.node.health.Suspicion;
 import org.baton.core.text.PlainText;
 import org.baton.runtime.admin.MemberReport;
 

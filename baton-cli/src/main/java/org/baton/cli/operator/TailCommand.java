@@ -2,7 +2,7 @@ package org.baton.cli.operator;
 
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
-import org.baton.core.diagnostics.MessageTap;
+import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.AdminClient.UnavailableException;
 import org.baton.runtime.admin.MemberReport;

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.baton.api.Peer;
-import org.baton.core.diagnostics.Diagnostics;
-import org.baton.core.health.MemberHealth;
+import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.node.health.MemberHealth;
 import org.junit.jupiter.api.Test;
 
 class StatusTablesTest {

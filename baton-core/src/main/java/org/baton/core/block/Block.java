@@ -119,7 +119,7 @@ public final class Block {
   }
 
   /** Creates the block in which runs travel to their writer. Its lane sequence is 0. */
-  static Block wrap(
+  public static Block wrap(
       long nodeId, List<SealedRun> runs, long timestampMicros, ByteBufAllocator allocator) {
     int contentBytes = runs.stream().mapToInt(run -> RUN_HEADER_BYTES + run.getByteCount()).sum();
     ByteBuf bytes = writeHeader(new BlockId(nodeId, 0), runs.size(), contentBytes, allocator);
@@ -137,7 +137,7 @@ public final class Block {
   }
 
   /** Creates a block with all runs of the uncompressed {@code parts}, in order. */
-  static Block merge(BlockId id, List<Block> parts, ByteBufAllocator allocator) {
+  public static Block merge(BlockId id, List<Block> parts, ByteBufAllocator allocator) {
     int runCount = 0;
     int contentBytes = 0;
     for (Block part : parts) {
@@ -164,7 +164,7 @@ public final class Block {
   }
 
   /** Reads a block's id without verifying the block. */
-  static BlockId peekId(ByteBuf bytes) {
+  public static BlockId peekId(ByteBuf bytes) {
     requireHeader(bytes);
     int start = bytes.readerIndex();
     return new BlockId(
@@ -172,7 +172,7 @@ public final class Block {
   }
 
   /** Verifies a received block, and retains {@code bytes}. */
-  static Block parse(ByteBuf bytes) {
+  public static Block parse(ByteBuf bytes) {
     requireHeader(bytes);
     ByteBuffer view = bytes.nioBuffer().slice();
     if (view.getInt(0) != computeChecksum(view)) {
@@ -256,7 +256,7 @@ public final class Block {
   }
 
   /** Returns a copy under {@code newId}, with the same compression. */
-  Block copyWithId(BlockId newId, ByteBufAllocator allocator) {
+  public Block copyWithId(BlockId newId, ByteBufAllocator allocator) {
     ByteBuf copy = writeHeader(newId, getRunCount(), getByteCount() - HEADER_BYTES, allocator);
     copyRange(HEADER_BYTES, getByteCount(), copy);
     return seal(copy.setInt(COMPRESSION_OFFSET, compression.ordinal()));
@@ -304,7 +304,7 @@ public final class Block {
     return runOffsets[runIndex];
   }
 
-  boolean isCompressed() {
+  public boolean isCompressed() {
     return compression != Compression.NONE;
   }
 
@@ -331,7 +331,7 @@ public final class Block {
     return view.slice(0, view.limit());
   }
 
-  ByteBuf getBytes() {
+  public ByteBuf getBytes() {
     return bytes;
   }
 
@@ -357,7 +357,7 @@ public final class Block {
   }
 
   /** Returns this block, or a copy if it is a result of {@link #viewSmallestForm}. */
-  Block copyIfView(ByteBufAllocator allocator) {
+  public Block copyIfView(ByteBufAllocator allocator) {
     if (!bytes.isReadOnly()) {
       return this;
     }

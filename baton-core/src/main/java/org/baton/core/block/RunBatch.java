@@ -59,12 +59,12 @@ public final class RunBatch implements Run {
     overdue = true;
   }
 
-  void setWriter(Peer newWriter) {
+  public void setWriter(Peer newWriter) {
     writer = newWriter;
     overdue = false;
   }
 
-  long getTimestampMicros() {
+  public long getTimestampMicros() {
     return timestampMicros;
   }
 }

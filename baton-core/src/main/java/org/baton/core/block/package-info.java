@@ -1,4 +1,4 @@
-/** Blocks: their format, and the store that writes, holds and repairs them. */
+/** The format of blocks and runs, and their compression. */
 @NullMarked
 package org.baton.core.block;
 

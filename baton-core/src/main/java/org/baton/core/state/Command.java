@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.baton.api.ArchiveMember;
 import org.baton.api.ModuleKind;
-import org.baton.core.archive.storage.ArchivePosition;
 
 /**
  * An instruction to the group, ordered in a slot. Commands may be lost, repeated or late, so each

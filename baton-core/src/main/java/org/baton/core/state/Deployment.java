@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
+import org.baton.core.system.FixedModule;
 
 /**
  * Which modules the group runs.
@@ -35,16 +36,13 @@ public record Deployment(
     SwapHistory history,
     int missCount,
     int missExpiry) {
-  /** Fixed modules have the ids up to this one. */
-  public static final long LAST_FIXED_MODULE_ID = 32;
-
   static Deployment found(List<ModuleSpec> modules) {
     List<ModuleSpec> sorted =
         modules.stream().sorted(Comparator.comparing(ModuleSpec::kind)).toList();
     if (!sorted.stream().map(ModuleSpec::kind).toList().equals(List.of(ModuleKind.values()))) {
       throw new IllegalArgumentException("modules " + modules + " must have one of each kind");
     }
-    long moduleId = LAST_FIXED_MODULE_ID;
+    long moduleId = FixedModule.LAST_ID;
     List<Installation> installations = new ArrayList<>();
     for (ModuleSpec spec : sorted) {
       moduleId++;

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.baton.api.Peer;
 import org.baton.core.platform.Network;
-import org.baton.core.state.Deployment;
 import org.baton.spi.ContractViolation;
 import org.baton.spi.Listener;
 import org.baton.spi.ModuleContext;
@@ -82,7 +81,7 @@ public final class TransportModule implements ProtocolModule, Transport {
     for (Peer destination : destinations) {
       if (destination.equals(self)) {
         context.getReplier(Transport.SERVICE, listener).onMessage(self, message);
-      } else if (moduleFrames != null && listener.moduleId() > Deployment.LAST_FIXED_MODULE_ID) {
+      } else if (moduleFrames != null && listener.moduleId() > FixedModule.LAST_ID) {
         moduleFrames.sendFrame(listener.moduleId(), destination, frame);
       } else {
         network.send(destination, Network.Priority.CONTROL, frame, null);

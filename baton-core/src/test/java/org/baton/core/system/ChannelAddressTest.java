@@ -10,7 +10,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import org.baton.api.Peer;
-import org.baton.core.FixedModule;
 import org.baton.core.platform.Network;
 import org.baton.core.platform.Platform;
 import org.baton.core.stack.ServiceStack;

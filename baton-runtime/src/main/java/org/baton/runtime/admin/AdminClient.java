@@ -30,7 +30,7 @@ import org.baton.api.Restart;
 import org.baton.api.SendResult;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
-import org.baton.core.diagnostics.MessageTap;
+import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.spi.codec.Codec;
 import org.baton.spi.codec.MalformedMessageException;
 import org.baton.transport.AdminConnection;

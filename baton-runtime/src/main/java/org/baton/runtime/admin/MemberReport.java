@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
 import org.baton.api.Peer;
-import org.baton.core.diagnostics.Diagnostics;
-import org.baton.core.member.ManagedMember;
+import org.baton.core.assembly.ManagedMember;
+import org.baton.core.member.diagnostics.Diagnostics;
 
 /**
  * The group as {@code member} knows it.

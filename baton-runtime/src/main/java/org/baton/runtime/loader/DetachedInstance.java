@@ -4,7 +4,7 @@ import java.time.Duration;
 import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
 import org.baton.api.Peer;
-import org.baton.core.replacement.SwappableServices;
+import org.baton.core.node.swap.SwappableServices;
 import org.baton.core.stack.ModuleIdentity;
 import org.baton.core.stack.ServiceStack;
 import org.baton.core.state.GroupState;

@@ -30,11 +30,11 @@ import org.baton.checker.FinalViews;
 import org.baton.checker.history.History;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
-import org.baton.core.archive.MemberRecord;
-import org.baton.core.diagnostics.Diagnostics;
-import org.baton.core.member.StackMember;
+import org.baton.core.assembly.StackMember;
+import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
+import org.baton.core.storage.record.MemberRecord;
 import org.baton.simulator.platform.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 

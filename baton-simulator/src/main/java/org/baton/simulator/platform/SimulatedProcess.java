@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.baton.api.Peer;
-import org.baton.core.member.StackMember;
+import org.baton.core.assembly.StackMember;
 import org.baton.core.memory.InProcessNode;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.platform.Disk;

@@ -8,10 +8,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.baton.core.archive.storage.ArchiveState;
-import org.baton.core.archive.storage.ArchiveWriter;
-import org.baton.core.archive.storage.CorruptFileException;
-import org.baton.core.archive.storage.RecordFiles;
+import org.baton.core.storage.segment.ArchiveState;
+import org.baton.core.storage.segment.ArchiveWriter;
+import org.baton.core.storage.segment.CorruptFileException;
+import org.baton.core.storage.segment.RecordFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

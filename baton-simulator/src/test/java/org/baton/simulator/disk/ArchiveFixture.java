@@ -7,13 +7,13 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
-import org.baton.core.archive.storage.Archive;
-import org.baton.core.archive.storage.ArchivePosition;
-import org.baton.core.archive.storage.ArchiveReader;
-import org.baton.core.archive.storage.ArchiveState;
-import org.baton.core.archive.storage.ArchiveWriter;
-import org.baton.core.archive.storage.AtomicOutputStream;
-import org.baton.core.archive.storage.EntryBlock;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.segment.Archive;
+import org.baton.core.storage.segment.ArchiveReader;
+import org.baton.core.storage.segment.ArchiveState;
+import org.baton.core.storage.segment.ArchiveWriter;
+import org.baton.core.storage.segment.AtomicOutputStream;
+import org.baton.core.storage.segment.EntryBlock;
 import org.baton.spi.service.BlockId;
 
 /** An archive on a simulated disk, whose entries and snapshots are functions of their slot. */

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
-import org.baton.core.archive.storage.ArchiveState;
-import org.baton.core.archive.storage.ArchiveWriter;
-import org.baton.core.archive.storage.RecordFiles;
+import org.baton.core.storage.segment.ArchiveState;
+import org.baton.core.storage.segment.ArchiveWriter;
+import org.baton.core.storage.segment.RecordFiles;
 import org.junit.jupiter.api.Test;
 
 /** Cuts the power after every disk operation of a workload, with several outcomes each. */

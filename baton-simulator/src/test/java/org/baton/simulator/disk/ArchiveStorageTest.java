@@ -11,12 +11,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.baton.core.archive.storage.Archive;
-import org.baton.core.archive.storage.ArchiveReader;
-import org.baton.core.archive.storage.ArchiveWriter;
-import org.baton.core.archive.storage.AtomicOutputStream;
-import org.baton.core.archive.storage.FileCopy;
-import org.baton.core.archive.storage.RecordFiles;
+import org.baton.core.storage.segment.Archive;
+import org.baton.core.storage.segment.ArchiveReader;
+import org.baton.core.storage.segment.ArchiveWriter;
+import org.baton.core.storage.segment.AtomicOutputStream;
+import org.baton.core.storage.segment.FileCopy;
+import org.baton.core.storage.segment.RecordFiles;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,5 +1,0 @@
-/** The files of a data directory: segments, snapshots and small records, all with checksums. */
-@NullMarked
-package org.baton.core.archive.storage;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,330 @@
+package org.baton.core.assembly;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.baton.api.Peer;
+import org.baton.api.Termination;
+import org.baton.core.member.attachment.Follower;
+import org.baton.core.member.attachment.FollowerLinks;
+import org.baton.core.member.attachment.LogPins;
+import org.baton.core.member.attachment.MemberPort;
+import org.baton.core.member.attachment.SignalCoalescer;
+import org.baton.core.member.attachment.StallDetector;
+import org.baton.core.member.attachment.TakeoverTrigger;
+import org.baton.core.member.delivery.BacklogMemory;
+import org.baton.core.member.delivery.StreamConsumer;
+import org.baton.core.member.lifecycle.Lifecycle;
+import org.baton.core.member.service.OwnNode;
+import org.baton.core.memory.InProcessNode;
+import org.baton.core.memory.LogReader;
+import org.baton.core.memory.NodeMemory;
+import org.baton.core.node.stream.UnloadedBlocks;
+import org.baton.core.platform.Platform;
+import org.baton.core.service.Footprint;
+import org.baton.core.service.NodeChoice;
+import org.baton.core.service.NodeRequest;
+import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.Node;
+import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a node's memory or attaches to it, and routes between the member and its node. The
+ * protocol thread uses it.
+ *
+ * <p>An applicant detaches from a node that turns out to be unusable. A member that has created a
+ * node keeps it, because its id names that node.
+ */
+final class Attachment {
+
+  private final LocalMember local;
+  private final Platform platform;
+  private final StreamConsumer consumer;
+  private final Delegation delegation;
+  private final MemberPort port;
+  private final Lifecycle lifecycle;
+  private final Runnable onChoiceChanged;
+  private final Runnable sendTask;
+  private final SignalCoalescer signals;
+  private final FollowerLinks links;
+  private final StallDetector stallDetector = new StallDetector();
+  private final List<Long> unusableNodeIds = new ArrayList<>();
+  private @Nullable NodeMemory memory;
+  private volatile @Nullable Follower follower;
+  private @Nullable EpochStart pendingEntry;
+  private long selectedNodeId;
+  private long announcedNodeId;
+
+  Attachment(
+      LocalMember local,
+      StreamConsumer consumer,
+      Delegation delegation,
+      MemberPort port,
+      Lifecycle lifecycle,
+      Runnable onChoiceChanged) {
+    this.local = local;
+    this.platform = local.platform();
+    this.consumer = consumer;
+    this.delegation = delegation;
+    this.port = port;
+    this.lifecycle = lifecycle;
+    this.onChoiceChanged = onChoiceChanged;
+    this.links = new FollowerLinks(local, consumer);
+    this.signals = new SignalCoalescer(platform);
+    this.sendTask =
+        () -> lifecycle.runGuarded(() -> delegation.findNode().ifPresent(NodeStack::onSendQueued));
+  }
+
+  /** A member that shares no memory needs nobody to tell it its node. */
+  void start() {
+    if (local.self().sharedMemoryId() == 0) {
+      selectedNodeId = local.self().id();
+      adoptMemory(InProcessNode.attachPrivately(selectedNodeId));
+    }
+  }
+
+  /** See {@link OwnNode#selectNode}. */
+  void selectNode(long nodeId) {
+    if (nodeId == selectedNodeId
+        || selectedNodeId == local.self().id()
+        || consumer.hasEntered()
+        || unusableNodeIds.contains(nodeId)) {
+      return;
+    }
+    detach();
+    selectedNodeId = nodeId;
+    if (nodeId != 0) {
+      platform
+          .getBackgroundExecutor()
+          .execute(() -> lifecycle.runGuarded(() -> openMemory(nodeId)));
+    }
+  }
+
+  NodeChoice getChoice() {
+    Follower current = follower;
+    boolean isReady = delegation.isDelegate() || (current != null && current.hasReadStream());
+    return new NodeChoice(isReady ? selectedNodeId : 0, List.copyOf(unusableNodeIds));
+  }
+
+  /** See {@link OwnNode#enter}. */
+  void enter(EpochStart start) {
+    pendingEntry = start;
+    selectNode(local.self().id());
+    enterIfCreated();
+  }
+
+  void submit(NodeRequest request) {
+    Follower current = follower;
+    if (delegation.isDelegate()) {
+      delegation.findNode().orElseThrow().submit(request);
+    } else if (current != null) {
+      current.submit(request);
+    }
+  }
+
+  /** Takes a frame for the node side. */
+  void onFrame(Peer source, ByteBuf frame) {
+    delegation.endTermIfDeposed();
+    Follower current = follower;
+    if (delegation.isDelegate()) {
+      delegation.findNode().orElseThrow().onFrame(source, frame);
+    } else if (current != null) {
+      links.redirectSender(source, frame, current);
+    }
+  }
+
+  /** The send queue has a run again. Thread-safe. */
+  void onSendQueued() {
+    Follower current = follower;
+    if (current == null || delegation.isDelegate()) {
+      platform.getProtocolExecutor().execute(sendTask);
+    } else {
+      current.onSendQueued();
+    }
+  }
+
+  /** Applies the node's new records. {@link #endTurn} follows once their results are published. */
+  void runOnce() {
+    Follower current = follower;
+    if (current != null && !delegation.isDelegate()) {
+      current.consumeOnProtocolThread();
+    }
+    delegation.runOnce();
+    links.updateStandbyLinks(delegation.isDelegate());
+    if (announcedNodeId != selectedNodeId && getChoice().nodeId() != 0) {
+      announcedNodeId = selectedNodeId;
+      onChoiceChanged.run();
+    }
+  }
+
+  /** The protocol thread runs again within {@code sleepNanos}. */
+  void endTurn(long sleepNanos) {
+    stallDetector.recordTurn(sleepNanos);
+    Follower current = follower;
+    if (current != null) {
+      current.endHandover();
+    }
+  }
+
+  /**
+   * Gives up as much of the shared memory as possible at the termination, because a callback that
+   * does not return would postpone {@link #close} for good. A large backlog moves into the
+   * process's own memory, unless its member has left.
+   */
+  void releaseSharedMemory() {
+    Follower current = follower;
+    if (current == null) {
+      return;
+    }
+    delegation.closeWriter();
+    current.stopReading();
+    if (requireNonNull(lifecycle.getTermination()).cause() != Termination.Cause.LEFT
+        && port.backlog().getUsage().ageNanos() > TimingConfig.DEFAULT.getGracePeriodNanos()
+        && !port.backlog().canOutlastTermination()) {
+      port.backlog().detachSlots();
+      current.getPins().releaseBacklog();
+    }
+  }
+
+  /** Ends the validity of every slot. The delivery thread calls it after the termination. */
+  void close() {
+    delegation.close();
+    detach();
+  }
+
+  private void openMemory(long nodeId) {
+    if (nodeId != local.self().id()) {
+      TakeoverWarmUp.run(local, port.report());
+    }
+    Optional<NodeMemory> opened =
+        nodeId == local.self().id()
+            ? Optional.of(platform.createNodeMemory())
+            : platform.attachNodeMemory(nodeId);
+    lifecycle.executeOnProtocolThread(
+        () -> {
+          if (nodeId != selectedNodeId || memory != null) {
+            opened.ifPresent(NodeMemory::close);
+          } else {
+            opened.ifPresentOrElse(this::adoptMemory, this::abandonNode);
+          }
+        });
+  }
+
+  private void adoptMemory(NodeMemory opened) {
+    memory = opened;
+    consumer.setNodeId(opened.getNodeId());
+    if (opened.isShared()) {
+
+      // Future slots may refer to the oldest record.
+      LogReader reader = opened.openReader(opened.getState().start());
+      if (reader == null) {
+        selectNode(0);
+        return;
+      }
+      follower =
+          new Follower(
+              platform,
+              opened,
+              reader,
+              new UnloadedBlocks(local, opened),
+              consumer,
+              port,
+              () -> lifecycle.runGuarded(() -> onLogLost(opened)));
+    }
+    Follower current = follower;
+    port.backlog()
+        .setMemory(
+            new NodeBacklogMemory(
+                local, opened, Optional.ofNullable(current).map(Follower::getPins)));
+    if (opened.getNodeId() == local.self().id()) {
+      delegation.createNode(opened, Optional.ofNullable(current));
+      enterIfCreated();
+    }
+    if (current != null) {
+      LongConsumer takeOver =
+          term ->
+              lifecycle.executeOnProtocolThread(() -> delegation.takeOver(opened, current, term));
+      var trigger = new TakeoverTrigger(opened, local.self().id(), takeOver);
+      opened.setNodeThreadTask(() -> runNodeThread(opened, current, trigger));
+    }
+  }
+
+  private long runNodeThread(NodeMemory attached, Follower current, TakeoverTrigger trigger) {
+    try {
+      boolean isStalled = stallDetector.pollIsStalled(platform.nanoTime());
+      attached.setHeartbeatEnabled(!isStalled);
+      long signalDelayNanos =
+          delegation.isDelegate() ? signals.forwardSignal(attached) : Long.MAX_VALUE;
+      if (lifecycle.getTermination() == null) {
+        long timeoutNanos = Math.min(signalDelayNanos, current.poll());
+        Node node = consumer.findNode();
+        return node == null || isStalled
+            ? timeoutNanos
+            : Math.min(timeoutNanos, trigger.poll(node, platform.nanoTime()));
+      }
+    } catch (Throwable failure) {
+      lifecycle.fail(failure);
+    }
+    return TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+  }
+
+  private void enterIfCreated() {
+    if (pendingEntry != null && delegation.isDelegate()) {
+      delegation.findNode().orElseThrow().enter(pendingEntry);
+      pendingEntry = null;
+    }
+  }
+
+  private void onLogLost(NodeMemory lost) {
+    if (!lost.equals(memory)) {
+      return;
+    }
+    if (!consumer.hasEntered()) {
+      abandonNode();
+    } else if (!requireNonNull(follower).fetchRecords()) {
+      lifecycle.depart(
+          new Termination(
+              Termination.Cause.EVICTED, "it was silent until its node had discarded the log"));
+    }
+  }
+
+  private void abandonNode() {
+    unusableNodeIds.add(selectedNodeId);
+    selectNode(0);
+    onChoiceChanged.run();
+  }
+
+  private void detach() {
+    Optional.ofNullable(follower).ifPresent(Follower::close);
+    Optional.ofNullable(memory).ifPresent(NodeMemory::close);
+    follower = null;
+    memory = null;
+  }
+
+  private record NodeBacklogMemory(LocalMember local, NodeMemory memory, Optional<LogPins> pins)
+      implements BacklogMemory {
+    @Override
+    public long getNanos() {
+      return local.platform().nanoTime();
+    }
+
+    @Override
+    public Footprint getLimit() {
+      return Footprint.computeLimit(local, memory);
+    }
+
+    @Override
+    public Runnable retainSlot(ExecutedSlot slot) {
+      return slot.isInNodeLog()
+          ? pins.orElseThrow().pinSlot(slot)::close
+          : BacklogMemory.super.retainSlot(slot);
+    }
+  }
+}

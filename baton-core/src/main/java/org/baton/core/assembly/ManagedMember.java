@@ -1,0 +1,65 @@
+package org.baton.core.assembly;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.baton.api.Member;
+import org.baton.api.Refusal;
+import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.send.PipelinedSender;
+
+/**
+ * A member with the operations that the admin protocol, the local socket and the monitor need.
+ * Thread-safe.
+ *
+ * <p>The futures declared here complete on the protocol thread, so that a blocked application
+ * cannot delay them. Their dependent actions must not block.
+ */
+public interface ManagedMember extends Member {
+  String getGroup();
+
+  /** See {@link org.baton.api.Application#permitsOperatorSends}. */
+  boolean permitsOperatorSends();
+
+  /**
+   * Returns the sender of the local socket. Called at most once.
+   *
+   * @param onAccepted runs on the result thread after {@link #getAcceptedSequence} has advanced
+   */
+  PipelinedSender createPipelinedSender(Runnable onAccepted);
+
+  /**
+   * Makes the group excuse lag, as in {@code takeSnapshot}, while an application in another process
+   * is occupied with a snapshot. The protocol thread calls {@code isRunning}.
+   */
+  void watchSnapshotWork(BooleanSupplier isRunning);
+
+  /**
+   * Makes the group judge the progress of an application in another process by {@code
+   * consumedIndex}, where that is behind the callbacks. It must neither block nor decrease.
+   */
+  void watchConsumption(LongSupplier consumedIndex);
+
+  /** The future fails if the member terminates, and stays incomplete while its stack is stuck. */
+  CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage);
+
+  /** Returns the times from send to acceptance of all of this member's messages so far. */
+  LatencyHistogram getSendLatencies();
+
+  /** Returns how many sends this member has refused for {@code reason}. */
+  long getRefusalCount(Refusal reason);
+
+  /** Starts to copy the messages that are ordered from now on. The caller closes the tap. */
+  MessageTap openTap();
+
+  /**
+   * Asks this member to evict another, or itself. Only the leader acts on it, and only for a few
+   * seconds, so repeat the request until the departure appears in the status.
+   *
+   * @return the reason for a refusal, or empty
+   */
+  CompletableFuture<Optional<String>> requestEviction(long memberId, String reason);
+}

@@ -1,0 +1,310 @@
+package org.baton.core.assembly;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.baton.api.Application;
+import org.baton.api.Departure;
+import org.baton.api.MemberConfig;
+import org.baton.api.MemberStatus;
+import org.baton.api.MessageId;
+import org.baton.api.Peer;
+import org.baton.api.Refusal;
+import org.baton.api.Resolution;
+import org.baton.api.Restart;
+import org.baton.api.SendResult;
+import org.baton.api.SwapRecord;
+import org.baton.api.SwapRequest;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.core.member.delivery.DeliveryQueue;
+import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.lifecycle.Lifecycle;
+import org.baton.core.member.send.PipelinedSender;
+import org.baton.core.member.send.SendQueue;
+import org.baton.core.member.transfer.SnapshotDelay;
+import org.baton.core.platform.Network;
+import org.baton.core.platform.Platform;
+import org.baton.core.stack.AbandonedThreadError;
+import org.baton.core.stack.HandlerGuard;
+import org.baton.core.state.Removal;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+
+/**
+ * A member on a {@link Platform}. The simulator and the real runtime both run this class.
+ *
+ * <p>The platform's protocol thread passes network events to {@link #getReceiver}, and calls {@link
+ * #runOnce} after them, after protocol tasks, and when an alarm is due.
+ */
+public final class StackMember implements ManagedMember {
+  private final Peer self;
+  private final String group;
+  private final boolean permitsOperatorSends;
+  private final SendQueue sendQueue;
+  private final Runnable sendQueueCheck;
+  private final SnapshotDelay snapshotDelay;
+  private final Lifecycle lifecycle;
+  private final StackDriver driver;
+  private final MemberModules modules;
+
+  private StackMember(LocalMember local, Application application) {
+    self = local.self();
+    group = local.config().group();
+    permitsOperatorSends = application.permitsOperatorSends();
+    Platform platform = local.platform();
+
+    sendQueue =
+        new SendQueue(
+            self.id(),
+            local.config().sendBufferBytes(),
+            platform::nanoTime,
+            platform.getResultExecutor(),
+            platform::getCurrentThreadRole,
+            this::notifySendQueued);
+    sendQueue.setResultListener(platform::recordResultProgress);
+    sendQueueCheck = sendQueue::throwIfFailed;
+    snapshotDelay = new SnapshotDelay(platform::nanoTime);
+    DeliveryQueue deliveryQueue =
+        new DeliveryQueue(
+            self,
+            application,
+            platform.getDeliveryExecutor(),
+            snapshotDelay,
+            new DeliveryObserver());
+    sendQueue.watchCallbacks(
+        deliveryQueue::getCallbackPosition,
+        () -> deliveryQueue.getBacklog().getUsage().usage(),
+        local.config().retentionBytes());
+    lifecycle = new Lifecycle(local, sendQueue, deliveryQueue);
+    driver = new StackDriver(local, sendQueue, deliveryQueue, lifecycle);
+    modules = driver.getModules();
+  }
+
+  /** Creates the first member of a new group. Its start is a task of the protocol executor. */
+  public static StackMember found(
+      Peer self, MemberConfig config, Application application, Platform platform) {
+    return start(self, config, application, platform, true);
+  }
+
+  /** Creates a member that joins its seeds. Its start is a task of the protocol executor. */
+  public static StackMember join(
+      Peer self, MemberConfig config, Application application, Platform platform) {
+    return start(self, config, application, platform, false);
+  }
+
+  private static StackMember start(
+      Peer self, MemberConfig config, Application application, Platform platform, boolean founder) {
+    var local = new LocalMember(self, config, application.hasState(), platform, new Counters());
+    StackMember member = new StackMember(local, application);
+    member.lifecycle.executeOnProtocolThread(
+        () -> {
+          member.modules.stack().getServices().start();
+          member.modules.restart().startMember(founder);
+        });
+    return member;
+  }
+
+  /** Returns the receiver of the platform's network events. */
+  public Network.Receiver getReceiver() {
+    return driver;
+  }
+
+  /** Returns the guard that a watchdog polls. Thread-safe. */
+  public HandlerGuard getGuard() {
+    return modules.stack().getServices().getGuard();
+  }
+
+  /**
+   * Runs the stack until it is idle. A failure of the stack terminates the member.
+   *
+   * @return the nanoseconds until the next alarm, or {@link Long#MAX_VALUE} after termination
+   * @throws AbandonedThreadError if a watchdog has abandoned the calling thread
+   */
+  public long runOnce() {
+    lifecycle.runGuarded(sendQueueCheck);
+    return driver.runOnce();
+  }
+
+  /**
+   * Terminates the member because of a failure on the protocol thread.
+   *
+   * @throws AbandonedThreadError if {@code failure} is one; the thread no longer owns the member
+   */
+  public void fail(Throwable failure) {
+    lifecycle.fail(failure);
+  }
+
+  /** Includes the departures that are not durable, which {@link #getStatus} omits. Thread-safe. */
+  public List<Departure> listExecutedDepartures() {
+    return driver.getStatusPublisher().listExecutedDepartures();
+  }
+
+  private void notifySendQueued() {
+    driver.onSendQueued();
+  }
+
+  @Override
+  public Peer getSelf() {
+    return self;
+  }
+
+  @Override
+  public CompletableFuture<View> whenJoined() {
+    return lifecycle.whenJoined();
+  }
+
+  @Override
+  public CompletableFuture<Termination> whenTerminated() {
+    return lifecycle.whenCallbacksEnded();
+  }
+
+  @Override
+  public CompletableFuture<SendResult> multicast(ByteBuffer payload) {
+    return sendQueue.multicast(payload);
+  }
+
+  @Override
+  public long offer(ByteBuffer payload) {
+    return sendQueue.offer(payload);
+  }
+
+  @Override
+  public void watchSnapshotWork(BooleanSupplier isRunning) {
+    snapshotDelay.setExternalWork(isRunning);
+  }
+
+  @Override
+  public void watchConsumption(LongSupplier consumedIndex) {
+    driver.watchConsumption(consumedIndex);
+  }
+
+  @Override
+  public PipelinedSender createPipelinedSender(Runnable onAccepted) {
+    return sendQueue.createPipelinedSender(onAccepted);
+  }
+
+  @Override
+  public long getAcceptedSequence() {
+    return sendQueue.getAcceptedSequence();
+  }
+
+  @Override
+  public boolean awaitCapacity(int payloadBytes, Duration timeout) throws InterruptedException {
+    return sendQueue.awaitCapacity(payloadBytes, timeout);
+  }
+
+  @Override
+  public Resolution resolve(MessageId id) {
+    boolean accepted = id.senderId() == self.id() && id.sequence() <= getAcceptedSequence();
+    return accepted ? Resolution.DELIVERED : driver.getStatusPublisher().getResolver().resolve(id);
+  }
+
+  @Override
+  public CompletableFuture<SwapRecord> swap(SwapRequest request) {
+    Objects.requireNonNull(request, "request");
+    CompletableFuture<SwapRecord> result =
+        lifecycle.createFutureAfter(lifecycle.whenJoining(), "swap");
+    driver.getSwapRequests().add(request, lifecycle.whenJoining(), result);
+    return result;
+  }
+
+  @Override
+  public MemberStatus getStatus() {
+    return driver.getStatusPublisher().getStatus();
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public CompletableFuture<Restart> forceRestart() {
+    CompletableFuture<Restart> result = lifecycle.createFutureAfter(whenJoined(), "forceRestart");
+    Consumer<String> refuse =
+        reason ->
+            lifecycle.completeFuture(
+                () -> result.completeExceptionally(new IllegalStateException(reason)));
+    Runnable awaitView =
+        () ->
+            whenJoined()
+                .thenRun(() -> result.complete(getStatus().archive().restart().orElseThrow()));
+    lifecycle.executeOnProtocolThread(() -> modules.restart().forceRestart(awaitView, refuse));
+    lifecycle.failOnTermination(result);
+    return result;
+  }
+
+  @Override
+  public boolean permitsOperatorSends() {
+    return permitsOperatorSends;
+  }
+
+  @Override
+  public String getGroup() {
+    return group;
+  }
+
+  @Override
+  public CompletableFuture<Diagnostics> collectDiagnostics(Diagnostics.Coverage coverage) {
+    return driver
+        .getPendingCalls()
+        .submitCall(result -> modules.diagnostics().collectDiagnostics(coverage, result));
+  }
+
+  @Override
+  public LatencyHistogram getSendLatencies() {
+    return driver.getOutput().getSendLatencies();
+  }
+
+  @Override
+  public long getRefusalCount(Refusal reason) {
+    return sendQueue.getRefusalCount(reason);
+  }
+
+  @Override
+  public MessageTap openTap() {
+    return driver.getOutput().openTap();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> requestEviction(long memberId, String reason) {
+    Removal removal = new Removal(memberId, false, reason);
+    return driver
+        .getPendingCalls()
+        .submitCall(result -> result.accept(driver.requestEviction(removal)));
+  }
+
+  @Override
+  public CompletableFuture<Void> leave() {
+    driver.requestLeave();
+    return lifecycle.whenLeft();
+  }
+
+  /** Requests termination, and returns without waiting for it. */
+  @Override
+  public void close() {
+    lifecycle.close();
+  }
+
+  private final class DeliveryObserver implements DeliveryQueue.Observer {
+    @Override
+    public void onJoining() {
+      lifecycle.beginJoin();
+    }
+
+    @Override
+    public void onJoined(View view) {
+      lifecycle.completeJoin(view);
+    }
+
+    @Override
+    public void onCallbackFailed(Throwable cause) {
+      lifecycle.onCallbackFailed(cause);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package org.baton.core.credit;
+
+import org.baton.core.block.SealedRun;
+import org.baton.core.state.Command.Credit;
+
+/** Applies the leader's credit to one sender. Not thread-safe. */
+public final class SendCredit {
+  /** Applies until a new member has executed a credit. */
+  public static final Credit INITIAL_CREDIT =
+      new Credit(
+          0,
+          0,
+          TargetDelay.MIN_NANOS,
+          Window.MIN_COST,
+          Window.MIN_COST,
+          Window.MIN_COST_PER_VOTER,
+          Long.MAX_VALUE,
+          Credit.Load.LIGHT);
+
+  /** A sender may queue this many messages, whatever their cost. */
+  private static final int MIN_QUEUED_COUNT = 64;
+
+  /** A run that so many windows have overtaken waits for its own node, not for the group. */
+  private static final long OVERDUE_TICKS = 2 * Window.TICKS_PER_WINDOW;
+
+  /** By sequence number, unlike {@link #accepted}. */
+  private final CostLedger unaccepted = new CostLedger();
+
+  private final CostLedger accepted = new CostLedger();
+  private Credit credit = INITIAL_CREDIT;
+  private long queuedCount;
+  private long queuedCost;
+
+  private long lastDemand;
+  private long reportedDemand;
+  private long countedDemand;
+
+  /**
+   * A demand reaches the leader, and returns in a credit, within about two further credits. Until
+   * then the share does not reflect it, and all senders could spend the same spare window.
+   */
+  public void applyCredit(Credit newCredit, long releasedSequence) {
+    unaccepted.releaseUpTo(releasedSequence);
+    credit = newCredit;
+    long demand = getDemand();
+    countedDemand = Math.min(reportedDemand, demand);
+    reportedDemand = Math.min(lastDemand, demand);
+    lastDemand = demand;
+    accepted.releaseUpTo(credit.paceIndex());
+  }
+
+  public Credit getCredit() {
+    return credit;
+  }
+
+  public void recordQueued(int byteCount) {
+    queuedCount++;
+    queuedCost += CostLedger.computeCost(1, byteCount);
+  }
+
+  public void recordSent(SealedRun run) {
+    long cost = CostLedger.computeCost(run.getMessageCount(), run.getByteCount());
+    queuedCount -= run.getMessageCount();
+    queuedCost -= cost;
+    unaccepted.addRange(run.getFirstSequence(), run.getLastSequence(), cost, credit.paceTicks());
+  }
+
+  /** The newly accepted messages are among those from {@code firstIndex} to {@code lastIndex}. */
+  public void recordAccepted(long sequence, long firstIndex, long lastIndex) {
+    accepted.addRange(firstIndex, lastIndex, unaccepted.releaseUpTo(sequence), 0);
+    accepted.releaseUpTo(credit.paceIndex());
+  }
+
+  /** Returns the cost that may be sent now. A positive value allows at least one message. */
+  public long getAvailableCost() {
+    long limit = Math.min(credit.share(), 2 * countedDemand + credit.allowance());
+    return Math.max(limit, 1) - unaccepted.getTotalCost() - accepted.getTotalCost();
+  }
+
+  /**
+   * Like {@link #getAvailableCost}, for messages that wait only for acceptance, not for the pace.
+   * All senders together have the window of an idle group. More could congest the links, and the
+   * current window follows the blocked callbacks.
+   */
+  public long getExemptCost() {
+    long limit = Math.max((long) (getEqualFraction() * Window.MIN_COST), Window.MIN_COST_PER_VOTER);
+    return Math.max(getAvailableCost(), limit - unaccepted.getTotalCost());
+  }
+
+  /** An overdue sender claims no share, which would be lost to the senders that can use it. */
+  public long getDemand() {
+    return unaccepted.getAge(credit.paceTicks()) > OVERDUE_TICKS ? 0 : getBacklogCost();
+  }
+
+  /**
+   * Tells whether the voters would stay within {@code groupCost} if each had this sender's backlog
+   * and {@code addedCost}.
+   */
+  public boolean isWithinEqualShareOf(double groupCost, long addedCost) {
+    return getBacklogCost() + addedCost <= getEqualFraction() * groupCost;
+  }
+
+  private double getEqualFraction() {
+    // The allowance is twice an equal share of the window.
+    return credit.allowance() / (2.0 * credit.window());
+  }
+
+  private long getBacklogCost() {
+    return queuedCost + unaccepted.getTotalCost() + accepted.getTotalCost();
+  }
+
+  public boolean isQueueFull() {
+    return isQueueFullWith(0, 0);
+  }
+
+  public boolean isQueueFullWith(long addedCount, long addedCost) {
+    return queuedCost + addedCost >= credit.maxQueuedCost()
+        && queuedCount + addedCount >= MIN_QUEUED_COUNT;
+  }
+
+  public boolean isPaceStalled() {
+    return credit.load() == Credit.Load.STALLED;
+  }
+}

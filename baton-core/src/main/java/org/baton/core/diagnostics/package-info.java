@@ -1,5 +1,0 @@
-/** What operators see of a member and its group. Nothing here influences the protocol. */
-@NullMarked
-package org.baton.core.diagnostics;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Flow control: one window for the group, each sender's credit, and the limits on lag. */
-@NullMarked
-package org.baton.core.flow;
-
-import org.jspecify.annotations.NullMarked;

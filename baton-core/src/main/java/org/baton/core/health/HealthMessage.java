@@ -1,9 +1,0 @@
-package org.baton.core.health;
-
-/** The messages between a node and its coordinators. */
-sealed interface HealthMessage {
-  record Report(Status status) implements HealthMessage {}
-
-  /** A coordinator has reached a node that the receiver suspects. */
-  record Refutation(long suspectId) implements HealthMessage {}
-}

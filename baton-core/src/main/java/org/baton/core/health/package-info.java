@@ -1,5 +1,0 @@
-/** The statuses that nodes report to the coordinators, and their presentation to operators. */
-@NullMarked
-package org.baton.core.health;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Which nodes and members are running and reachable, from round trips. */
-@NullMarked
-package org.baton.core.liveness;
-
-import org.jspecify.annotations.NullMarked;

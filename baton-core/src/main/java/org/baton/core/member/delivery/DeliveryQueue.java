@@ -1,0 +1,384 @@
+package org.baton.core.member.delivery;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.baton.api.Application;
+import org.baton.api.Message;
+import org.baton.api.Peer;
+import org.baton.api.Restart;
+import org.baton.api.Roles;
+import org.baton.api.SwapRecord;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.core.block.BlockReader;
+import org.baton.core.member.history.EntryBatch;
+import org.baton.core.member.restart.ReplayPort;
+import org.baton.core.member.send.CallbackWaits;
+import org.baton.core.member.transfer.SnapshotDelay;
+import org.baton.core.member.transfer.SnapshotPort;
+import org.baton.core.member.transfer.SnapshotPosition;
+import org.baton.core.slot.ExecutedSlot;
+import org.jspecify.annotations.Nullable;
+
+/** Runs every callback of the application, in order, on the delivery executor. Thread-safe. */
+public final class DeliveryQueue implements SnapshotPort, ReplayPort {
+  /** What the member learns from the delivery thread. */
+  public interface Observer {
+    /** The application is about to receive the first view that contains this member. */
+    void onJoining();
+
+    /** The application has received that view. */
+    void onJoined(View view);
+
+    void onCallbackFailed(Throwable cause);
+  }
+
+  private record SnapshotRequest(long minSlot, BiConsumer<Application, SnapshotPosition> task) {}
+
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private final Peer self;
+  private final Application application;
+  private final Executor executor;
+  private final SnapshotDelay snapshotDelay;
+  private final Observer observer;
+  private final Application filter = new CallbackFilter();
+  private final Runnable stepTask = this::runNextStep;
+  private final AtomicLong consumedIndex = new AtomicLong();
+
+  private final SlotBacklog backlog = new SlotBacklog(this::wakeIfIdle);
+  private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
+  private @Nullable Step restoreStep;
+  private @Nullable Step finalStep;
+  private volatile boolean running;
+
+  private volatile boolean restored;
+  private volatile boolean stopped;
+  private boolean isLeaveRequested;
+  private @Nullable Termination stopCause;
+  private volatile @Nullable Termination reportedCause;
+
+  // Confined to the delivery thread.
+  private final BlockReader reader = new BlockReader();
+  private long nextIndex = 1;
+  private boolean joined;
+  private boolean hasDroppedCallback;
+
+  public DeliveryQueue(
+      Peer self,
+      Application application,
+      Executor executor,
+      SnapshotDelay snapshotDelay,
+      Observer observer) {
+    this.self = self;
+
+    this.application = application;
+    this.executor = executor;
+    this.snapshotDelay = snapshotDelay;
+    this.observer = observer;
+  }
+
+  synchronized void addSlots(List<ExecutedSlot> newSlots) {
+    backlog.addSlots(newSlots);
+    if (restored) {
+      wakeIfIdle();
+    }
+  }
+
+  public SlotBacklog getBacklog() {
+    return backlog;
+  }
+
+  public long getConsumedSlot() {
+    return backlog.getConsumedSlot();
+  }
+
+  /** Returns a value that changes when a callback has returned for a message or a slot. */
+  public long getCallbackPosition() {
+    return running ? getConsumedSlot() + getConsumedIndex() : CallbackWaits.NO_CALLBACK;
+  }
+
+  public long getConsumedIndex() {
+    return consumedIndex.getOpaque();
+  }
+
+  @Override
+  public boolean isFarBehind() {
+    return backlog.needsArchives();
+  }
+
+  @Override
+  public boolean isRestored() {
+    return restored;
+  }
+
+  @Override
+  public synchronized void runBetweenSlots(
+      long minSlot, BiConsumer<Application, SnapshotPosition> task) {
+    snapshotRequests.add(new SnapshotRequest(minSlot, task));
+    wakeIfIdle();
+  }
+
+  @Override
+  public long getSnapshotDelayNanos() {
+    return snapshotDelay.getNanos();
+  }
+
+  @Override
+  public boolean hasExternalSnapshotWork() {
+    return snapshotDelay.hasExternalWork();
+  }
+
+  @Override
+  public boolean isSnapshotOverdue() {
+    return snapshotDelay.isOverdue();
+  }
+
+  @Override
+  public synchronized void restore(SnapshotPosition snapshotPosition, InputStream snapshot) {
+    restoreStep =
+        () -> {
+          try (snapshot) {
+            filter.restore(snapshotPosition.lastIndex(), snapshot);
+          }
+          backlog.setPosition(snapshotPosition);
+          restored = true;
+        };
+    wakeIfIdle();
+  }
+
+  @Override
+  public void skipRestore() {
+    backlog.setPosition(new SnapshotPosition(0, 0));
+    restored = true;
+  }
+
+  @Override
+  public synchronized void replay(Replay replay, Runnable onRestored) {
+    restoreStep =
+        () -> {
+          backlog.setPosition(new SnapshotPosition(0, replay.replayTo(filter)));
+          restored = true;
+          onRestored.run();
+        };
+    wakeIfIdle();
+  }
+
+  /**
+   * Suppresses every callback that has not started, except {@link Application#onTerminated}. If
+   * that drops any, it receives {@code cause} instead of the one of {@link #finish}, which may
+   * promise that all ordered messages were delivered.
+   */
+  public synchronized void stop(Termination cause) {
+    stopped = true;
+    if (stopCause == null) {
+      stopCause = cause;
+    }
+  }
+
+  /** The application has asked to leave, so no termination tells it to rejoin. */
+  public synchronized void recordLeaveRequest() {
+    isLeaveRequested = true;
+  }
+
+  /** Returns the argument of {@link Application#onTerminated}, or null before that callback. */
+  public @Nullable Termination getReportedCause() {
+    return reportedCause;
+  }
+
+  /**
+   * Delivers the queued slots unless the queue is stopped. Then runs {@code releaseBlocks}, {@link
+   * Application#onTerminated} and {@code onFinished}. Called once, after the last slot was added.
+   */
+  public synchronized void finish(
+      Termination termination, Runnable releaseBlocks, Runnable onFinished) {
+    restoreStep = null;
+    snapshotRequests.clear();
+    finalStep =
+        () -> {
+          Termination cause = selectCause(termination);
+          reportedCause = cause;
+          try {
+            reader.close();
+            releaseBlocks.run();
+          } finally {
+            try {
+              application.onTerminated(cause);
+            } finally {
+              onFinished.run();
+            }
+          }
+        };
+    wakeIfIdle();
+  }
+
+  private synchronized Termination selectCause(Termination requested) {
+    Termination selected = hasDroppedCallback && stopCause != null ? stopCause : requested;
+    return isLeaveRequested && selected.shouldRejoin()
+        ? new Termination(selected.cause(), selected.detail(), false)
+        : selected;
+  }
+
+  private synchronized void wakeIfIdle() {
+    if (!running) {
+      running = true;
+      try {
+        executor.execute(stepTask);
+      } catch (OutOfMemoryError e) {
+        running = false;
+        throw e;
+      }
+    }
+  }
+
+  /** One step per task lets the simulator pass virtual time between two slots. */
+  private void runNextStep() {
+    while (runStep()) {
+      try {
+        executor.execute(stepTask);
+        return;
+      } catch (OutOfMemoryError _) {
+        // No task was queued, so this one continues.
+      }
+    }
+  }
+
+  /** Returns false if there was no step. */
+  private boolean runStep() {
+    try {
+      snapshotDelay.setTakingSnapshot(false);
+      Step step = pollStep();
+      if (step == null) {
+        return false;
+      }
+      step.run();
+    } catch (Throwable failure) {
+      stopped = true;
+      hasDroppedCallback = true;
+      observer.onCallbackFailed(failure);
+    }
+    return true;
+  }
+
+  private synchronized @Nullable Step pollStep() {
+    Step step = stopped ? null : pollCallbackStep();
+    if (step == null && finalStep != null) {
+      hasDroppedCallback =
+          hasDroppedCallback
+              || (stopped && restored && (backlog.needsArchives() || backlog.takeSlot() != null));
+      stopped = true;
+      backlog.clear();
+      step = finalStep;
+      finalStep = null;
+    }
+    running = step != null;
+    return step;
+  }
+
+  private @Nullable Step pollCallbackStep() {
+    if (!restored) {
+      Step step = restoreStep;
+      restoreStep = null;
+      return step;
+    }
+    long nextSnapshotSlot = Long.MAX_VALUE;
+    for (SnapshotRequest request : snapshotRequests) {
+      nextSnapshotSlot = Math.min(nextSnapshotSlot, request.minSlot());
+    }
+    SnapshotPosition position = backlog.skipEmptySlots(nextSnapshotSlot);
+    for (int i = 0; i < snapshotRequests.size(); i++) {
+      if (snapshotRequests.get(i).minSlot() <= position.slotIndex()) {
+        SnapshotRequest request = snapshotRequests.remove(i);
+        snapshotDelay.setTakingSnapshot(true);
+        return () -> request.task().accept(application, position);
+      }
+    }
+    ExecutedSlot slot = backlog.takeSlot();
+    if (slot != null) {
+      return () -> consumeSlot(slot);
+    }
+    if (!backlog.needsArchives()) {
+      snapshotDelay.reset();
+    }
+    EntryBatch batch = backlog.peekBatch();
+    return batch == null ? null : () -> backlog.readFetchedSlot(batch);
+  }
+
+  private void consumeSlot(ExecutedSlot slot) {
+    slot.deliverTo(filter, reader);
+    backlog.setPosition(new SnapshotPosition(slot.getSlotIndex(), slot.getLastIndex()));
+  }
+
+  /** Detects the join, and lets {@link #stop} take effect in the middle of a slot. */
+  private final class CallbackFilter implements Application {
+    private boolean dropIfStopped() {
+      boolean isDropped = stopped;
+      hasDroppedCallback |= isDropped;
+      return isDropped;
+    }
+
+    @Override
+    public void restore(long index, InputStream snapshot) throws IOException {
+      nextIndex = index + 1;
+      application.restore(index, snapshot);
+      consumedIndex.setOpaque(index);
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (!dropIfStopped()) {
+        if (message.index() != nextIndex) {
+          throw new IllegalStateException(
+              "the next message has index " + message.index() + ", not " + nextIndex);
+        }
+        nextIndex++;
+        application.onMessage(message);
+        consumedIndex.setOpaque(message.index());
+      }
+    }
+
+    @Override
+    public void onView(View view) {
+      if (dropIfStopped()) {
+        return;
+      }
+      if (joined || !view.members().contains(self)) {
+        application.onView(view);
+        return;
+      }
+      joined = true;
+      observer.onJoining();
+      application.onView(view);
+      observer.onJoined(view);
+    }
+
+    @Override
+    public void onRestart(Restart restart) {
+      if (!dropIfStopped()) {
+        application.onRestart(restart);
+      }
+    }
+
+    @Override
+    public void onSwap(SwapRecord swap) {
+      if (!dropIfStopped()) {
+        application.onSwap(swap);
+      }
+    }
+
+    @Override
+    public void onRoles(Roles roles) {
+      if (!dropIfStopped()) {
+        application.onRoles(roles);
+      }
+    }
+  }
+}

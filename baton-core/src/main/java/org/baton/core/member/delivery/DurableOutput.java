@@ -1,0 +1,115 @@
+package org.baton.core.member.delivery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
+import org.baton.api.ArchiveMember;
+import org.baton.core.member.diagnostics.LatencyHistogram;
+import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.diagnostics.SendLatencyRecorder;
+import org.baton.core.member.send.SendQueue;
+import org.baton.core.member.service.DurabilityGate;
+import org.baton.core.node.execution.AcceptanceMonitor;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+
+/**
+ * Passes durable slots to the application's threads. The {@link StreamConsumer}'s lock guards it.
+ */
+public final class DurableOutput implements DurabilityGate.Output {
+  private final SendQueue sendQueue;
+  private final DeliveryQueue deliveryQueue;
+  private final StatusPublisher status;
+  private final AcceptanceMonitor acceptanceMonitor;
+  private final SendLatencyRecorder sendLatencies;
+  private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
+  private final List<ExecutedSlot> slots = new ArrayList<>();
+
+  public DurableOutput(
+      LongSupplier clock,
+      SendQueue sendQueue,
+      DeliveryQueue deliveryQueue,
+      StatusPublisher status) {
+    this.sendQueue = sendQueue;
+    this.deliveryQueue = deliveryQueue;
+    this.status = status;
+    this.acceptanceMonitor = new AcceptanceMonitor(clock);
+    this.sendLatencies = new SendLatencyRecorder(clock);
+  }
+
+  /** Thread-safe. */
+  public AcceptanceMonitor getAcceptanceMonitor() {
+    return acceptanceMonitor;
+  }
+
+  /** Thread-safe. */
+  public LatencyHistogram getSendLatencies() {
+    return sendLatencies.getHistogram();
+  }
+
+  /** Thread-safe. */
+  public MessageTap openTap() {
+    MessageTap tap = new MessageTap(taps::remove);
+    taps.add(tap);
+    return tap;
+  }
+
+  /** Notes the time of the sends since the last call. */
+  void recordSends() {
+    long lastSequence = sendQueue.peekLastSequence();
+    sendLatencies.recordQueued(lastSequence);
+    acceptanceMonitor.recordSends(lastSequence, sendQueue.getAcceptedSequence());
+  }
+
+  void applyCredit(Command.Credit credit, long releasedSequence) {
+    sendQueue.applyCredit(credit, releasedSequence);
+  }
+
+  void setMajority(boolean hasMajority) {
+    sendQueue.setMajority(hasMajority);
+    status.setMajority(hasMajority);
+  }
+
+  void recordBarrier(long sequence) {
+    status.getResolver().recordBarrier(sequence);
+  }
+
+  void setLacksSecondCopy(boolean value) {
+    sendQueue.setLacksSecondCopy(value);
+  }
+
+  void setArchiveMembers(List<ArchiveMember> members) {
+    status.setArchiveMembers(members);
+  }
+
+  /** Hands the slots since the last call to the delivery thread. */
+  void flushSlots() {
+    if (!slots.isEmpty()) {
+      deliveryQueue.addSlots(slots);
+      slots.clear();
+    }
+  }
+
+  @Override
+  public void deliver(ExecutedSlot slot) {
+    slots.add(slot);
+    acceptanceMonitor.recordDelivered(slot);
+    if (!taps.isEmpty()) {
+      taps.forEach(tap -> tap.offerSlot(slot));
+    }
+    status.setOrderedIndex(slot.getLastIndex());
+  }
+
+  @Override
+  public void onAccepted(long sequence, long firstIndex, long lastIndex) {
+    sendLatencies.recordAccepted(sequence);
+    sendQueue.acceptUpTo(sequence, firstIndex, lastIndex);
+  }
+
+  @Override
+  public void onStateFinal(GroupState state) {
+    status.setFinalState(state);
+  }
+}

@@ -1,0 +1,72 @@
+package org.baton.core.member.delivery;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.baton.api.Departure;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRecord;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.SwapHistory;
+import org.jspecify.annotations.Nullable;
+
+/** The modules, swap outcomes and departures that no crash can undo. Thread-safe. */
+final class FinalState {
+  private SwapHistory executedHistory = SwapHistory.EMPTY;
+  private @Nullable SwapHistory durableHistory;
+  private volatile List<ModuleSpec> modules = List.of();
+  private volatile List<SwapRecord> swaps = List.of();
+  private volatile List<Departure> departures = List.of();
+
+  synchronized void setExecutedState(GroupState state) {
+    if (!state.deployment().history().equals(executedHistory)) {
+      executedHistory = state.deployment().history();
+      updateSwaps();
+    }
+  }
+
+  synchronized void setDurableState(GroupState state) {
+    modules = state.deployment().getModules();
+
+    departures = state.membership().departures();
+    durableHistory = state.deployment().history();
+    updateSwaps();
+  }
+
+  List<ModuleSpec> getModules() {
+    return modules;
+  }
+
+  /** A swap that has started is listed as preparing until its outcome is durable. */
+  List<SwapRecord> getSwaps() {
+    return swaps;
+  }
+
+  List<Departure> getDepartures() {
+    return departures;
+  }
+
+  private void updateSwaps() {
+    if (durableHistory == null) {
+      return;
+    }
+    List<SwapRecord> durableSwaps = durableHistory.listRecords();
+    Set<String> durableIds = durableSwaps.stream().map(SwapRecord::id).collect(Collectors.toSet());
+    Stream<SwapRecord> startedSwaps =
+        executedHistory.listRecords().stream()
+            .filter(swap -> !durableIds.contains(swap.id()) && isStartedRequest(swap))
+            .map(FinalState::removeOutcome);
+    swaps = Stream.concat(durableSwaps.stream(), startedSwaps).toList();
+  }
+
+  private static boolean isStartedRequest(SwapRecord swap) {
+    return swap.state() != SwapRecord.State.REJECTED
+        && swap.state() != SwapRecord.State.ROLLED_BACK;
+  }
+
+  private static SwapRecord removeOutcome(SwapRecord swap) {
+    return new SwapRecord(
+        swap.id(), swap.requester(), swap.modules(), SwapRecord.State.PREPARING, swap.index(), "");
+  }
+}

@@ -1,0 +1,146 @@
+package org.baton.core.member.history;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import org.baton.api.Compression;
+import org.baton.api.Snapshot;
+import org.baton.core.block.CompressionPolicy;
+import org.baton.core.member.transfer.MonitoredExport;
+import org.baton.core.platform.Disk;
+import org.baton.core.platform.ProgressDisk;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.record.ArchiveCatalog;
+import org.baton.core.storage.segment.Archive;
+import org.baton.core.storage.segment.ArchiveReader;
+import org.baton.core.storage.segment.CorruptFileException;
+import org.baton.core.storage.segment.FileCopy;
+import org.baton.core.storage.segment.HistoryFile;
+
+/** Answers requests from this member's data directory. Thread-safe. */
+final class HistoryExporter {
+  private static final int MAX_BOOKMARK_COUNT = 256;
+
+  private final Disk disk;
+  private final Compression compression;
+  private final LongSupplier epochSeconds;
+
+  /** Where the latest batches started and ended, which is where their readers retry or continue. */
+  private final Deque<ArchiveReader.Bookmark> bookmarks = new ConcurrentLinkedDeque<>();
+
+  HistoryExporter(Disk disk, Compression compression, LongSupplier epochSeconds) {
+    this.compression = compression;
+    this.disk = disk;
+    this.epochSeconds = epochSeconds;
+  }
+
+  /**
+   * A download of a segment waits for as long as the disk makes progress. One of entries does not,
+   * because its member must try another source before it is evicted. Its retry uses a bookmark.
+   */
+  Snapshot prepareExport(HistoryRequest request) {
+    return switch (request) {
+      case HistoryRequest.Entries entries ->
+          output -> exportEntries(entries, new DataOutputStream(output));
+      case HistoryRequest.ProxiedEntries _ ->
+          _ -> {
+            throw new IOException("only a proxy answers " + request);
+          };
+      case HistoryRequest.Segment segment -> {
+        var hasProgress = new AtomicBoolean();
+        var catalog = new ArchiveCatalog(new ProgressDisk(disk, () -> hasProgress.set(true)));
+        yield new MonitoredExport(
+            output -> exportSegment(catalog, segment, new DataOutputStream(output)),
+            () -> hasProgress.getAndSet(false));
+      }
+    };
+  }
+
+  private void exportEntries(HistoryRequest.Entries request, DataOutputStream output)
+      throws IOException {
+    for (Archive archive :
+        new ArchiveCatalog(disk).listWithHistory(request.generation()).reversed()) {
+      if (archive.getStart().slotIndex() <= request.afterSlot()) {
+        List<ArchiveReader.Entry> entries = readEntries(archive, request);
+        if (!entries.isEmpty()) {
+          EntryBatch.writeReply(entries, output);
+          return;
+        }
+      }
+    }
+    output.writeBoolean(false);
+  }
+
+  private List<ArchiveReader.Entry> readEntries(Archive archive, HistoryRequest.Entries request)
+      throws IOException {
+    List<ArchiveReader.Entry> entries = new ArrayList<>();
+    try (ArchiveReader reader = archive.readAfterSlot(request.afterSlot())) {
+      for (ArchiveReader.Bookmark bookmark : bookmarks.reversed()) {
+        reader.skipTo(bookmark);
+      }
+      long remainingBytes = Math.min(request.maxBytes(), HistoryReader.MAX_BATCH_BYTES);
+      ArchiveReader.Bookmark end = null;
+      while (remainingBytes > 0) {
+        ArchiveReader.Entry entry = reader.readNext();
+        if (entry == null || entry.position().slotIndex() > request.lastSlot()) {
+          break;
+        }
+        if (entries.isEmpty()) {
+          reader.getLastSkippedBookmark().ifPresent(this::addBookmark);
+        }
+        entry = compressBlocks(entry);
+        entries.add(entry);
+        end = reader.getBookmark();
+        remainingBytes -= EntryBatch.countBytes(entry);
+      }
+      if (end != null) {
+        addBookmark(end);
+      }
+    } catch (CorruptFileException _) {
+      // The entries so far are intact, and another archive may have the rest.
+    }
+    return entries;
+  }
+
+  private void addBookmark(ArchiveReader.Bookmark bookmark) {
+    bookmarks.add(bookmark);
+    if (bookmarks.size() > MAX_BOOKMARK_COUNT) {
+      bookmarks.poll();
+    }
+  }
+
+  /**
+   * A writer skips blocks after an incompressible one. A reader must outpace the live traffic on
+   * the rest of its link, so every block is tried here.
+   */
+  private ArchiveReader.Entry compressBlocks(ArchiveReader.Entry entry) {
+    List<ByteBuffer> blocks =
+        entry.blocks().stream().map(it -> CompressionPolicy.compressCopy(it, compression)).toList();
+    return new ArchiveReader.Entry(
+        entry.previous(), entry.position(), entry.formatVersion(), blocks, entry.payload());
+  }
+
+  private void exportSegment(
+      ArchiveCatalog catalog, HistoryRequest.Segment request, DataOutputStream output)
+      throws IOException {
+    ArchivePosition end = request.end();
+    Archive archive = catalog.findArchiveWithEntry(request.generation(), end).orElse(null);
+    output.writeBoolean(archive != null);
+    if (archive != null) {
+      ArchivePosition start =
+          archive.listSegments().stream().filter(end::isAfter).toList().getLast();
+      output.writeLong(
+          archive
+              .findHistoryFile(start)
+              .map(HistoryFile::retiredSeconds)
+              .orElseGet(epochSeconds::getAsLong));
+      FileCopy.exportSegment(archive, start, end, output);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package org.baton.core.member.history;
+
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.Generation;
+
+/** A part of one generation's history. The reply starts with 1, or is 0 if the source lacks it. */
+sealed interface HistoryRequest {
+  /** An {@link EntryBatch}. It ends at {@code lastSlot}, or once it exceeds {@code maxBytes}. */
+  record Entries(Generation generation, long afterSlot, long lastSlot, int maxBytes)
+      implements HistoryRequest {}
+
+  /** The segment that has the entry at {@code end}, up to that entry. */
+  record Segment(Generation generation, ArchivePosition end) implements HistoryRequest {}
+
+  /** Asks a {@link HistoryProxy}, which chooses the size of the {@link EntryBatch}. */
+  record ProxiedEntries(Generation generation, ArchivePosition position, long lastSlot)
+      implements HistoryRequest {}
+}

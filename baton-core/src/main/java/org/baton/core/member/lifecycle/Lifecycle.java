@@ -1,0 +1,269 @@
+package org.baton.core.member.lifecycle;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.baton.api.Peer;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.core.member.delivery.DeliveryQueue;
+import org.baton.core.member.send.GuardedFuture;
+import org.baton.core.member.send.SendQueue;
+import org.baton.core.member.send.SharedFuture;
+import org.baton.core.platform.Platform;
+import org.baton.core.stack.AbandonedThreadError;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.text.ThrowableCopy;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * A member's join, leave and termination, with their futures. Thread-safe.
+ *
+ * <p>Any thread can request termination, and the first request wins. The protocol thread then
+ * completes the futures and shuts the platform down, without waiting for the application. The
+ * delivery thread releases the blocks, because only it knows when it has stopped reading them.
+ */
+public final class Lifecycle {
+  private static final Logger LOG = PlainTextLogger.getLogger(Lifecycle.class);
+
+  /** Allocated in advance, because it stands for a failure that there was no memory to describe. */
+  private static final Termination HEAP_EXHAUSTION =
+      new Termination(Termination.Cause.FAILED, "java.lang.OutOfMemoryError: the heap was full");
+
+  private final Peer self;
+  private final Platform platform;
+  private final SendQueue sendQueue;
+  private final DeliveryQueue deliveryQueue;
+  private final CompletableFuture<View> joined = new CompletableFuture<>();
+  private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private final CompletableFuture<Termination> callbacksEnded = new CompletableFuture<>();
+  private final CompletableFuture<IllegalStateException> terminated = new CompletableFuture<>();
+  private final CompletableFuture<Void> joining = new CompletableFuture<>();
+  private final CompletableFuture<View> sharedJoined = forbidWaitInCallback(joined, "whenJoined");
+  private final CompletableFuture<Void> sharedLeft = forbidWaitInCallback(left, "leave");
+  private final CompletableFuture<Termination> sharedCallbacksEnded =
+      forbidWaitInCallback(callbacksEnded, "whenTerminated");
+  private final AtomicReference<@Nullable Termination> termination = new AtomicReference<>();
+  private final ResumableSteps terminationSteps = new ResumableSteps();
+  private volatile boolean hasDeliveredFirstView;
+
+  public Lifecycle(LocalMember local, SendQueue sendQueue, DeliveryQueue deliveryQueue) {
+    this.self = local.self();
+    this.platform = local.platform();
+    this.sendQueue = sendQueue;
+    this.deliveryQueue = deliveryQueue;
+  }
+
+  public CompletableFuture<View> whenJoined() {
+    return hasDeliveredFirstView ? joined.copy() : sharedJoined;
+  }
+
+  /** Completes before the callback of the first view. */
+  public CompletableFuture<Void> whenJoining() {
+    return joining;
+  }
+
+  public CompletableFuture<Void> whenLeft() {
+    return sharedLeft;
+  }
+
+  public CompletableFuture<Termination> whenCallbacksEnded() {
+    return sharedCallbacksEnded;
+  }
+
+  private <T> CompletableFuture<T> forbidWaitInCallback(
+      CompletableFuture<T> source, String methodName) {
+    return new SharedFuture<>(
+        source,
+        () -> {
+          if (platform.getCurrentThreadRole() == Platform.ThreadRole.DELIVERY
+              && !callbacksEnded.isDone()) {
+            throw GuardedFuture.createDeadlockError(methodName);
+          }
+        });
+  }
+
+  /** Creates a future for a call that can complete only once {@code joinStage} has. */
+  public <T> CompletableFuture<T> createFutureAfter(
+      CompletableFuture<?> joinStage, String methodName) {
+    return new GuardedFuture<>(
+        () -> {
+          if (platform.getCurrentThreadRole() == Platform.ThreadRole.DELIVERY
+              && !joinStage.isDone()
+              && !hasDeliveredFirstView
+              && termination.get() == null) {
+            throw GuardedFuture.createDeadlockError(methodName);
+          }
+          return null;
+        });
+  }
+
+  /** Fails {@code result} if it is still incomplete when the member has terminated. */
+  public void failOnTermination(CompletableFuture<?> result) {
+    var _ = terminated.thenAccept(result::completeExceptionally);
+  }
+
+  /** Returns the cause of the requested termination, or null. */
+  public @Nullable Termination getTermination() {
+    return termination.get();
+  }
+
+  public void beginJoin() {
+    sendQueue.open();
+    joining.complete(null);
+  }
+
+  public void completeJoin(View view) {
+    hasDeliveredFirstView = true;
+    completeFuture(() -> joined.complete(view));
+  }
+
+  /** See {@code StackMember.fail}. */
+  public void fail(Throwable failure) {
+    if (failure instanceof AbandonedThreadError abandonment) {
+      throw abandonment;
+    }
+    try {
+      LOG.error("{}: the protocol thread failed", self, failure);
+      failWith(ThrowableCopy.describeChain(failure));
+    } catch (OutOfMemoryError _) {
+      failWithoutAllocating();
+    }
+  }
+
+  /** The protocol thread notices the request in its next turn. */
+  private void failWithoutAllocating() {
+    deliveryQueue.stop(HEAP_EXHAUSTION);
+    sendQueue.close();
+    termination.compareAndSet(null, HEAP_EXHAUSTION);
+  }
+
+  public void onCallbackFailed(Throwable cause) {
+    try {
+      if (termination.get() != null && !deliveryQueue.isRestored()) {
+        // The termination closes the snapshot and the archive that the callback is reading.
+        LOG.debug("{}: its termination has interrupted the restore", self, cause);
+        return;
+      }
+      LOG.error("{}: an application callback failed", self, cause);
+      failWith("an application callback threw " + ThrowableCopy.describeChain(cause));
+    } catch (OutOfMemoryError _) {
+      failWithoutAllocating();
+    }
+  }
+
+  public void failWith(String detail) {
+    abort(new Termination(Termination.Cause.FAILED, detail));
+  }
+
+  public void close() {
+    var cause = new Termination(Termination.Cause.CLOSED, "close() was called");
+    abort(cause);
+    Termination requested = termination.get();
+    if (requested != null && requested.cause() == Termination.Cause.LEFT) {
+      // A callback that hangs must not keep this future incomplete.
+      completeLeave(Objects.requireNonNullElse(deliveryQueue.getReportedCause(), cause));
+    }
+  }
+
+  private void abort(Termination cause) {
+    deliveryQueue.stop(cause);
+    requestTermination(cause);
+  }
+
+  /** Terminates by the protocol's decision, after the queued slots are delivered. */
+  public void depart(Termination cause) {
+    if (termination.get() == null) {
+      LOG.info("{} terminates as {}: {}", self, cause.cause(), cause.detail());
+    }
+    requestTermination(cause);
+  }
+
+  private void requestTermination(Termination cause) {
+    sendQueue.close();
+    if (termination.compareAndSet(null, cause)) {
+      platform.getProtocolExecutor().execute(() -> {});
+    }
+  }
+
+  /**
+   * Carries out the requested termination, on the thread that owns the stack. If it throws, as on a
+   * full heap, the next call continues.
+   *
+   * @param stopWork fails the outstanding calls with the given error, before the platform stops
+   * @param releaseBlocks runs on the delivery thread, after its last message
+   */
+  public void terminate(
+      Termination cause, Consumer<IllegalStateException> stopWork, Runnable releaseBlocks) {
+    IllegalStateException error = createError(cause);
+    Runnable onCallbacksEnded =
+        () -> {
+          Termination reported = Objects.requireNonNull(deliveryQueue.getReportedCause());
+          completeLeave(reported);
+          callbacksEnded.complete(reported);
+        };
+    terminationSteps.runRemaining(
+        List.of(
+            () -> logTermination(cause),
+            sendQueue::terminate,
+            () -> stopWork.accept(error),
+            // The address is free before onTerminated, which may rejoin on it.
+            platform::shutDown,
+            () -> failFutures(cause, error),
+            () -> deliveryQueue.finish(cause, releaseBlocks, onCallbacksEnded)));
+  }
+
+  private void logTermination(Termination cause) {
+    if (cause.equals(HEAP_EXHAUSTION)) {
+      LOG.error("{}: the protocol thread failed: {}", self, cause.detail());
+    }
+    LOG.debug("{} terminates: {}", self, cause);
+  }
+
+  private void failFutures(Termination cause, IllegalStateException error) {
+    completeFuture(() -> joined.completeExceptionally(error));
+    completeFuture(() -> terminated.complete(error));
+    if (cause.cause() != Termination.Cause.LEFT) {
+      completeFuture(() -> left.completeExceptionally(error));
+    }
+  }
+
+  private void completeLeave(Termination cause) {
+    if (left.isDone()) {
+      return;
+    }
+    if (cause.cause() == Termination.Cause.LEFT) {
+      completeFuture(() -> left.complete(null));
+    } else {
+      completeFuture(() -> left.completeExceptionally(createError(cause)));
+    }
+  }
+
+  private IllegalStateException createError(Termination cause) {
+    return new IllegalStateException(
+        self + " terminated as " + cause.cause() + ": " + cause.detail());
+  }
+
+  public void completeFuture(Runnable completion) {
+    platform.getResultExecutor().execute(completion);
+  }
+
+  public void executeOnProtocolThread(Runnable task) {
+    platform.getProtocolExecutor().execute(() -> runGuarded(task));
+  }
+
+  /** Runs {@code task} unless termination was requested. Its failure terminates the member. */
+  public void runGuarded(Runnable task) {
+    if (termination.get() == null) {
+      try {
+        task.run();
+      } catch (Throwable failure) {
+        fail(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,258 @@
+package org.baton.core.member.restart;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.baton.api.Application;
+import org.baton.api.Departure;
+import org.baton.api.ModuleKind;
+import org.baton.api.Peer;
+import org.baton.api.Restart;
+import org.baton.api.SwapRecord;
+import org.baton.core.member.transfer.JarLibrary;
+import org.baton.core.platform.Disk;
+import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.ExecutedSlot.DeliveredRun;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.Command;
+import org.baton.core.state.Durability;
+import org.baton.core.state.Generation;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Installation;
+import org.baton.core.state.Lineage;
+import org.baton.core.state.PendingSwap;
+import org.baton.core.state.SoleVoters;
+import org.baton.core.state.Transition;
+import org.baton.core.state.ViewRecord;
+import org.baton.core.storage.record.ArchivedSlot;
+import org.baton.core.storage.record.EndMark;
+import org.baton.core.storage.record.SnapshotHeader;
+import org.baton.core.storage.record.WithheldSwaps;
+import org.baton.core.text.PlainTextLogger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * Restores an archive into the application, and derives the state in which the next generation
+ * starts. The replay runs on the delivery thread; the results are read after it.
+ */
+final class ArchiveReplay implements ReplayPort.Replay {
+  private static final Logger LOG = PlainTextLogger.getLogger(ArchiveReplay.class);
+
+  private final DataDirectory directory;
+  private final StoredHistory history;
+  private final List<String> jarHashes;
+  private final Map<Long, Long> senderSequences = new HashMap<>();
+  private final List<String> verifiedJarHashes = new ArrayList<>();
+  private final AtomicLong stepCount = new AtomicLong();
+  private WithheldSwaps withheldSwaps = WithheldSwaps.NONE;
+  private final List<SwapRecord> swapEvents = new ArrayList<>();
+  private @Nullable GroupState lastState;
+  private ReplayObserver observer = (_, _, _) -> {};
+
+  ArchiveReplay(Disk disk, StoredHistory history, List<String> jarHashes) {
+    this.jarHashes = jarHashes;
+    this.directory = new DataDirectory(disk, stepCount::incrementAndGet);
+    this.history = history;
+  }
+
+  void setObserver(ReplayObserver value) {
+    observer = value;
+  }
+
+  @Override
+  public long replayTo(Application application) throws IOException {
+    Inventory.Extent first = history.extents().getFirst();
+    directory.readVerified(first, () -> restoreSnapshot(first, application));
+    ArchivePosition position = first.start();
+    for (Inventory.Extent extent : history.extents()) {
+      ArchivePosition start = position;
+      directory.readVerified(
+          extent,
+          () ->
+              directory.readEntries(
+                  extent, start, (slot, index) -> replaySlot(slot, index, application)));
+      position = extent.end();
+    }
+    abortPendingSwap(position.lastIndex());
+    rollBackModulesWithoutJar(position.lastIndex());
+    readJars();
+    return position.lastIndex();
+  }
+
+  /** Returns a count that grows while the replay reads files and runs callbacks. Thread-safe. */
+  long getStepCount() {
+    return stepCount.get();
+  }
+
+  EndMark getEndMark() {
+    return new EndMark(
+        history.getGeneration(), history.getEnd().lastIndex(), history.getEnd().slotIndex());
+  }
+
+  /**
+   * The library reads the jars again, because the heap may not hold all of them. One of the
+   * callbacks runs once it no longer needs the files.
+   */
+  void addJarsTo(JarLibrary library, Runnable onStored, Consumer<String> onFailure) {
+    if (verifiedJarHashes.isEmpty()) {
+      onStored.run();
+      return;
+    }
+    String hash = verifiedJarHashes.removeFirst();
+    library.addJar(
+        hash,
+        directory::readVerifiedJar,
+        () -> addJarsTo(library, onStored, onFailure),
+        reason ->
+            onFailure.accept("it cannot spool the jar " + hash + " for the restart: " + reason));
+  }
+
+  /** {@code fenced} is the highest record among the members that promised the generation. */
+  EpochStart createEpochStart(Peer founder, Restart restart, ViewRecord fenced) {
+    GroupState last = requireNonNull(lastState);
+    List<Departure> departures = listDepartures(last, fenced, restart);
+    SoleVoters soleVoters =
+        Stream.concat(fenced.departed().stream(), departures.stream().map(Departure::member))
+            .filter(it -> it.id() == fenced.groupId())
+            .findAny()
+            .map(it -> fenced.soleVoters().withFounderAddress(it.address()))
+            .orElse(fenced.soleVoters());
+    ViewRecord record =
+        new ViewRecord(
+            fenced.groupId(),
+            new ViewRecord.Version(restart.generation(), 1),
+            Math.max(fenced.epoch(), last.getEpoch()) + 2,
+            restart.forced() ? List.of() : fenced.views(),
+            ViewRecord.selectDeparted(departures),
+            fenced.formerArchiveMembers(),
+            extendLineage(founder, restart, fenced, departures),
+            restart.forced() ? soleVoters.allowSingleCopy() : soleVoters);
+    int archiveSize = last.durability().orElseThrow().archiveSize();
+    Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
+    GroupState first = last.startGeneration(founder, departures, durability);
+    List<SwapRecord> swaps =
+        Stream.concat(withheldSwaps.events().stream(), swapEvents.stream()).toList();
+    return EpochStart.startGeneration(
+        first, Optional.of(new EpochStart.RestartNotice(restart, swaps)));
+  }
+
+  private Lineage extendLineage(
+      Peer founder, Restart restart, ViewRecord fenced, List<Departure> departures) {
+    Generation parent = history.getGeneration();
+    Lineage lineage =
+        fenced
+            .lineage()
+            .addGeneration(
+                parent, new Generation(restart.generation(), founder.id()), restart.forced());
+    if (requireNonNull(lastState).membership().listsAllDepartures()) {
+      Stream<Long> departedIds = departures.stream().map(it -> it.member().id());
+      lineage =
+          lineage.withLegacyMemberIds(
+              Stream.concat(fenced.listMemberIds().stream(), departedIds).distinct().toList());
+    }
+    return lineage.withRecoveredIndex(parent, restart.recoveredIndex(), restart.forced());
+  }
+
+  private void restoreSnapshot(Inventory.Extent extent, Application application)
+      throws IOException {
+    try (InputStream input = directory.openSnapshot(extent)) {
+      SnapshotHeader header = SnapshotHeader.readFrom(input);
+      lastState = header.state();
+      withheldSwaps = header.withheldSwaps();
+      senderSequences.putAll(header.senderSequences());
+      observer.onReplay(extent.start().lastIndex(), header.state(), List.of());
+      application.restore(
+          extent.start().lastIndex(), new ProgressInputStream(input, stepCount::incrementAndGet));
+      finishCallbacks();
+    }
+  }
+
+  private void replaySlot(ArchivedSlot slot, long previousIndex, Application application) {
+    GroupState before = requireNonNull(lastState);
+    GroupState after = slot.state().orElse(before);
+    observer.onReplay(previousIndex + slot.countMessages(), after, slot.eventsBefore());
+    slot.replayTo(application, previousIndex);
+    finishCallbacks();
+    for (DeliveredRun run : slot.runs()) {
+      long firstSequence = run.block().getFirstSequence(run.runIndex());
+      senderSequences.put(
+          run.sender().id(), firstSequence + run.block().getMessageCount(run.runIndex()) - 1);
+    }
+    lastState = after;
+    withheldSwaps = withheldSwaps.applySlot(slot.eventsBefore(), before, after);
+  }
+
+  /** An interrupt status that a callback has left set would close the next file channel. */
+  private void finishCallbacks() {
+    var _ = Thread.interrupted();
+    stepCount.incrementAndGet();
+  }
+
+  private void abortPendingSwap(long lastIndex) {
+    PendingSwap swap = requireNonNull(lastState).deployment().pendingSwap().orElse(null);
+    if (swap != null) {
+      applyCommand(new Command.AbortSwap(swap.getId(), "the group restarted from disk"), lastIndex);
+    }
+  }
+
+  /** No member could load such a module, and no new archive could become complete. */
+  private void rollBackModulesWithoutJar(long lastIndex) {
+    for (ModuleKind kind : ModuleKind.values()) {
+      Installation current = requireNonNull(lastState).deployment().getInstallation(kind);
+      while (current.hasFallback()
+          && current.spec().hasArtifact()
+          && !jarHashes.contains(current.spec().artifactHash())) {
+        String reason = "no data directory that answered in the restart holds its jar";
+        applyCommand(new Command.ReportFault(kind, current.installationId(), reason), lastIndex);
+        current = requireNonNull(lastState).deployment().getInstallation(kind);
+      }
+    }
+  }
+
+  private void applyCommand(Command command, long lastIndex) {
+    Transition transition =
+        Transition.apply(requireNonNull(lastState), List.of(command), lastIndex, _ -> 0);
+    swapEvents.addAll(transition.swapEvents());
+    lastState = transition.state();
+  }
+
+  private void readJars() throws IOException {
+    for (String hash : requireNonNull(lastState).deployment().getRetainedJarHashes()) {
+      if (jarHashes.contains(hash)) {
+        verifiedJarHashes.add(directory.readVerifiedJar(hash).getHash());
+      } else {
+        LOG.error("no data directory that has answered holds the jar {}", hash);
+      }
+    }
+  }
+
+  /** Every former voter departs, with the last of its messages that the archive holds. */
+  private List<Departure> listDepartures(GroupState last, ViewRecord fenced, Restart restart) {
+    List<Departure> departures = new ArrayList<>(last.membership().departures());
+    Set<Peer> voters = new LinkedHashSet<>(last.membership().voters());
+    // The departures of an older record may have expired from the archive, with their sequences.
+    if (fenced.epoch() > last.getEpoch()) {
+      voters.addAll(fenced.departed());
+    }
+    voters.addAll(fenced.listVoters());
+    departures.forEach(departure -> voters.remove(departure.member()));
+    String reason = "the group restarted as generation " + restart.generation();
+    for (Peer voter : voters) {
+      departures.add(
+          new Departure(voter, false, reason, senderSequences.getOrDefault(voter.id(), 0L)));
+    }
+    return departures;
+  }
+}

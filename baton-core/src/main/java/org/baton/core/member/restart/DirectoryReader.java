@@ -1,0 +1,116 @@
+package org.baton.core.member.restart;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.baton.core.storage.segment.DiskQueue;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.Timer;
+import org.slf4j.Logger;
+
+/**
+ * Reads the data directory of a starting member. If its sync hangs, it is read without one, and
+ * answers as damaged. Answering before the read would let a slow disk hide the only complete
+ * archive, so a directory counts as unreadable only if the read makes no progress.
+ */
+final class DirectoryReader {
+  private static final Logger LOG = PlainTextLogger.getLogger(DirectoryReader.class);
+  private static final long SYNC_TIMEOUT_SECONDS = 5;
+
+  private final LocalMember local;
+  private final DiskQueue syncedQueue;
+  private final DiskQueue unsyncedQueue;
+  private final Timer syncTimer;
+  private final DiskWatchdog watchdog;
+
+  /** Set by the one of the two reads whose result counts. Only the synced one changes files. */
+  private final AtomicBoolean decided = new AtomicBoolean();
+
+  private Consumer<DirectoryContents> onRead = _ -> {};
+  private Runnable onHung = () -> {};
+  private Runnable onProgress = () -> {};
+
+  DirectoryReader(ModuleContext context, LocalMember local, Executor protocolExecutor) {
+    Clock clock = context.require(Clock.SERVICE);
+    this.local = local;
+    this.syncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    this.unsyncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
+    this.syncTimer = new Timer(context, this::readWithoutSync);
+    this.watchdog = new DiskWatchdog(context, this::reportHang);
+  }
+
+  /**
+   * Calls {@code onSuccess} or {@code onFailure} at most once. {@code onTimeout} may precede it.
+   */
+  void readContents(
+      Consumer<DirectoryContents> onSuccess, Consumer<Throwable> onFailure, Runnable onTimeout) {
+    DiskWatchdog.Task task = watchdog.startTask();
+    onProgress = task::recordProgress;
+    onRead =
+        contents -> {
+          task.close();
+          onSuccess.accept(contents);
+        };
+    onHung = onTimeout;
+    syncTimer.schedule(SECONDS.toNanos(SYNC_TIMEOUT_SECONDS));
+    syncedQueue.run(
+        this::syncAndRead,
+        contents -> {
+          syncTimer.cancel();
+          contents.ifPresent(onRead);
+        },
+        cause -> {
+          task.close();
+          onFailure.accept(cause);
+        });
+  }
+
+  private void reportHang() {
+    LOG.error(
+        "{} answers a restart without its data directory, because reading it has made no progress for {} s",
+        local.self(),
+        DiskWatchdog.TIMEOUT_SECONDS);
+    onHung.run();
+  }
+
+  private DataDirectory openDirectory() {
+    return new DataDirectory(local.platform().getDisk().orElseThrow(), onProgress);
+  }
+
+  private Optional<DirectoryContents> syncAndRead() throws IOException {
+    DataDirectory directory = openDirectory();
+    // A process that crashed may have left a record that is visible, but not durable.
+    directory.tryRead(directory::syncDirectory);
+    return decided.getAndSet(true)
+        ? Optional.empty()
+        : Optional.of(DirectoryContents.read(directory, local));
+  }
+
+  private void readWithoutSync() {
+    if (decided.get()) {
+      return;
+    }
+    DataDirectory directory = openDirectory();
+    unsyncedQueue.run(
+        () -> {
+          directory.recordReadFailure(
+              new IOException("a sync has not returned for " + SYNC_TIMEOUT_SECONDS + " s"));
+          return DirectoryContents.read(directory, local);
+        },
+        contents -> {
+          if (contents.record().isPresent() && !decided.getAndSet(true)) {
+            onRead.accept(contents);
+          }
+        },
+        cause ->
+            LOG.error(
+                "{} waits for the sync of its data directory: {}", local.self(), cause.toString()));
+  }
+}

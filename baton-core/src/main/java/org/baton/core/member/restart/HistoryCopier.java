@@ -1,0 +1,301 @@
+package org.baton.core.member.restart;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.baton.api.Snapshot;
+import org.baton.core.member.transfer.FileTransfer;
+import org.baton.core.member.transfer.MonitoredExport;
+import org.baton.core.platform.Disk;
+import org.baton.core.storage.record.HistoryRetention;
+import org.baton.core.storage.segment.DiskQueue;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.service.Clock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Copies what this member lacks of a history, one file at a time, and serves its own files. */
+final class HistoryCopier {
+  private static final Logger LOG = PlainTextLogger.getLogger(HistoryCopier.class);
+
+  private final LocalMember local;
+  private final DiskQueue diskQueue;
+  private final DiskWatchdog watchdog;
+  private final FileTransfer<StoredFile> transfer;
+
+  /** The copied jars for which no entries have been copied yet. */
+  private final List<String> prefetchedJarHashes = new ArrayList<>();
+
+  private Inventory inventory = Inventory.EMPTY;
+  private Inventory spooled = Inventory.EMPTY;
+  private @Nullable SpoolOverlay overlay;
+  private Inventory.@Nullable Extent onlySnapshot;
+  private boolean copying;
+  private boolean failed;
+  private boolean copiesJarsFirst = true;
+  private int failedDownloadCount;
+
+  /** {@code onStaleInventory} gets the message of a {@link StaleInventoryException}. */
+  HistoryCopier(
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      Consumer<String> onStaleInventory) {
+    this.local = local;
+    this.diskQueue =
+        new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
+    this.watchdog = new DiskWatchdog(context, this::reportHang);
+    this.transfer =
+        new FileTransfer<>(
+            context,
+            local,
+            protocolExecutor,
+            StoredFile.class,
+            Integer.MAX_VALUE,
+            file ->
+                prepareExport(
+                    file, it -> protocolExecutor.execute(() -> onStaleInventory.accept(it))));
+    transfer.setExportExecutor(local.platform().getDiskExecutor());
+  }
+
+  private Snapshot prepareExport(StoredFile file, Consumer<String> onStaleInventory) {
+    DiskWatchdog.Task task = watchdog.startTask();
+    Snapshot writer =
+        output -> {
+          try (task) {
+            openDirectory(task).exportFile(file, task.watchWrites(output));
+          } catch (StaleInventoryException e) {
+            onStaleInventory.accept(String.valueOf(e.getMessage()));
+            throw e;
+          }
+        };
+    return new MonitoredExport(writer, () -> watchdog.isProgressing(task));
+  }
+
+  private void reportHang() {
+    LOG.error(
+        "{} answers a restart without its data directory, because copying a file has made no progress for {} s",
+        local.self(),
+        DiskWatchdog.TIMEOUT_SECONDS);
+  }
+
+  /** Tells whether this member can neither serve nor store the files of its inventory. */
+  boolean isDiskHung() {
+    return watchdog.isHung();
+  }
+
+  Inventory getInventory() {
+    return inventory;
+  }
+
+  void setInventory(Inventory found) {
+    inventory = found;
+  }
+
+  /** Tells whether the last file could not be stored. */
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /**
+   * Returns true if the data directory has caught up with {@code history}, and otherwise copies
+   * files until a failure.
+   *
+   * <p>Entries may include an undelivered commit, so they follow their active jars, as in a running
+   * archive. After a failure they come first if that can free space, because only they make the
+   * dropped jars obsolete. A snapshot has only durable commits.
+   */
+  boolean copyTail(PooledHistory history) {
+    List<PooledHistory.Offer> offers = history.listTailOffers(inventory);
+    if (offers.isEmpty()) {
+      prefetchedJarHashes.clear();
+    } else if (!copying) {
+      StoredHistory.assemble(history.listExtents(inventory))
+          .map(it -> it.extents().getFirst())
+          .filter(it -> !it.equals(onlySnapshot))
+          .ifPresent(this::deleteFilesBefore);
+      if (failed && !copying && history.mayMakeFilesObsolete(inventory)) {
+        copiesJarsFirst = false;
+        deleteJarsExcept(
+            offers.getFirst().file() instanceof StoredFile.Jar
+                ? history.listRequiredJarHashes()
+                : inventory.jarHashes().stream()
+                    .filter(it -> !prefetchedJarHashes.contains(it))
+                    .filter(it -> !history.isJarAheadOfEntries(it, inventory))
+                    .toList());
+      }
+    }
+    List<PooledHistory.Offer> jarOffers =
+        copiesJarsFirst && offers.stream().anyMatch(it -> it.file() instanceof StoredFile.Segment)
+            ? history.listActiveJarOffers(inventory)
+            : List.of();
+    copyFile(
+        jarOffers.isEmpty() ? offers : jarOffers,
+        history,
+        getDisk(),
+        added -> {
+          if (jarOffers.isEmpty()) {
+            prefetchedJarHashes.clear();
+          } else {
+            prefetchedJarHashes.addAll(added.jarHashes());
+          }
+          inventory = inventory.merge(added);
+          copyTail(history);
+        });
+    return offers.isEmpty();
+  }
+
+  /** Returns the replay of {@code history}, once the files that the directory lacks are spooled. */
+  Optional<ArchiveReplay> prepareReplay(PooledHistory history) {
+    if (overlay == null) {
+      overlay = new SpoolOverlay(local.platform());
+    }
+    Inventory readable = inventory.merge(spooled);
+    Optional<StoredHistory> stored = StoredHistory.assemble(history.listExtents(readable));
+    List<PooledHistory.Offer> offers =
+        history.listOffers(stored.map(StoredHistory::getEnd), readable.jarHashes());
+    copyFile(
+        offers,
+        history,
+        overlay,
+        added -> {
+          spooled = spooled.merge(added);
+          prepareReplay(history);
+        });
+    if (copying) {
+      return Optional.empty();
+    }
+    if (stored.orElseThrow().getEnd().isAfter(history.end())) {
+      // The spooled files are from an earlier attempt, whose longest archive no longer answers.
+      deleteSpooledFiles();
+      return Optional.empty();
+    }
+    return Optional.of(new ArchiveReplay(overlay, stored.get(), readable.jarHashes()));
+  }
+
+  /** Ends all transfers, and deletes their spool files. */
+  void close() {
+    transfer.close();
+    deleteSpooledFiles();
+  }
+
+  /** Frees space for a tail that another disk of the same size has room for. */
+  private void deleteFilesBefore(Inventory.Extent snapshot) {
+    List<Inventory.Extent> superseded = inventory.listSuperseded(snapshot);
+    inventory = inventory.remove(superseded);
+    onlySnapshot = snapshot;
+    copying = true;
+    DiskWatchdog.Task task = watchdog.startTask();
+    DataDirectory directory = openDirectory(task);
+    runDiskTask(
+        task,
+        () -> {
+          long epochSeconds = new HistoryRetention(local).getEpochSeconds();
+          directory.retireArchives(superseded, epochSeconds);
+          directory.deleteSpareSnapshot(snapshot, epochSeconds);
+          return snapshot;
+        },
+        _ -> {});
+  }
+
+  /** Frees space. The last entry in this directory must need none of the other jars. */
+  private void deleteJarsExcept(List<String> requiredHashes) {
+    if (requiredHashes.containsAll(inventory.jarHashes())) {
+      return;
+    }
+    inventory = inventory.retainJars(requiredHashes);
+    copying = true;
+    DiskWatchdog.Task task = watchdog.startTask();
+    runDiskTask(
+        task,
+        () -> {
+          openDirectory(task).deleteJarsExcept(requiredHashes);
+          return requiredHashes;
+        },
+        _ -> {});
+  }
+
+  /** Does nothing during another copy. A failed download is repeated with the next offer. */
+  private void copyFile(
+      List<PooledHistory.Offer> offers,
+      PooledHistory history,
+      Disk target,
+      Consumer<Inventory> onCopied) {
+    if (offers.isEmpty() || copying) {
+      return;
+    }
+    copying = true;
+    PooledHistory.Offer offer = offers.get(failedDownloadCount % offers.size());
+    LOG.debug("{} copies {} from {}", local.self(), offer.file(), offer.member());
+    transfer.download(
+        offer.member(),
+        offer.file(),
+        FileTransfer.Priority.FOREGROUND,
+        input -> {
+          DiskWatchdog.Task task = watchdog.startTask();
+          runDiskTask(
+              task,
+              () -> {
+                openDirectory(task).trimHistory(local, 0);
+                return new DataDirectory(target, task::recordProgress)
+                    .importFile(
+                        offer.file(),
+                        history.generation(),
+                        local,
+                        new ProgressInputStream(input, task::recordProgress));
+              },
+              onCopied);
+        },
+        this::onDownloadFailed);
+  }
+
+  private DataDirectory openDirectory(DiskWatchdog.Task task) {
+    return new DataDirectory(getDisk(), task::recordProgress);
+  }
+
+  private <T> void runDiskTask(DiskWatchdog.Task task, Callable<T> work, Consumer<T> onSuccess) {
+    diskQueue.run(
+        () -> {
+          try (task) {
+            return work.call();
+          }
+        },
+        result -> {
+          copying = false;
+          failed = false;
+          onSuccess.accept(result);
+        },
+        cause -> {
+          if (!failed) {
+            LOG.warn("{} cannot store a file for the restart: {}", local.self(), cause.toString());
+          }
+          copying = false;
+          failed = true;
+        });
+  }
+
+  private void onDownloadFailed(String reason) {
+    LOG.warn("{} cannot download a file for the restart: {}", local.self(), reason);
+    failedDownloadCount++;
+    copying = false;
+  }
+
+  private void deleteSpooledFiles() {
+    try (SpoolOverlay _ = overlay) {
+      overlay = null;
+      spooled = Inventory.EMPTY;
+    } catch (IOException e) {
+      LOG.warn("cannot close a spool file", e);
+    }
+  }
+
+  private Disk getDisk() {
+    return local.platform().getDisk().orElseThrow();
+  }
+}

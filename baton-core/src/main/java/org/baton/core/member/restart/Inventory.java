@@ -1,0 +1,110 @@
+package org.baton.core.member.restart;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.Generation;
+import org.baton.core.state.MemberSample;
+import org.baton.core.storage.record.EndMark;
+
+/** What a data directory holds intact. */
+record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> endMarks) {
+  static final Inventory EMPTY = new Inventory(List.of(), List.of());
+
+  /**
+   * The entries of one archive after {@code start}, up to {@code end}. Archives hold only decided
+   * slots, so all extents of a generation are ranges of one sequence.
+   *
+   * @param hasSnapshot there is a snapshot at {@code start}
+   * @param damaged synced entries may be missing after {@code end}
+   * @param syncedEnd a power loss may erase the later entries, although they are readable
+   * @param members identifies the history if {@code generation} has no founder
+   * @param requiredJars follows from the last state in this extent
+   */
+  record Extent(
+      String archiveName,
+      Generation generation,
+      boolean hasSnapshot,
+      ArchivePosition start,
+      ArchivePosition end,
+      boolean damaged,
+      ArchivePosition syncedEnd,
+      MemberSample members,
+      RequiredJars requiredJars) {
+    Extent withMembers(MemberSample sample) {
+      return new Extent(
+          archiveName,
+          generation,
+          hasSnapshot,
+          start,
+          end,
+          damaged,
+          syncedEnd,
+          sample,
+          requiredJars);
+    }
+
+    boolean continuesFrom(ArchivePosition position) {
+      return !start.isAfter(position) && end.isAfter(position);
+    }
+  }
+
+  Inventory(List<Extent> extents, List<String> jarHashes) {
+    this(extents, jarHashes, List.of());
+  }
+
+  List<Extent> listExtents(Generation generation) {
+    return extents.stream().filter(it -> it.generation().equals(generation)).toList();
+  }
+
+  /** The result may mix several histories. */
+  List<Extent> listExtents(long generationNumber) {
+    return extents.stream().filter(it -> it.generation().number() == generationNumber).toList();
+  }
+
+  Optional<Extent> findLastSnapshot() {
+    return extents.reversed().stream().filter(Extent::hasSnapshot).findFirst();
+  }
+
+  /** Tells whether the directory is known to have lost its last entries of {@code generation}. */
+  boolean hasLostEnd(Generation generation) {
+    List<Extent> all = listExtents(generation);
+    return all.stream()
+        .filter(Extent::damaged)
+        .anyMatch(damaged -> all.stream().noneMatch(it -> it.end().isAfter(damaged.end())));
+  }
+
+  /** Returns the extents that end before the snapshot of {@code newest}. */
+  List<Extent> listSuperseded(Extent newest) {
+    return listExtents(newest.generation()).stream()
+        .filter(it -> newest.start().isAfter(it.end()))
+        .toList();
+  }
+
+  /** Tells whether the last state of any extent needs the jar {@code hash}. */
+  boolean requiresJar(String hash) {
+    return extents.stream().anyMatch(it -> it.requiredJars().hashes().contains(hash));
+  }
+
+  Inventory remove(List<Extent> deleted) {
+    return new Inventory(
+        extents.stream().filter(it -> !deleted.contains(it)).toList(), jarHashes, endMarks);
+  }
+
+  Inventory retainJars(List<String> hashes) {
+    return new Inventory(extents, jarHashes.stream().filter(hashes::contains).toList(), endMarks);
+  }
+
+  /** The end marks stay, because they show what a restart without these files would lose. */
+  Inventory removeFiles() {
+    return new Inventory(List.of(), List.of(), endMarks);
+  }
+
+  Inventory merge(Inventory other) {
+    return new Inventory(
+        Stream.concat(extents.stream(), other.extents.stream()).toList(),
+        Stream.concat(jarHashes.stream(), other.jarHashes.stream()).toList(),
+        Stream.concat(endMarks.stream(), other.endMarks.stream()).toList());
+  }
+}

@@ -1,0 +1,337 @@
+package org.baton.core.member.transfer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.baton.api.Artifact;
+import org.baton.api.ModuleKind;
+import org.baton.api.ModuleSpec;
+import org.baton.api.SwapRequest;
+import org.baton.core.member.service.OwnNode;
+import org.baton.core.platform.ModuleLoader;
+import org.baton.core.platform.Platform;
+import org.baton.core.service.ModuleLibrary;
+import org.baton.core.service.ModuleLibrary.Results;
+import org.baton.core.state.Deployment;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.SwapProposal;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.core.text.ThrowableCopy;
+import org.baton.spi.Listener;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ModuleFactory;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Loads module factories in the background, and caches them while the group retains them. */
+public final class JarLibrary implements ProtocolModule {
+  private static final Logger LOG = PlainTextLogger.getLogger(JarLibrary.class);
+
+  private static final int MAX_CHUNK_COUNT = Artifact.MAX_BYTES / Spool.CHUNK_BYTES + 1;
+
+  /** A member briefly holds three copies of a jar, which may take half of its heap. */
+  public static final int HEAP_BYTES_PER_JAR_BYTE = 6;
+
+  /** A module's code, which does not depend on its parameters. */
+  private record CodeKey(ModuleKind kind, String name, String hash) {
+    static CodeKey of(ModuleSpec spec) {
+      return new CodeKey(spec.kind(), spec.name(), spec.artifactHash());
+    }
+  }
+
+  /** Reads a jar from the data directory, on a background thread. */
+  @FunctionalInterface
+  public interface ArchiveReader {
+    Artifact readJar(String hash) throws IOException;
+  }
+
+  private record Waiter(ModuleSpec spec, Results results) {}
+
+  private record PendingImport(Runnable onStored, Consumer<String> onFailure) {}
+
+  private static final class Code {
+    final ModuleSpec spec;
+    final List<Waiter> waiters = new ArrayList<>();
+    boolean loading;
+    @Nullable ModuleFactory factory;
+
+    Code(ModuleSpec spec) {
+      this.spec = spec;
+    }
+  }
+
+  private final Platform platform;
+  private final Executor protocolExecutor;
+  private final JarStore jars;
+
+  /** One for each chunk on the heap, so that all loads together hold at most the largest jar. */
+  private final Semaphore heapPermits = new Semaphore(MAX_CHUNK_COUNT);
+
+  private final Map<CodeKey, Code> codes = new LinkedHashMap<>();
+  private final Map<String, List<ModuleSpec>> pinnedModules = new TreeMap<>();
+
+  private final Map<String, PendingImport> importsByHash = new TreeMap<>();
+  private Set<ModuleSpec> retainedModules = new LinkedHashSet<>();
+  private @Nullable Deployment deployment;
+
+  public JarLibrary(ModuleContext context, LocalMember local, Executor protocolExecutor) {
+
+    this.platform = local.platform();
+    this.protocolExecutor = protocolExecutor;
+    jars = new JarStore(context, local, protocolExecutor, this::onJarSettled);
+    context.provide(ModuleLibrary.SERVICE, new Provider(context, Runnable::run));
+    context.subscribe(OwnNode.SERVICE, new GroupEvents());
+  }
+
+  /** Provides the library to the node side. Its requests wait until this side knows their state. */
+  public ProtocolModule createProxy(ModuleContext context) {
+    Provider proxy = new Provider(context, protocolExecutor);
+    context.provide(ModuleLibrary.SERVICE, proxy);
+    return proxy;
+  }
+
+  /** Returns the reason that an operator sees for a failure of the {@link ModuleLoader}. */
+  public static String describeFailure(Throwable failure) {
+    return failure instanceof ModuleLoader.Refused
+        ? String.valueOf(failure.getMessage())
+        : ThrowableCopy.of(failure).toString();
+  }
+
+  private void loadModule(ModuleSpec spec, Results results) {
+    Code code = codes.computeIfAbsent(CodeKey.of(spec), _ -> new Code(spec));
+    if (code.factory != null) {
+      results.onLoaded(spec, code.factory);
+      return;
+    }
+    code.waiters.add(new Waiter(spec, results));
+    if (!spec.hasArtifact()) {
+      startLoading(code, null);
+      return;
+    }
+    Content jar = jars.fetchJar(spec.artifactHash());
+    if (jar.isComplete()) {
+      startLoading(code, jar);
+    }
+  }
+
+  private void authorizeSwap(SwapProposal proposal, Results results) {
+    runInBackground(
+        () -> platform.getModuleLoader().authorize(proposal.toRequest()),
+        _ -> results.onAuthorized(proposal.id()),
+        failure ->
+            results.onAuthorizationFailed(
+                proposal.id(), describeFailure(failure), failure instanceof ModuleLoader.Expired));
+  }
+
+  /** Tells whether the group retains the jar with this hash. */
+  public boolean isRetained(String hash) {
+    return retainedModules.stream().anyMatch(spec -> spec.artifactHash().equals(hash));
+  }
+
+  /** Returns a blocking reader of the jar with this hash, if this member holds all of it. */
+  public Optional<Callable<Artifact>> findJar(String hash) {
+    return Optional.ofNullable(jars.findJar(hash))
+        .filter(Content::isComplete)
+        .map(jar -> () -> readJar(hash, jar));
+  }
+
+  /**
+   * Adds a jar from the archive, before the group's first state, which must retain it. {@code
+   * archive} must stay readable until one of the callbacks has run.
+   */
+  public void addJar(
+      String hash, ArchiveReader archive, Runnable onStored, Consumer<String> onFailure) {
+    importsByHash.put(hash, new PendingImport(onStored, onFailure));
+    jars.addJar(
+        hash,
+        output -> {
+          heapPermits.acquireUninterruptibly(MAX_CHUNK_COUNT);
+          try {
+            archive.readJar(hash).openStream().transferTo(output);
+          } finally {
+            heapPermits.release(MAX_CHUNK_COUNT);
+          }
+        });
+  }
+
+  /** Holds the jars of a local request until {@link #unpinJars}. */
+  public void pinJars(SwapRequest request) {
+    pinnedModules.put(request.id(), request.modules());
+    for (Artifact jar : request.artifacts()) {
+      if (request.modules().stream().anyMatch(it -> it.artifactHash().equals(jar.getHash()))) {
+        jars.addJar(jar.getHash(), output -> jar.openStream().transferTo(output));
+      }
+    }
+  }
+
+  public void unpinJars(String swapId) {
+    pinnedModules.remove(swapId);
+    dropUnusedCode();
+  }
+
+  /** Drops all jars and factories. Called when the member terminates. */
+  public void close() {
+    importsByHash.clear();
+    jars.close();
+    codes.clear();
+  }
+
+  private void dropUnusedCode() {
+    List<ModuleSpec> used = new ArrayList<>(retainedModules);
+    pinnedModules.values().forEach(used::addAll);
+    codes.keySet().retainAll(used.stream().map(CodeKey::of).toList());
+    jars.retainOnly(used.stream().map(ModuleSpec::artifactHash).collect(Collectors.toSet()));
+  }
+
+  private void onJarSettled(String hash, Content jar) {
+    for (Code code : List.copyOf(codes.values())) {
+      if (code.spec.artifactHash().equals(hash) && !code.loading) {
+        String failure = jar.getFailure();
+        if (failure == null) {
+          startLoading(code, jar);
+        } else {
+          failLoading(code, failure);
+        }
+      }
+    }
+    PendingImport pending = importsByHash.remove(hash);
+    if (pending != null) {
+      Optional.ofNullable(jar.getFailure())
+          .ifPresentOrElse(pending.onFailure(), pending.onStored());
+    }
+  }
+
+  private void startLoading(Code code, @Nullable Content jar) {
+    if (code.loading) {
+      return;
+    }
+    code.loading = true;
+    String hash = code.spec.artifactHash();
+    List<SwapRequest> requests = deployment == null ? List.of() : deployment.listJarRequests(hash);
+
+    int chunkCount = jar == null ? 0 : Math.min(jar.getChunkCount(), MAX_CHUNK_COUNT);
+    runInBackground(
+        () -> {
+          ModuleLoader loader = platform.getModuleLoader();
+          if (jar != null) {
+            loader.verifyJar(hash, requests);
+          }
+          heapPermits.acquire(chunkCount);
+          try {
+            return loader.load(code.spec, jar == null ? null : readJar(hash, jar));
+          } finally {
+            heapPermits.release(chunkCount);
+          }
+        },
+        factory -> finishLoading(code, factory),
+        failure -> {
+          failLoading(code, describeFailure(failure));
+          if (jar != null && failure instanceof IOException) {
+            jar.fail(describeFailure(failure));
+          }
+        });
+  }
+
+  private static Artifact readJar(String hash, Content jar)
+      throws IOException, ModuleLoader.Refused {
+    long requiredBytes = (long) HEAP_BYTES_PER_JAR_BYTE * jar.getChunkCount() * Spool.CHUNK_BYTES;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (requiredBytes > heapBytes) {
+      throw new ModuleLoader.Refused(
+          "the jar needs a heap of %d MiB, but the member's has %d MiB; raise -Xmx"
+              .formatted(requiredBytes >> 20, heapBytes >> 20));
+    }
+    try (InputStream counted = jar.openStream(() -> {});
+        InputStream input = jar.openStream(() -> {})) {
+      long byteCount = counted.transferTo(OutputStream.nullOutputStream());
+      Artifact artifact = Artifact.readFrom(input, (int) Math.min(byteCount, Artifact.MAX_BYTES));
+      if (!artifact.getHash().equals(hash)) {
+        throw new IOException("the jar " + hash + " has the hash " + artifact.getHash());
+      }
+      return artifact;
+    }
+  }
+
+  private void finishLoading(Code code, ModuleFactory factory) {
+    if (codes.get(CodeKey.of(code.spec)) == code) {
+      code.factory = factory;
+      code.waiters.forEach(waiter -> waiter.results().onLoaded(waiter.spec(), factory));
+      code.waiters.clear();
+    }
+  }
+
+  /** A failure is not cached, because the jar or the class may be present at the next attempt. */
+  private void failLoading(Code code, String reason) {
+    if (codes.remove(CodeKey.of(code.spec), code)) {
+      LOG.warn("cannot load {}: {}", code.spec, reason);
+      code.waiters.forEach(waiter -> waiter.results().onLoadFailed(waiter.spec(), reason));
+    }
+  }
+
+  /** A jar's code can throw anything, including a {@link LinkageError}. */
+  private <T> void runInBackground(
+      Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    platform
+        .getBackgroundExecutor()
+        .execute(
+            () -> {
+              try {
+                T result = task.call();
+                protocolExecutor.execute(() -> onSuccess.accept(result));
+              } catch (Throwable failure) {
+                protocolExecutor.execute(() -> onFailure.accept(failure));
+              }
+            });
+  }
+
+  private final class Provider implements ProtocolModule, ModuleLibrary {
+    private final ModuleContext context;
+    private final Executor executor;
+
+    Provider(ModuleContext context, Executor executor) {
+      this.context = context;
+      this.executor = executor;
+    }
+
+    @Override
+    public void load(ModuleSpec spec, Listener<Results> listener) {
+      executor.execute(() -> loadModule(spec, context.getReplier(SERVICE, listener)));
+    }
+
+    @Override
+    public void authorize(SwapProposal proposal, Listener<Results> listener) {
+      executor.execute(() -> authorizeSwap(proposal, context.getReplier(SERVICE, listener)));
+    }
+  }
+
+  private final class GroupEvents implements OwnNode.Events {
+    /** Every member holds every retained jar, so that a rollback survives any minority's crash. */
+    @Override
+    public void onState(GroupState state, Roster roster) {
+
+      deployment = state.deployment();
+      retainedModules = deployment.getRetainedModules();
+      jars.setGroup(roster, deployment.pendingSwap());
+      dropUnusedCode();
+      retainedModules.stream()
+          .filter(ModuleSpec::hasArtifact)
+          .forEach(spec -> jars.fetchJar(spec.artifactHash()));
+    }
+  }
+}

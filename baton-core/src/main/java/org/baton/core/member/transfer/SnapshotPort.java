@@ -1,0 +1,31 @@
+package org.baton.core.member.transfer;
+
+import java.io.InputStream;
+import java.util.function.BiConsumer;
+import org.baton.api.Application;
+
+/** The application, as state transfer sees it. No method blocks. */
+public interface SnapshotPort {
+  /** Tells whether the application has its state. */
+  boolean isRestored();
+
+  /** Tells whether the application reads its next slots from the archives. */
+  boolean isFarBehind();
+
+  /** Runs {@code task} on the delivery thread, once the state includes {@code minSlot}. */
+  void runBetweenSlots(long minSlot, BiConsumer<Application, SnapshotPosition> task);
+
+  /** See {@link SnapshotDelay}. */
+  long getSnapshotDelayNanos();
+
+  /** See {@link SnapshotDelay#setExternalWork}. */
+  default boolean hasExternalSnapshotWork() {
+    return false;
+  }
+
+  /** See {@link SnapshotDelay#isOverdue}. */
+  boolean isSnapshotOverdue();
+
+  /** Restores a complete snapshot on the delivery thread, and closes it. Called at most once. */
+  void restore(SnapshotPosition position, InputStream snapshot);
+}

@@ -1,0 +1,50 @@
+package org.baton.core.member.transfer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+
+/** Reads a complete {@link Spool} from its start. */
+final class SpoolInputStream extends InputStream {
+  private final Spool spool;
+  private final Runnable onClose;
+  private ByteBuffer chunk = ByteBuffer.allocate(0);
+  private int nextChunkIndex;
+  private boolean atLastChunk;
+
+  SpoolInputStream(Spool spool, Runnable onClose) {
+    this.spool = spool;
+    this.onClose = onClose;
+  }
+
+  @Override
+  public int read() throws IOException {
+    return fillChunk() ? Byte.toUnsignedInt(chunk.get()) : -1;
+  }
+
+  @Override
+  public int read(byte[] bytes, int offset, int maxBytes) throws IOException {
+    Objects.checkFromIndexSize(offset, maxBytes, bytes.length);
+    if (maxBytes > 0 && !fillChunk()) {
+      return -1;
+    }
+    int byteCount = Math.min(maxBytes, chunk.remaining());
+    chunk.get(bytes, offset, byteCount);
+    return byteCount;
+  }
+
+  @Override
+  public void close() {
+    onClose.run();
+  }
+
+  private boolean fillChunk() throws IOException {
+    if (!chunk.hasRemaining() && !atLastChunk) {
+      byte[] bytes = spool.readChunk(nextChunkIndex++);
+      atLastChunk = Spool.isLast(bytes);
+      chunk = ByteBuffer.wrap(bytes);
+    }
+    return chunk.hasRemaining();
+  }
+}

@@ -1,0 +1,180 @@
+package org.baton.core.node.block;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.List;
+import org.baton.core.block.Block;
+import org.baton.core.node.repair.RepairableLane;
+import org.baton.core.node.repair.SentCopies;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This member's blocks of one writer. Positions satisfy ordered &le; logged &le; held &le; known.
+ */
+final class Lane implements RepairableLane {
+  /** A block, and what has happened to it here. */
+  static final class Entry {
+    Block block;
+    final long storedNanos;
+    final SentCopies copies;
+
+    /** The header with which a route last delivered the block. */
+    BlockFrame.@Nullable Push received;
+
+    /** The header with the highest attempt that was received or sent. */
+    BlockFrame.@Nullable Push latest;
+
+    /** The copies that multicast modules have sent. */
+    int forwardedCount;
+
+    Entry(Block block, long storedNanos) {
+      this.block = block;
+      this.copies = new SentCopies(block.getByteCount());
+      this.storedNanos = storedNanos;
+    }
+
+    void recordRoute(BlockFrame.Push push) {
+      if (latest == null || push.route().attempt() >= latest.route().attempt()) {
+        latest = push;
+      }
+    }
+  }
+
+  private final long writerId;
+  private final LongObjectHashMap<Entry> entries = new LongObjectHashMap<>();
+  private long orderedPosition;
+  private long loggedPosition;
+  private long heldPosition;
+  private long receivedPosition;
+  private long knownPosition;
+  private long lastSourceId;
+  private long parentId;
+  private boolean closed;
+
+  Lane(long writerId, long orderedPosition) {
+    this.writerId = writerId;
+    this.orderedPosition = orderedPosition;
+    this.loggedPosition = orderedPosition;
+    this.heldPosition = orderedPosition;
+    this.knownPosition = orderedPosition;
+  }
+
+  @Override
+  public long getWriterId() {
+    return writerId;
+  }
+
+  long getOrderedPosition() {
+    return orderedPosition;
+  }
+
+  @Override
+  public long getHeldPosition() {
+    return heldPosition;
+  }
+
+  @Override
+  public long getReceivedPosition() {
+    return receivedPosition;
+  }
+
+  @Override
+  public long getParentId() {
+    return parentId;
+  }
+
+  /** A push from {@code sourceId} extended the held prefix. */
+  void recordSource(long sourceId) {
+    parentId = sourceId == lastSourceId ? sourceId : 0;
+    lastSourceId = sourceId;
+  }
+
+  @Override
+  public long getKnownPosition() {
+    return knownPosition;
+  }
+
+  @Nullable Entry find(long sequence) {
+    return entries.get(sequence);
+  }
+
+  @Override
+  public boolean isMissing(long sequence) {
+    return !closed && sequence > heldPosition && !entries.containsKey(sequence);
+  }
+
+  /** Stores a missing block, and tells whether the held prefix grew. */
+  boolean store(Entry entry) {
+    long sequence = entry.block.getId().sequence();
+    entries.put(sequence, entry);
+    receivedPosition = Math.max(receivedPosition, sequence);
+    learn(sequence);
+    long previousPosition = heldPosition;
+    while (entries.containsKey(heldPosition + 1)) {
+      heldPosition++;
+    }
+    return heldPosition > previousPosition;
+  }
+
+  /** Adds the held blocks up to {@code lastSequence} that are not logged to {@code blocks}. */
+  void collectUnloggedBlocks(long lastSequence, List<Block> blocks) {
+    for (long sequence = loggedPosition + 1; sequence <= lastSequence; sequence++) {
+      blocks.add(requireNonNull(find(sequence)).block);
+    }
+  }
+
+  void markLogged(long sequence) {
+    loggedPosition = Math.max(loggedPosition, sequence);
+  }
+
+  void resetLoggedPosition() {
+    loggedPosition = orderedPosition;
+  }
+
+  void learn(long sequence) {
+    if (!closed) {
+      knownPosition = Math.max(knownPosition, sequence);
+    }
+  }
+
+  void markOrdered(long sequence) {
+    orderedPosition = Math.max(orderedPosition, sequence);
+    markLogged(sequence);
+  }
+
+  /** Removes a block, which the caller then owns. */
+  Block removeBlock(long sequence) {
+    return requireNonNull(entries.remove(sequence)).block;
+  }
+
+  /** Frees a block, and returns its size. */
+  private int release(long sequence) {
+    Block block = removeBlock(sequence);
+    int byteCount = block.getByteCount();
+    block.release();
+    return byteCount;
+  }
+
+  /** Refuses further blocks, frees those after {@code lastRetained}, and returns their size. */
+  long close(long lastRetained) {
+    closed = true;
+    heldPosition = orderedPosition;
+    knownPosition = orderedPosition;
+    long byteCount = 0;
+    for (long sequence : List.copyOf(entries.keySet())) {
+      if (sequence > lastRetained) {
+        byteCount += release(sequence);
+      }
+    }
+    return byteCount;
+  }
+
+  int getBlockCount() {
+    return entries.size();
+  }
+
+  boolean isClosedAndEmpty() {
+    return closed && entries.isEmpty();
+  }
+}

@@ -1,0 +1,240 @@
+package org.baton.core.node.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.baton.api.Peer;
+import org.baton.core.block.Block;
+import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.RunRange;
+
+/**
+ * Turns ordered runs into each sender's messages, once each and in send order.
+ *
+ * <p>A run may be ordered twice, because its sender repeated it, or before its predecessor, because
+ * they took different lanes. The filter drops the first kind and holds back the second. It depends
+ * on the log alone, so every member makes the same choices.
+ */
+final class DeliveryFilter {
+  /** A block of a cut, with the number of its runs that are neither delivered nor dropped. */
+  private static final class OpenBlock {
+    final Block block;
+    final BitSet orderedRuns = new BitSet();
+    int unresolvedRunCount;
+
+    OpenBlock(Block block) {
+      this.block = block;
+      this.unresolvedRunCount = block.getRunCount();
+    }
+
+    IntStream streamUnorderedRuns() {
+      return IntStream.range(0, block.getRunCount()).filter(index -> !orderedRuns.get(index));
+    }
+  }
+
+  private record HeldRun(OpenBlock source, int runIndex) {}
+
+  private static final class Sender {
+    final Peer peer;
+    final TreeMap<Long, HeldRun> heldRuns = new TreeMap<>();
+    long lastSequence;
+
+    Sender(Peer peer, long lastSequence) {
+      this.peer = peer;
+      this.lastSequence = lastSequence;
+    }
+  }
+
+  private final Consumer<BlockId> resolvedBlocks;
+  private final LongObjectHashMap<Sender> senders = new LongObjectHashMap<>();
+  private final Map<BlockId, OpenBlock> partlyOrderedBlocks = new LinkedHashMap<>();
+  private long orderedIndex;
+
+  /** {@code resolvedBlocks} receives each block once the filter no longer refers to it. */
+  DeliveryFilter(Consumer<BlockId> resolvedBlocks) {
+    this.resolvedBlocks = resolvedBlocks;
+  }
+
+  /**
+   * Starts an epoch with no held or unordered runs, which makes its start a compact snapshot. Runs
+   * of members that are not its voters are dropped from here on.
+   */
+  void enterEpoch(EpochStart start) {
+    dropHeldRuns();
+    for (OpenBlock source : partlyOrderedBlocks.values()) {
+      source.streamUnorderedRuns().forEach(_ -> resolve(source));
+    }
+    partlyOrderedBlocks.clear();
+    senders.clear();
+    for (Peer voter : start.state().membership().voters()) {
+      senders.put(
+          voter.id(), new Sender(voter, start.senderSequences().getOrDefault(voter.id(), 0L)));
+    }
+    orderedIndex = start.orderedIndex();
+  }
+
+  /** Their senders repeat them. */
+  void dropHeldRuns() {
+    for (Sender sender : senders.values()) {
+      sender.heldRuns.values().forEach(run -> resolve(run.source()));
+      sender.heldRuns.clear();
+    }
+  }
+
+  /** Returns the uncompressed size of the blocks with a held run. */
+  long countHeldBytes() {
+    return senders.values().stream()
+        .flatMap(sender -> sender.heldRuns.values().stream())
+        .map(HeldRun::source)
+        .distinct()
+        .mapToLong(source -> source.block.getUncompressedByteCount())
+        .sum();
+  }
+
+  SavedExecution.Filter save(List<Peer> voters) {
+    Map<OpenBlock, List<Integer>> heldRuns = new LinkedHashMap<>();
+    partlyOrderedBlocks.values().forEach(source -> heldRuns.put(source, new ArrayList<>()));
+    List<Long> lastSequences = new ArrayList<>(voters.size());
+    for (Peer voter : voters) {
+      Sender sender = requireNonNull(senders.get(voter.id()));
+      lastSequences.add(sender.lastSequence);
+      for (HeldRun run : sender.heldRuns.values()) {
+        heldRuns.computeIfAbsent(run.source(), _ -> new ArrayList<>()).add(run.runIndex());
+      }
+    }
+    List<SavedExecution.OpenBlock> openBlocks = new ArrayList<>();
+    heldRuns.forEach(
+        (source, runIndexes) ->
+            openBlocks.add(
+                new SavedExecution.OpenBlock(
+                    source.block.getId(),
+                    source.streamUnorderedRuns().boxed().toList(),
+                    runIndexes)));
+    return new SavedExecution.Filter(orderedIndex, lastSequences, openBlocks);
+  }
+
+  /** Initializes a new filter from the result of {@link #save} for the same {@code voters}. */
+  void restore(SavedExecution.Filter saved, List<Peer> voters, Function<BlockId, Block> blocks) {
+    orderedIndex = saved.orderedIndex();
+    for (int rank = 0; rank < voters.size(); rank++) {
+      Peer voter = voters.get(rank);
+      senders.put(voter.id(), new Sender(voter, saved.lastSequences().get(rank)));
+    }
+    for (SavedExecution.OpenBlock open : saved.openBlocks()) {
+      OpenBlock source = new OpenBlock(blocks.apply(open.id()));
+      source.orderedRuns.set(0, source.block.getRunCount());
+      open.unorderedRuns().forEach(source.orderedRuns::clear);
+      source.unresolvedRunCount = open.unorderedRuns().size() + open.heldRuns().size();
+      if (!open.unorderedRuns().isEmpty()) {
+        partlyOrderedBlocks.put(open.id(), source);
+      }
+      for (int runIndex : open.heldRuns()) {
+        Sender sender = requireNonNull(senders.get(source.block.getSenderId(runIndex)));
+        sender.heldRuns.put(source.block.getFirstSequence(runIndex), new HeldRun(source, runIndex));
+      }
+    }
+  }
+
+  /** Retains a block of a cut until all its runs are ordered. */
+  void addBlock(Block block) {
+    partlyOrderedBlocks.put(block.getId(), new OpenBlock(block));
+  }
+
+  /**
+   * Orders the runs of {@code range} that are new, and appends what becomes deliverable to {@code
+   * output}.
+   */
+  void accept(RunRange range, List<ExecutedSlot.DeliveredRun> output) {
+    OpenBlock source = partlyOrderedBlocks.get(range.block());
+    if (source == null) {
+      return;
+    }
+    int runCount = source.block.getRunCount();
+    for (int index = range.firstRunIndex();
+        index < Math.min(range.endRunIndex(), runCount);
+        index++) {
+      if (!source.orderedRuns.get(index)) {
+        source.orderedRuns.set(index);
+        acceptRun(source, index, output);
+      }
+    }
+    if (source.orderedRuns.nextClearBit(0) == runCount) {
+      partlyOrderedBlocks.remove(range.block());
+    }
+  }
+
+  List<BlockId> listPartlyOrderedBlocks() {
+    return List.copyOf(partlyOrderedBlocks.keySet());
+  }
+
+  private void acceptRun(OpenBlock source, int runIndex, List<ExecutedSlot.DeliveredRun> output) {
+    Block block = source.block;
+    Sender sender = senders.get(block.getSenderId(runIndex));
+    long firstSequence = block.getFirstSequence(runIndex);
+    if (sender == null || firstSequence <= sender.lastSequence) {
+      resolve(source);
+    } else if (firstSequence == sender.lastSequence + 1) {
+      deliver(sender, source, runIndex, output);
+      deliverHeldRuns(sender, output);
+    } else if (sender.heldRuns.putIfAbsent(firstSequence, new HeldRun(source, runIndex)) != null) {
+      resolve(source);
+    }
+  }
+
+  long getOrderedIndex() {
+    return orderedIndex;
+  }
+
+  long getLastSequence(long senderId) {
+    Sender sender = senders.get(senderId);
+    return sender == null ? 0 : sender.lastSequence;
+  }
+
+  /** Tells whether {@link #enterEpoch} would drop a run of this sender. */
+  boolean hasUnresolvedRuns(long senderId) {
+    Sender sender = senders.get(senderId);
+    return (sender != null && !sender.heldRuns.isEmpty())
+        || partlyOrderedBlocks.values().stream()
+            .flatMapToLong(
+                source -> source.streamUnorderedRuns().mapToLong(source.block::getSenderId))
+            .anyMatch(id -> id == senderId);
+  }
+
+  boolean isHeldBack(long senderId, long firstSequence) {
+    Sender sender = senders.get(senderId);
+    return sender != null && sender.heldRuns.containsKey(firstSequence);
+  }
+
+  private void deliverHeldRuns(Sender sender, List<ExecutedSlot.DeliveredRun> output) {
+    while (!sender.heldRuns.isEmpty() && sender.heldRuns.firstKey() == sender.lastSequence + 1) {
+      HeldRun run = sender.heldRuns.pollFirstEntry().getValue();
+      deliver(sender, run.source(), run.runIndex(), output);
+    }
+  }
+
+  private void deliver(
+      Sender sender, OpenBlock source, int runIndex, List<ExecutedSlot.DeliveredRun> output) {
+    int messageCount = source.block.getMessageCount(runIndex);
+    sender.lastSequence += messageCount;
+    orderedIndex += messageCount;
+    output.add(new ExecutedSlot.DeliveredRun(sender.peer, source.block, runIndex));
+    resolve(source);
+  }
+
+  private void resolve(OpenBlock source) {
+    if (--source.unresolvedRunCount == 0) {
+      resolvedBlocks.accept(source.block.getId());
+    }
+  }
+}

@@ -1,0 +1,443 @@
+package org.baton.core.node.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.baton.api.Peer;
+import org.baton.api.Roles;
+import org.baton.api.SwapRecord;
+import org.baton.api.View;
+import org.baton.core.service.Group;
+import org.baton.core.service.GroupLog;
+import org.baton.core.service.Lanes;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.service.NodeStream;
+import org.baton.core.service.StreamRecord;
+import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.slot.Position;
+import org.baton.core.slot.RunSequence;
+import org.baton.core.slot.Slot;
+import org.baton.core.slot.SlotEvent;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
+import org.baton.core.state.Transition;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Cut;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Executes decided slots in order. It is the only module that changes the replicated state. */
+public final class DeliveryModule implements ProtocolModule, Group {
+  private static final Logger LOG = PlainTextLogger.getLogger(DeliveryModule.class);
+
+  /** More held runs than this could occupy the memory that their predecessors wait for. */
+  private static final long MAX_HELD_BYTES_IN_SHORTAGE = 2 << 20;
+
+  /** A block that no slot after {@code slotIndex} refers to. */
+  private record ResolvedBlock(long slotIndex, BlockId id) {}
+
+  /** What changes together as commands are executed. */
+  private record Current(EpochStart epochStart, GroupState state, Roster roster) {}
+
+  private final Peer self;
+  private final NodeMembers members;
+  private final NodeStream stream;
+  private final GroupLog log;
+  private final Lanes lanes;
+  private final Events events;
+  private final DeliveryFilter filter;
+  private final Map<Long, Long> lanePositions = new HashMap<>();
+  private final ArrayDeque<ResolvedBlock> resolvedBlocks = new ArrayDeque<>();
+  private @Nullable Current current;
+  private Optional<EpochStart.RestartNotice> restartNotice = Optional.empty();
+  private long entryEpoch;
+  private long executedSlot;
+  private long stableSlot;
+  private boolean isMemoryLimited;
+
+  /**
+   * The last slot that is in the node's stream, for which its blocks had to be in the node's log.
+   */
+  private long publishedSlot;
+
+  /** The state that has removed this node. */
+  private @Nullable GroupState finalState;
+
+  public DeliveryModule(ModuleContext context, LocalMember local) {
+    this.self = local.self();
+    this.members = context.require(NodeMembers.SERVICE);
+    this.stream = context.require(NodeStream.SERVICE);
+    this.log = context.require(GroupLog.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
+    this.events = context.getNotifier(Group.SERVICE);
+    this.filter = new DeliveryFilter(id -> resolvedBlocks.add(new ResolvedBlock(executedSlot, id)));
+    context.subscribe(GroupLog.SERVICE, this::executeDecidedSlots);
+    context.provide(Group.SERVICE, this);
+  }
+
+  @Override
+  public void enter(EpochStart start) {
+    if (current == null) {
+      executedSlot = start.slotIndex();
+      stableSlot = executedSlot;
+      entryEpoch = start.state().getEpoch();
+      restartNotice = start.restartNotice();
+      stream.publish(new StreamRecord.Entered(start));
+      enterEpoch(start);
+    }
+  }
+
+  @Override
+  public Optional<EpochStart> getEpochStart() {
+    return current == null ? Optional.empty() : Optional.of(current.epochStart());
+  }
+
+  @Override
+  public long getExecutedSlot() {
+    return executedSlot;
+  }
+
+  @Override
+  public long getOrderedIndex() {
+    return filter.getOrderedIndex();
+  }
+
+  @Override
+  public long getLastSequence(long senderId) {
+    return filter.getLastSequence(senderId);
+  }
+
+  @Override
+  public boolean isHeldBack(long senderId, long firstSequence) {
+    return filter.isHeldBack(senderId, firstSequence);
+  }
+
+  @Override
+  public List<BlockId> listPartlyOrderedBlocks() {
+    return filter.listPartlyOrderedBlocks();
+  }
+
+  @Override
+  public long getStableSlot() {
+    return stableSlot;
+  }
+
+  @Override
+  public boolean isMemoryLimited() {
+    return isMemoryLimited;
+  }
+
+  @Override
+  public long getEntryEpoch() {
+    return entryEpoch;
+  }
+
+  public long getPublishedSlot() {
+    return publishedSlot;
+  }
+
+  /** Called at the end of each turn. */
+  public void markPublished() {
+    publishedSlot = executedSlot;
+  }
+
+  public SavedState saveState() {
+    Current saved = requireNonNull(current);
+    return new SavedState(
+        entryEpoch,
+        saved.epochStart(),
+        saved.state(),
+        restartNotice,
+        Optional.ofNullable(finalState));
+  }
+
+  public SavedExecution saveExecution() {
+    List<Peer> voters = requireNonNull(current).state().membership().voters();
+    return new SavedExecution(
+        executedSlot, stableSlot, new HashMap<>(lanePositions), filter.save(voters));
+  }
+
+  /**
+   * Continues after a predecessor's last executed slot, instead of {@link #enter}.
+   *
+   * @param blockIds the blocks that the store has restored
+   */
+  public void restore(
+      SavedState saved, SavedExecution execution, Roster roster, List<BlockId> blockIds) {
+    executedSlot = execution.executedSlot();
+    stableSlot = execution.stableSlot();
+    lanePositions.putAll(execution.lanePositions());
+    entryEpoch = saved.entryEpoch();
+    restartNotice = saved.restartNotice();
+    finalState = saved.finalState().orElse(null);
+    filter.restore(execution.filter(), saved.state().membership().voters(), lanes::getBlock);
+    Set<BlockId> openIds = new HashSet<>();
+    execution.filter().openBlocks().forEach(open -> openIds.add(open.id()));
+    for (BlockId id : blockIds) {
+      boolean isCut = id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L);
+      if (isCut ? !openIds.contains(id) : !roster.isVoter(id.writerId())) {
+        resolvedBlocks.add(new ResolvedBlock(executedSlot, id));
+      }
+    }
+    events.onEpoch(saved.epochStart());
+    publish(new Current(saved.epochStart(), saved.state(), roster));
+    if (finalState != null) {
+      // The predecessor has published the contents of the final slot.
+      long lastIndex = filter.getOrderedIndex();
+      events.onRemoved(
+          finalState,
+          new ExecutedSlot(
+              executedSlot,
+              lastIndex + 1,
+              lastIndex,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              false));
+    }
+  }
+
+  private void executeDecidedSlots() {
+
+    while (finalState == null && current != null) {
+      Slot slot = log.findExecutableSlot(executedSlot + 1).orElse(null);
+      // The slots that follow the end of an epoch are void, even if they were decided.
+      if (slot == null || slot.round().epoch() != current.state().getEpoch()) {
+        break;
+      }
+      execute(slot, current);
+    }
+
+    releaseBlocks(stableSlot);
+  }
+
+  private void execute(Slot slot, Current before) {
+    executedSlot = slot.index();
+    isMemoryLimited = slot.runs().isMemoryLimited();
+    long firstIndex = filter.getOrderedIndex() + 1;
+    boolean startsEpoch = slot.index() == before.epochStart().slotIndex() + 1;
+    List<SlotEvent> eventsBefore = startsEpoch ? establishEpoch(before) : List.of();
+    List<ExecutedSlot.DeliveredRun> runs = orderRuns(slot.runs());
+    List<SlotEvent> eventsAfter =
+        slot.commands().isEmpty() ? List.of() : applyCommands(slot, before);
+    GroupState state = finalState != null ? finalState : requireNonNull(current).state();
+    // Roles and swap approvals change often, and mean nothing after a restart. The first slot of an
+    // epoch shows a joiner when the state at its admission is durable.
+    boolean archivesState =
+        startsEpoch
+            || state.getEpoch() != before.state().getEpoch()
+            || !state.deployment().history().equals(before.state().deployment().history());
+    ExecutedSlot executed =
+        new ExecutedSlot(
+            slot.index(),
+            firstIndex,
+            filter.getOrderedIndex(),
+            eventsBefore,
+            runs,
+            slot.commands(),
+            eventsAfter,
+            archivesState);
+    stream.publish(new StreamRecord.Executed(executed, describeChange(before, state)));
+    for (Command command : slot.commands()) {
+      if (command instanceof Command.Barrier barrier
+          && members.listMemberIds().contains(barrier.memberId())) {
+        stream.publish(new StreamRecord.BarrierExecuted(barrier));
+      } else if (command instanceof Command.MarkRecord(long revision)) {
+        stream.publish(new StreamRecord.MarkerRequested(revision));
+      }
+    }
+    if (finalState != null) {
+      events.onRemoved(finalState, executed);
+    } else {
+      log.markExecuted(slot.getPosition(), requireNonNull(current).roster());
+      events.onExecuted(executed);
+    }
+  }
+
+  private Optional<StreamRecord.StateChange> describeChange(Current before, GroupState state) {
+    if (state.equals(before.state())) {
+      return Optional.empty();
+    }
+    EpochStart start = requireNonNull(current).epochStart();
+    if (start.slotIndex() == executedSlot) {
+      return Optional.of(new StreamRecord.NextEpoch(start));
+    }
+    boolean mayStartArchives = !state.durability().equals(before.state().durability());
+    return Optional.of(
+        new StreamRecord.NextState(state, mayStartArchives ? collectSequences(state) : Map.of()));
+  }
+
+  private Map<Long, Long> collectSequences(GroupState state) {
+    Map<Long, Long> sequences = new LinkedHashMap<>();
+    for (Peer voter : state.membership().voters()) {
+      sequences.put(voter.id(), filter.getLastSequence(voter.id()));
+    }
+    return sequences;
+  }
+
+  /**
+   * A view is announced with the first slot of its epoch. A majority of the new voters have voted
+   * for that slot, so the group no longer depends on the members that left.
+   */
+  private List<SlotEvent> establishEpoch(Current epoch) {
+
+    if (epoch.epochStart().viewId() != epoch.state().getEpoch()) {
+      return List.of();
+    }
+    View view = epoch.epochStart().getView();
+    Roles roles = epoch.state().membership().roles();
+    Optional<EpochStart.RestartNotice> notice = restartNotice;
+    restartNotice = Optional.empty();
+    return Stream.concat(
+            notice.stream().flatMap(EpochStart.RestartNotice::streamEvents),
+            Stream.of(new SlotEvent.ViewEvent(view), new SlotEvent.RolesEvent(roles)))
+        .toList();
+  }
+
+  private List<ExecutedSlot.DeliveredRun> orderRuns(RunSequence sequence) {
+    Cut cut = sequence.cut();
+    if (cut.lastBlocks().isEmpty()) {
+      if (sequence.isMemoryLimited() && filter.countHeldBytes() > MAX_HELD_BYTES_IN_SHORTAGE) {
+        filter.dropHeldRuns();
+      }
+      return List.of();
+    }
+    List<ExecutedSlot.DeliveredRun> runs = new ArrayList<>();
+    for (BlockId last : cut.lastBlocks()) {
+      long position = lanePositions.getOrDefault(last.writerId(), 0L);
+      while (position < last.sequence()) {
+        filter.addBlock(lanes.getBlock(new BlockId(last.writerId(), ++position)));
+      }
+      lanePositions.put(last.writerId(), position);
+    }
+    lanes.markOrdered(cut);
+    sequence.forEachRange(range -> filter.accept(range, runs));
+    return runs;
+  }
+
+  private List<SlotEvent> applyCommands(Slot slot, Current before) {
+    for (Command command : slot.commands()) {
+      if (command instanceof Command.Checkpoint checkpoint) {
+        stableSlot = Math.max(stableSlot, checkpoint.stableSlot());
+        log.discardBefore(stableSlot);
+        events.onCheckpoint(checkpoint);
+      }
+    }
+    Transition transition =
+        Transition.apply(
+            before.state(), slot.commands(), filter.getOrderedIndex(), filter::getLastSequence);
+    List<SlotEvent> applicationEvents = new ArrayList<>();
+    for (SwapRecord swap : transition.swapEvents()) {
+      applicationEvents.add(new SlotEvent.SwapEvent(swap));
+    }
+    restartNotice = restartNotice.map(notice -> notice.addSwaps(transition.swapEvents()));
+    GroupState state = transition.state();
+    Membership membership = state.membership();
+    boolean endsEpoch = membership.epoch() != before.state().getEpoch();
+    // A new view brings its own report of the roles.
+    if (!changesView(before.state(), state)
+        && !membership.roles().equals(before.state().membership().roles())) {
+      LOG.debug("{}: slot {} assigns {}", self, slot.index(), membership.roles());
+      applicationEvents.add(new SlotEvent.RolesEvent(membership.roles()));
+    }
+    if (endsEpoch) {
+      endEpoch(slot, before, state);
+    } else if (!membership.hasSameRoster(before.state().membership())) {
+      Roster roster = state.createRoster(self);
+
+      publish(new Current(before.epochStart(), state, roster));
+    } else if (!state.equals(before.state())) {
+      publish(new Current(before.epochStart(), state, before.roster()));
+    }
+    return restartNotice.isPresent() ? List.of() : applicationEvents;
+  }
+
+  private void endEpoch(Slot slot, Current before, GroupState state) {
+    Membership membership = state.membership();
+    if (membership.findNode(self.id()).isEmpty()) {
+      finalState = state;
+      return;
+    }
+    Map<Long, Long> positions = new LinkedHashMap<>();
+    membership.nodes().stream()
+        .filter(Node::voting)
+        .forEach(node -> positions.put(node.id(), lanePositions.getOrDefault(node.id(), 0L)));
+    boolean viewChanged = changesView(before.state(), state);
+    boolean dropsOwnRuns = members.listMemberIds().stream().anyMatch(filter::hasUnresolvedRuns);
+    enterEpoch(
+        new EpochStart(
+            slot.index(),
+            slot.round(),
+            filter.getOrderedIndex(),
+            state,
+            positions,
+            collectSequences(state),
+            viewChanged ? membership.epoch() : before.epochStart().viewId(),
+            viewChanged ? filter.getOrderedIndex() : before.epochStart().viewIndex(),
+            restartNotice));
+    if (dropsOwnRuns) {
+      events.onRunsDropped();
+    }
+  }
+
+  private static boolean changesView(GroupState before, GroupState after) {
+    return before.isProvisional()
+        ? !after.isProvisional()
+        : !after.membership().voters().equals(before.membership().voters());
+  }
+
+  private void enterEpoch(EpochStart start) {
+    Roster roster = start.state().createRoster(self);
+    long epoch = start.state().getEpoch();
+    LOG.debug("{}: epoch {} starts after slot {}", self, epoch, start.slotIndex());
+    filter.enterEpoch(start);
+    lanePositions.clear();
+    lanePositions.putAll(start.lanePositions());
+    lanes.enterEpoch(roster, start.lanePositions());
+    log.enterEpoch(epoch, new Position(start.slotRound(), start.slotIndex()), roster);
+    events.onEpoch(start);
+    publish(new Current(start, start.state(), roster));
+  }
+
+  private void publish(Current next) {
+    current = next;
+    events.onState(next.state(), next.roster());
+  }
+
+  /** Every node has executed the slots up to {@code slotIndex}. */
+  public void releaseBlocks(long slotIndex) {
+    long lastSlot = Math.min(slotIndex, publishedSlot);
+    while (!resolvedBlocks.isEmpty() && resolvedBlocks.element().slotIndex() <= lastSlot) {
+      ResolvedBlock block = resolvedBlocks.remove();
+      lanes.markStable(block.id(), block.slotIndex());
+    }
+    lanes.releaseStableBlocks(members.getReleasedSlot());
+  }
+
+  /** Returns the retained blocks to which no future record of the node's stream refers. */
+  public Set<BlockId> collectPublishedBlockIds() {
+    return resolvedBlocks.stream()
+        .takeWhile(block -> block.slotIndex() <= publishedSlot)
+        .map(ResolvedBlock::id)
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,426 @@
+package org.baton.core.node.execution;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.baton.api.ModuleKind;
+import org.baton.api.Peer;
+import org.baton.core.block.RunBatch;
+import org.baton.core.block.SealedRun;
+import org.baton.core.service.Group;
+import org.baton.core.service.Lanes;
+import org.baton.core.service.Leaves;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.service.Outbox;
+import org.baton.core.service.SendPort;
+import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.BatchPacer;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.core.timing.Backoff;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockStore;
+import org.baton.spi.service.Clock;
+import org.baton.spi.service.ReliableMulticast;
+import org.baton.spi.service.Run;
+import org.baton.spi.service.Timer;
+import org.baton.spi.service.WallClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands the runs of this node's members to the multicast module in batches, and repeats them until
+ * they are ordered. The delivery filter removes the duplicates.
+ */
+public final class OutboxModule implements ProtocolModule, Outbox, Group.Events {
+  /** Copies of this size cost less than the round trip of a probe. */
+  private static final int MAX_UNPROBED_BYTES = 16 << 10;
+
+  /**
+   * A probe waits behind a frame that its link never carries. So small runs take another route
+   * after this long without progress, and after each doubling of that time.
+   */
+  private static final long MIN_REROUTE_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
+
+  private static final long MIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+  private static final class SentBatch {
+    final RunBatch batch;
+    final long sequence;
+    final long sentNanos;
+
+    /** The last batch that was first sent before this one's latest transmission. */
+    long precedingSequence;
+
+    long lastSentNanos;
+
+    /** See {@link Outbox#getStallNanos}. */
+    long stallNanos;
+
+    long rerouteStallNanos = MIN_REROUTE_NANOS;
+
+    /** Set if the batch may be lost. It repeats the batch once no copy is in transit. */
+    @Nullable Consumer<Run> pendingRoute;
+
+    SentBatch(RunBatch batch, long sequence, long sentNanos) {
+      this.batch = batch;
+      this.sequence = sequence;
+      this.sentNanos = sentNanos;
+      this.lastSentNanos = sentNanos;
+      this.precedingSequence = sequence;
+    }
+  }
+
+  private final Peer self;
+  private final SendPort ownSends;
+  private final Clock clock;
+  private final WallClock wallClock;
+  private final ReliableMulticast multicast;
+  private final BlockStore store;
+  private final Lanes lanes;
+  private final Group group;
+  private final NodeMembers members;
+  private final Timer timer;
+  private final Timer pollTimer;
+  private final Backoff pollBackoff = new Backoff(TimingConfig.DEFAULT.getTickIntervalNanos());
+  private final long batchIntervalNanos;
+  private final Counters.Counter resentRuns;
+  private final BatchPacer pacer = new BatchPacer();
+  private final ResendTimeout timeout = new ResendTimeout(pacer);
+  private final ArrayDeque<SealedRun> unsentRuns = new ArrayDeque<>();
+  private final ArrayDeque<SentBatch> unorderedBatches = new ArrayDeque<>();
+
+  private boolean canSend;
+  private Set<Long> departedIds = Set.of();
+  private long multicastInstallationId;
+  private long lastSequence;
+  private long lastBypassedSequence;
+
+  private int consecutiveBypassCount;
+  private int resendCount;
+  private long lastSlotNanos;
+
+  public OutboxModule(ModuleContext context, LocalMember local, SendPort ownSends) {
+    this.self = local.self();
+    this.ownSends = ownSends;
+    this.batchIntervalNanos = local.config().batchInterval().toNanos();
+    this.clock = context.require(Clock.SERVICE);
+    this.wallClock = context.require(WallClock.SERVICE);
+    this.multicast = context.require(ReliableMulticast.SERVICE);
+    this.store = context.require(BlockStore.SERVICE);
+    this.lanes = context.require(Lanes.SERVICE);
+    this.group = context.require(Group.SERVICE);
+    this.members = context.require(NodeMembers.SERVICE);
+    this.timer = new Timer(context, this::sendRuns);
+    this.pollTimer = new Timer(context, this::resendLostBatches);
+    this.resentRuns = local.counters().register("runs_resent");
+    context.subscribe(Group.SERVICE, this);
+    context.subscribe(Leaves.SERVICE, (_, newLeaves) -> resendAroundLeaves(newLeaves));
+    context.provide(Outbox.SERVICE, this);
+  }
+
+  /** One outage of the network explains one bypass. */
+  @Override
+  public boolean dependsOnBypass() {
+    return consecutiveBypassCount > 1;
+  }
+
+  @Override
+  public long getStallNanos() {
+    return unorderedBatches.isEmpty() ? 0 : unorderedBatches.element().stallNanos;
+  }
+
+  @Override
+  public void forgetBypasses() {
+    consecutiveBypassCount = 0;
+  }
+
+  /** Takes ownership of a follower's run. */
+  public void addRun(SealedRun run) {
+    unsentRuns.add(run);
+    scheduleSend();
+  }
+
+  /** Sends what the members have queued, as soon as the next batch is due. */
+  public void scheduleSend() {
+    timer.scheduleIfIdle(pacer.getDelayNanos(clock.getNanos()));
+  }
+
+  /** Repeats the batches that were lost with a connection to {@code writer}. */
+  public void resendToWriter(Peer writer) {
+    resendAfterLoss(writer::equals);
+  }
+
+  /** Releases the followers' runs. */
+  public void close() {
+    unsentRuns.forEach(SealedRun::releaseCopy);
+    unorderedBatches.forEach(sent -> sent.batch.getRuns().forEach(SealedRun::releaseCopy));
+  }
+
+  @Override
+  public void onEpoch(EpochStart start) {
+    departedIds =
+        start.state().membership().departures().stream()
+            .map(departure -> departure.member().id())
+            .collect(Collectors.toSet());
+  }
+
+  @Override
+  public void onState(GroupState state, Roster newRoster) {
+    long installationId =
+        state.deployment().getInstallation(ModuleKind.RELIABLE_MULTICAST).installationId();
+    if (installationId != multicastInstallationId) {
+      multicastInstallationId = installationId;
+      consecutiveBypassCount = 0;
+    }
+    canSend = newRoster.isVoter(self.id()) && members.isTermRecorded(state.membership());
+    timeout.setMemberCount(newRoster.getMembers().size());
+
+    scheduleSend();
+  }
+
+  @Override
+  public void onRunsDropped() {
+    resendAfterLoss(_ -> true);
+  }
+
+  @Override
+  public void onExecuted(ExecutedSlot slot) {
+    recordStall();
+    removeOrderedBatches();
+    for (Command command : slot.getCommands()) {
+      if (command instanceof Command.RecordDelegate takeover && takeover.nodeId() != self.id()) {
+        // The predecessor may have stopped before it wrote these batches.
+        resend(writer -> writer != null && writer.id() == takeover.nodeId());
+      }
+    }
+    if (batchIntervalNanos > 0 && timer.isScheduled()) {
+      // This thread is awake anyway, and the batch can still make the next slot.
+      timer.schedule(0);
+    }
+    boolean isOverdue = timeout.recordSlot(describeOldestBatch(), clock.getNanos());
+    SentBatch oldest = unorderedBatches.peek();
+    if (oldest == null) {
+      return;
+    }
+    if (pollWriterStalled(oldest)) {
+      oldest.rerouteStallNanos = 2 * oldest.stallNanos;
+      resendOverdueBatches(oldest, true);
+    } else if (isOverdue
+        && (isOvertaken(oldest) || !pollInTransit(oldest, getPingTimeoutNanos()))) {
+      resendOverdueBatches(oldest, false);
+    }
+  }
+
+  /** A log that is stalled, or short of memory, says nothing about this node. */
+  private void recordStall() {
+    if (!unorderedBatches.isEmpty() && !group.isMemoryLimited()) {
+      unorderedBatches.element().stallNanos +=
+          Math.min(clock.getNanos() - lastSlotNanos, TimingConfig.DEFAULT.toleratedPauseNanos());
+    }
+    lastSlotNanos = clock.getNanos();
+  }
+
+  private void removeOrderedBatches() {
+    SentBatch last = null;
+    while (!unorderedBatches.isEmpty()
+        && unorderedBatches.element().batch.getRuns().stream().allMatch(this::isResolved)) {
+      last = unorderedBatches.remove();
+      last.batch.getRuns().forEach(SealedRun::releaseCopy);
+    }
+    if (last != null) {
+      long latencyNanos = clock.getNanos() - last.sentNanos;
+      pacer.recordLatency(latencyNanos);
+      timeout.recordOrdered(last.sequence, latencyNanos);
+      if (last.sequence >= lastBypassedSequence) {
+        consecutiveBypassCount =
+            last.sequence == lastBypassedSequence ? consecutiveBypassCount + 1 : 0;
+      }
+      resendCount = 0;
+    }
+  }
+
+  /** Tells whether a run is ordered, or never can be. */
+  private boolean isResolved(SealedRun run) {
+    return run.getLastSequence() <= group.getLastSequence(run.getSenderId())
+        || departedIds.contains(run.getSenderId());
+  }
+
+  private ResendTimeout.@Nullable OldestRun describeOldestBatch() {
+    SentBatch oldest = unorderedBatches.peek();
+    return oldest == null ? null : new ResendTimeout.OldestRun(oldest.sequence, oldest.sentNanos);
+  }
+
+  private boolean pollWriterStalled(SentBatch oldest) {
+    Peer writer = oldest.batch.getWriter();
+    return oldest.stallNanos > oldest.rerouteStallNanos
+        && writer != null
+        && !areCopiesCostly()
+        && lanes.pollLinkStalled(writer, oldest.lastSentNanos);
+  }
+
+  private boolean pollInTransit(SentBatch sent, long pingTimeoutNanos) {
+    Peer writer = sent.batch.getWriter();
+    return writer != null && lanes.pollRunsInTransit(writer, sent.lastSentNanos, pingTimeoutNanos);
+  }
+
+  /** A writer that pauses is left at once, unless further copies would be costly. */
+  private long getPingTimeoutNanos() {
+    long maxNanos = TimingConfig.DEFAULT.toleratedPauseNanos();
+    return areCopiesCostly() ? maxNanos : Math.min(timeout.getBaseNanos(), maxNanos);
+  }
+
+  private boolean areCopiesCostly() {
+    return group.isMemoryLimited() || unorderedBatches.stream().anyMatch(OutboxModule::isLarge);
+  }
+
+  private static boolean isLarge(SentBatch sent) {
+    return sent.batch.getByteCount() > SealedRun.MAX_BYTES;
+  }
+
+  /** Tells whether a run is in the log that went to the same writer after {@code oldest}. */
+  private boolean isOvertaken(SentBatch oldest) {
+    Peer writer = oldest.batch.getWriter();
+    return unorderedBatches.stream()
+        .filter(sent -> sent.sequence > oldest.precedingSequence)
+        .filter(sent -> Objects.equals(sent.batch.getWriter(), writer))
+        .flatMap(sent -> sent.batch.getRuns().stream())
+        .anyMatch(
+            run -> isResolved(run) || group.isHeldBack(run.getSenderId(), run.getFirstSequence()));
+  }
+
+  /** The runs in this node's own lane would only queue behind their first copies on its uplink. */
+  private void resendAroundLeaves(List<Peer> newLeaves) {
+    resend(writer -> writer != null && !writer.equals(self) && newLeaves.contains(writer));
+  }
+
+  /** {@code isWriterStalled} also repeats the batches that are in transit to the same writer. */
+  private void resendOverdueBatches(SentBatch oldest, boolean isWriterStalled) {
+    boolean toAllWriters = timeout.precedesOutage(oldest.sequence);
+    timeout.backOff();
+    Peer overdueWriter = oldest.batch.getWriter();
+    Consumer<Run> route = multicast::multicast;
+    if (resendCount++ % 2 == 0) {
+      oldest.batch.markOverdue();
+    } else {
+      // After a second loss, use this node's own lane, which needs no multicast module.
+      lastBypassedSequence = lastSequence;
+      route = batch -> store.append(batch, self);
+      toAllWriters = true;
+    }
+    for (SentBatch sent : unorderedBatches) {
+      boolean hasSameWriter = Objects.equals(sent.batch.getWriter(), overdueWriter);
+      if (sent.equals(oldest) || (hasSameWriter && isWriterStalled)) {
+        resendBatch(sent, route);
+      } else if (hasSameWriter || toAllWriters) {
+        sent.pendingRoute = route;
+      }
+    }
+    pollBackoff.reset();
+    resendLostBatches();
+  }
+
+  private void sendRuns() {
+    if (!canSend) {
+      return;
+    }
+    SealedRun ownRun = ownSends.pollRun();
+    while (ownRun != null && unsentRuns.add(ownRun) && ownRun.isFull()) {
+      ownRun = ownSends.pollRun();
+    }
+    while (!unsentRuns.isEmpty()) {
+      sendBatch();
+    }
+    if (ownRun != null) {
+      // Polling again later costs one wake-up. An empty poll now would cost two.
+      timer.schedule(Math.max(pacer.getDelayNanos(clock.getNanos()), 2 * batchIntervalNanos));
+    }
+  }
+
+  /** After a takeover, senders also repeat runs that are ordered, but not yet accepted. */
+  private void sendBatch() {
+    List<SealedRun> runs = new ArrayList<>();
+    int byteCount = 0;
+    while (!unsentRuns.isEmpty()
+        && (runs.isEmpty()
+            || byteCount + unsentRuns.element().getByteCount() <= SealedRun.MAX_BYTES)) {
+      SealedRun run = unsentRuns.remove();
+      if (isResolved(run)) {
+        run.releaseCopy();
+      } else {
+        runs.add(run);
+        byteCount += run.getByteCount();
+      }
+    }
+    if (!runs.isEmpty()) {
+      var batch = new RunBatch(runs, wallClock.getEpochMicros());
+      unorderedBatches.add(new SentBatch(batch, ++lastSequence, clock.getNanos()));
+      timeout.recordSent(lastSequence);
+      pacer.recordBatch(clock.getNanos());
+      multicast.multicast(batch);
+    }
+  }
+
+  /** Repeats the batches whose last writer matches, even if they are in transit. */
+  private void resend(Predicate<@Nullable Peer> writerFilter) {
+    listBatches(writerFilter).forEach(sent -> resendBatch(sent, multicast::multicast));
+  }
+
+  /** Some of the batches whose last writer matches are lost, and the others may be queued. */
+  private void resendAfterLoss(Predicate<@Nullable Peer> writerFilter) {
+    List<SentBatch> batches = listBatches(writerFilter);
+    if (batches.stream().mapToLong(sent -> sent.batch.getByteCount()).sum() <= MAX_UNPROBED_BYTES) {
+      resend(writerFilter);
+    } else {
+      batches.forEach(sent -> sent.pendingRoute = multicast::multicast);
+      pollBackoff.reset();
+      resendLostBatches();
+    }
+  }
+
+  private List<SentBatch> listBatches(Predicate<@Nullable Peer> writerFilter) {
+    return unorderedBatches.stream()
+        .filter(sent -> writerFilter.test(sent.batch.getWriter()))
+        .toList();
+  }
+
+  private void resendLostBatches() {
+    boolean isAnyInTransit = false;
+    long pingTimeoutNanos = getPingTimeoutNanos();
+    for (SentBatch sent : unorderedBatches) {
+      Consumer<Run> route = sent.pendingRoute;
+      if (route == null || sent.batch.getRuns().stream().allMatch(this::isResolved)) {
+        continue;
+      }
+      if (pollInTransit(sent, pingTimeoutNanos)) {
+        isAnyInTransit = true;
+      } else {
+        resendBatch(sent, route);
+      }
+    }
+    if (isAnyInTransit) {
+      pollTimer.schedule(pollBackoff.recordAttempt(MIN_POLL_INTERVAL_NANOS));
+    }
+  }
+
+  private void resendBatch(SentBatch sent, Consumer<Run> route) {
+    timeout.restart();
+    sent.pendingRoute = null;
+    sent.precedingSequence = lastSequence;
+    sent.lastSentNanos = clock.getNanos();
+    resentRuns.add(sent.batch.getRuns().size());
+    route.accept(sent.batch);
+  }
+}

@@ -1,0 +1,31 @@
+package org.baton.core.node.execution;
+
+import java.util.List;
+import java.util.Map;
+import org.baton.spi.service.BlockId;
+
+/**
+ * The part of a node's execution state that changes with each slot.
+ *
+ * @param lanePositions the last cut block of each lane, by node id
+ */
+public record SavedExecution(
+    long executedSlot, long stableSlot, Map<Long, Long> lanePositions, Filter filter) {
+
+  /**
+   * The state of the {@link DeliveryFilter}.
+   *
+   * @param lastSequences the last delivered message of each voter, by rank
+   * @param openBlocks the partly ordered blocks, oldest first, and then the others with a held run
+   */
+  public record Filter(long orderedIndex, List<Long> lastSequences, List<OpenBlock> openBlocks) {}
+
+  /** A block with the indexes of its runs that are not ordered yet, or are held back. */
+  public record OpenBlock(BlockId id, List<Integer> unorderedRuns, List<Integer> heldRuns) {}
+
+  /** Returns true only if no later slot delivers a run of the block. */
+  public boolean isResolved(BlockId id) {
+    return id.sequence() <= lanePositions.getOrDefault(id.writerId(), 0L)
+        && filter.openBlocks().stream().noneMatch(open -> open.id().equals(id));
+  }
+}

@@ -1,0 +1,174 @@
+package org.baton.core.node.flow;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.core.credit.TargetDelay;
+import org.baton.core.credit.Window;
+import org.baton.core.state.Command.Credit;
+import org.baton.core.timing.Crowding;
+
+/** Turns the voters' reports into credits. Every node follows the pace, because any may lead. */
+final class CreditController {
+  /** In an overload, a sender queues what its share carries in this time. */
+  private static final long MAX_QUEUE_DELAY_NANOS = SECONDS.toNanos(3);
+
+  /** After this many target delays with a filled window, the window shows the capacity. */
+  private static final int SETTLING_DELAY_COUNT = 2;
+
+  /** The window is this many times what the senders need while it does not limit them. */
+  private static final double HEADROOM_FACTOR = 2.5;
+
+  /** Near the capacity that latency includes a queue, which this limit keeps short. */
+  private static final long MAX_MEASURED_DELAY_NANOS = 4 * TargetDelay.MIN_NANOS;
+
+  private record Demand(long cost, boolean isWaiting, long reportNanos) {}
+
+  private final Pace pace = new Pace();
+  private final Window window = new Window();
+  private final Map<Long, Demand> demands = new HashMap<>();
+  private final ReleaseLatency latency = new ReleaseLatency();
+  private final ReleasePacer pacer = new ReleasePacer();
+  private int voterCount = 1;
+  private long orderedIndex;
+  private long creditNanos;
+  private long paceAdvanceNanos;
+  private long saturationNanos;
+  private boolean isMeasuringLatency;
+
+  void setCrowding(Crowding crowding) {
+    pace.setCrowding(crowding);
+    window.setCrowding(crowding);
+  }
+
+  void setVoters(List<Peer> voters) {
+    voterCount = voters.size();
+    pace.setVoters(voters);
+    window.setVoterCount(voterCount);
+  }
+
+  void setAwaitedVoters(Set<Long> memberIds) {
+    pace.setAwaitedVoters(memberIds);
+  }
+
+  void setSnapshotTakers(Set<Long> memberIds) {
+    pace.setSnapshotTakers(memberIds);
+  }
+
+  void setRetentionBytes(long retentionBytes) {
+    window.setRetentionBytes(retentionBytes);
+  }
+
+  void recordExecuted(long firstIndex, long lastIndex, long byteCount, long nowNanos) {
+    orderedIndex = lastIndex;
+    window.recordExecuted(firstIndex, lastIndex, byteCount, nowNanos);
+  }
+
+  void recordDurable(long index, long nowNanos) {
+    window.recordDurable(index, nowNanos);
+  }
+
+  /** Tells whether so little is beyond the pace that it causes no queue. */
+  boolean isUnloaded() {
+    return window.getBacklogCost() <= Window.MIN_COST;
+  }
+
+  void recordReport(FlowReport report, long nowNanos) {
+    pace.recordConsumed(report.memberId(), report.consumedIndex(), orderedIndex, nowNanos);
+    demands.put(report.memberId(), new Demand(report.demand(), report.isWaiting(), nowNanos));
+  }
+
+  /** Continues from a credit that another leader, or an earlier delegate, has computed. */
+  void followCredit(Credit credit, long nowNanos) {
+    pace.advanceTo(credit.paceIndex());
+    window.updateCost(pace.getIndex(), credit.isThrottled(), credit.targetDelayNanos(), nowNanos);
+    window.followCredit(credit);
+    isMeasuringLatency = false;
+    pacer.skipTo(pace.getIndex());
+    latency.setNanos((long) (credit.targetDelayNanos() / HEADROOM_FACTOR));
+    creditNanos = nowNanos;
+    saturationNanos = credit.isOverloaded() ? Long.MAX_VALUE / 2 : 0;
+  }
+
+  Credit computeCredit(long minDelayNanos, long nowNanos) {
+    long targetDelayNanos =
+        Math.max(
+            minDelayNanos,
+            Math.min((long) (HEADROOM_FACTOR * latency.getNanos()), MAX_MEASURED_DELAY_NANOS));
+    long elapsedNanos = nowNanos - creditNanos;
+    demands.values().removeIf(it -> nowNanos - it.reportNanos() > targetDelayNanos);
+    long[] costs = demands.values().stream().mapToLong(Demand::cost).sorted().toArray();
+    long totalCost = Arrays.stream(costs).sum();
+    long previousIndex = pace.getIndex();
+    pace.updateIndex(nowNanos);
+    paceAdvanceNanos = pace.getIndex() > previousIndex ? nowNanos : paceAdvanceNanos;
+    long releasedCost =
+        window.updateCost(
+            pace.getIndex(), totalCost > window.getCost(), targetDelayNanos, nowNanos);
+
+    boolean isStalled =
+        Math.min(window.getLagNanos(nowNanos), nowNanos - paceAdvanceNanos) > targetDelayNanos;
+    Credit.Load load = isStalled ? Credit.Load.STALLED : classifyDemand(totalCost);
+    saturationNanos =
+        switch (load) {
+          case LIGHT, HEAVY -> 0;
+          case SATURATED, STALLED ->
+              saturationNanos + (nowNanos - paceAdvanceNanos < targetDelayNanos ? elapsedNanos : 0);
+        };
+    if (isMeasuringLatency) {
+      latency.recordInterval(elapsedNanos, Math.min(totalCost, window.getCost()), releasedCost);
+    }
+    // Decided in advance: a release changes this condition, and would otherwise never be counted.
+    isMeasuringLatency =
+        load == Credit.Load.HEAVY || (load == Credit.Load.SATURATED && window.hasIdleSize());
+    creditNanos = nowNanos;
+    long share = isStalled ? 0 : computeShare(costs, window.getCost());
+    long maxQueuedCost =
+        saturationNanos > SETTLING_DELAY_COUNT * targetDelayNanos
+            ? share * Math.ceilDiv(MAX_QUEUE_DELAY_NANOS, targetDelayNanos)
+            : Long.MAX_VALUE;
+    long allowance = 2 * window.getCost() / voterCount;
+    long releasedIndex =
+        pacer.advanceIndex(
+            pace.getIndex(),
+            load == Credit.Load.SATURATED,
+            (double) elapsedNanos / targetDelayNanos);
+    return new Credit(
+        releasedIndex,
+        window.getPaceTicks(),
+        targetDelayNanos,
+        window.getCost(),
+        share,
+        allowance,
+        maxQueuedCost,
+        load);
+  }
+
+  private Credit.Load classifyDemand(long totalCost) {
+    if (totalCost > window.getCost()) {
+      return Credit.Load.SATURATED;
+    }
+    return 2 * totalCost > Math.min(window.getCost(), window.getIdleCost())
+            || demands.values().stream().anyMatch(Demand::isWaiting)
+        ? Credit.Load.HEAVY
+        : Credit.Load.LIGHT;
+  }
+
+  /** Returns the max-min fair share. The largest demand gets whatever the others leave. */
+  private static long computeShare(long[] sortedCosts, long windowCost) {
+    long remainingCost = windowCost;
+    int remainingCount = Math.max(sortedCosts.length, 1);
+    for (long cost : sortedCosts) {
+      if (remainingCount > 1 && cost * remainingCount < remainingCost) {
+        remainingCost -= cost;
+        remainingCount--;
+      }
+    }
+    return remainingCost / remainingCount;
+  }
+}

@@ -1,0 +1,257 @@
+package org.baton.core.node.flow;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.baton.api.Peer;
+import org.baton.core.service.BacklogUsage;
+import org.baton.core.service.Flow;
+import org.baton.core.service.Retention;
+import org.baton.core.service.VoterProgress;
+import org.baton.core.state.Removal;
+import org.baton.core.timing.TimingConfig;
+
+/**
+ * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
+ * is about to need messages that are no longer retained. One that falls out of the archives
+ * consumes nothing.
+ *
+ * <p>Memory is measured where it is held. An application's backlog counts against its own member's
+ * limits. A node's lag counts against the limits of every node, because they all retain its blocks.
+ */
+final class LagPolicy {
+  private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
+  private static final long CAUGHT_UP_LAG_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
+
+  /** What a memory-only group retains, and the least that archives retain by default. */
+  private static final long RETENTION_NANOS = SECONDS.toNanos(60);
+
+  /** More than a tolerated pause and the following catch-up leave behind. */
+  private static final long MIN_EVICTION_LAG_NANOS =
+      2 * TimingConfig.DEFAULT.getMaxHealthySilenceNanos();
+
+  /** Senders wait once a usage exceeds 1, so an eviction starts earlier. */
+  private static final double EVICTION_USAGE = 0.75;
+
+  /** {@code awaitedIds} are the voters that the pace must not skip. */
+  record Assessment(List<Removal> removals, Set<Long> awaitedIds) {}
+
+  /** This node's progress at a checkpoint. */
+  private record Sample(long nanos, long storedBytes) {}
+
+  private static final class Progress {
+    VoterProgress report;
+    long reportNanos;
+    long advanceNanos;
+
+    /** When the voter started to fall behind. */
+    long caughtUpNanos;
+
+    /**
+     * The rest of the blocks that were ordered when its node last executed a slot. The repair of
+     * the next block may be queued behind all of them, so their arrival is progress.
+     */
+    long queuedBytes;
+
+    long snapshotNanos = Long.MIN_VALUE / 2;
+
+    Progress(VoterProgress report, long nodeLagBytes, long nowNanos) {
+      this.report = report;
+      queuedBytes = nodeLagBytes;
+      advanceNanos = nowNanos;
+    }
+  }
+
+  private final TreeMap<Long, Sample> samples = new TreeMap<>();
+  private final Map<Long, Progress> voters = new LinkedHashMap<>();
+  private int voterCount;
+  private boolean hasArchives;
+  private long retentionBytes = Long.MAX_VALUE;
+
+  /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
+  private long groupLagNanos = Long.MIN_VALUE / 2;
+
+  /** The nodes that retain enough for a lagging one to matter, as of the last assessment. */
+  private List<Retention> retentions = List.of();
+
+  void setGroup(List<Peer> members, boolean isDurable) {
+    hasArchives = isDurable;
+    voterCount = members.size();
+    voters.keySet().retainAll(members.stream().map(Peer::id).collect(Collectors.toSet()));
+  }
+
+  /** The history also covers the longest snapshot delay. */
+  void recordCheckpoint(long executedSlot, long storedBytes, long nowNanos) {
+    if (!samples.isEmpty()
+        && nowNanos - samples.lastEntry().getValue().nanos() > MIN_EVICTION_LAG_NANOS) {
+      groupLagNanos = nowNanos;
+    }
+    samples.put(executedSlot, new Sample(nowNanos, storedBytes));
+    while (nowNanos - samples.firstEntry().getValue().nanos() > 3 * RETENTION_NANOS) {
+      samples.pollFirstEntry();
+    }
+  }
+
+  void recordProgress(long memberId, VoterProgress report, long storedBytes, long nowNanos) {
+    Flow.Lag nodeLag = getLag(report.executedSlot(), nowNanos);
+    // A new delegate has stored the blocks of its predecessor before its first sample.
+    long nodeLagBytes = nodeLag.isLowerBound() ? storedBytes : nodeLag.byteCount();
+    Progress voter =
+        voters.computeIfAbsent(memberId, _ -> new Progress(report, nodeLagBytes, nowNanos));
+    boolean isReceivingBacklog = false;
+    if (report.executedSlot() > voter.report.executedSlot()) {
+      voter.queuedBytes = nodeLagBytes;
+    } else if (voter.queuedBytes > 0 && report.retainedBytes() > voter.report.retainedBytes()) {
+      voter.queuedBytes -= report.retainedBytes() - voter.report.retainedBytes();
+      isReceivingBacklog = true;
+    }
+    boolean isTakingSnapshot = report.snapshotDelayNanos() > voter.report.snapshotDelayNanos();
+    if (isTakingSnapshot) {
+      voter.snapshotNanos = nowNanos;
+    }
+    if (report.consumedSlot() > voter.report.consumedSlot()
+        || report.consumedIndex() > voter.report.consumedIndex()
+        || isTakingSnapshot
+        || (isReceivingBacklog && report.consumedSlot() >= report.executedSlot())) {
+      voter.advanceNanos = nowNanos;
+    }
+    voter.report = report;
+    voter.reportNanos = nowNanos;
+  }
+
+  /** Returns the lowest limit among the voters, as of the last assessment. */
+  long getRetentionBytes() {
+    return retentionBytes;
+  }
+
+  /** Returns the voters whose recent reports show a running snapshot that is not overdue. */
+  Set<Long> collectSnapshotTakerIds(long nowNanos) {
+    return voters.entrySet().stream()
+        .filter(
+            it ->
+                nowNanos - it.getValue().snapshotNanos < TimingConfig.DEFAULT.getGracePeriodNanos())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  Flow.Lag getLag(long slotIndex, long asOfNanos) {
+    Map.Entry<Long, Sample> next = samples.higherEntry(slotIndex);
+    boolean isLowerBound = samples.floorKey(slotIndex) == null;
+    return next == null
+        ? new Flow.Lag(0, 0, isLowerBound)
+        : new Flow.Lag(
+            Math.max(asOfNanos - next.getValue().nanos(), 0),
+            samples.lastEntry().getValue().storedBytes() - next.getValue().storedBytes(),
+            isLowerBound);
+  }
+
+  /**
+   * In a lasting overload the slowest tenth always falls behind, and evicting it would only shrink
+   * the group. So senders then wait for a laggard that has at least half of the others' rate.
+   */
+  Assessment assessVoters(boolean isOverloaded, long nowNanos) {
+    voters.values().removeIf(voter -> nowNanos - voter.reportNanos > MIN_EVICTION_LAG_NANOS);
+    retentionBytes =
+        voters.values().stream()
+            .mapToLong(it -> it.report.retention().limitBytes())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    retentions =
+        voters.values().stream()
+            .map(it -> it.report.retention())
+            .filter(it -> it.usage() > EVICTION_USAGE / 2)
+            .distinct()
+            .toList();
+    List<Removal> removals = new ArrayList<>();
+    Set<Long> awaitedIds = new HashSet<>();
+    int laggardCount = 0;
+    for (Map.Entry<Long, Progress> entry : voters.entrySet()) {
+      Progress voter = entry.getValue();
+      VoterProgress report = voter.report;
+      Flow.Lag lag = getLag(report.consumedSlot(), voter.reportNanos);
+      laggardCount +=
+          Math.max(lag.nanos(), report.backlog().ageNanos()) > MIN_EVICTION_LAG_NANOS ? 1 : 0;
+      if (lag.nanos() < CAUGHT_UP_LAG_NANOS) {
+        voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
+      }
+      long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
+      double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
+      if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
+          || (!hasArchives && timeFraction > 1)) {
+        String reason =
+            "it lags by %d ms and %d bytes"
+                .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
+        removals.add(new Removal(entry.getKey(), false, reason));
+      } else {
+        findExcessRetention(report.backlog(), report.executedSlot(), voter.reportNanos)
+            .ifPresent(reason -> removals.add(new Removal(entry.getKey(), false, reason)));
+      }
+      double usage = Math.max(report.backlog().usage(), computeNodeUsage(report.executedSlot()));
+      boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
+      if (usage > 1
+          || (isOverloaded
+              && hasHalfRate
+              && Math.max(timeFraction, usage / EVICTION_USAGE) > 0.5)) {
+        awaitedIds.add(entry.getKey());
+      }
+    }
+    if (2 * laggardCount > voterCount) {
+      groupLagNanos = nowNanos;
+    }
+    // A voter that has not reported to this leader yet may lag too.
+    if (2 * (voters.size() - laggardCount) < voterCount) {
+      removals.clear();
+    }
+    return new Assessment(removals, awaitedIds);
+  }
+
+  /** Senders never wait for a learner, so it is evicted as soon as they would have to. */
+  Optional<String> assessLearner(BacklogUsage backlog, long executedSlot, long asOfNanos) {
+    return backlog.usage() > 1
+        ? Optional.of(describeUsage(backlog.ageNanos(), backlog.usage(), "its own"))
+        : findExcessRetention(backlog, executedSlot, asOfNanos);
+  }
+
+  private Optional<String> findExcessRetention(
+      BacklogUsage backlog, long executedSlot, long asOfNanos) {
+    if (asOfNanos - groupLagNanos <= MIN_EVICTION_LAG_NANOS) {
+      return Optional.empty();
+    }
+    if (backlog.ageNanos() > MIN_EVICTION_LAG_NANOS && backlog.usage() > EVICTION_USAGE) {
+      return Optional.of(describeUsage(backlog.ageNanos(), backlog.usage(), "its own"));
+    }
+    long nodeLagNanos = getLag(executedSlot, asOfNanos).nanos();
+    double nodeUsage = computeNodeUsage(executedSlot);
+    return nodeLagNanos > MIN_EVICTION_LAG_NANOS && nodeUsage > EVICTION_USAGE
+        ? Optional.of(describeUsage(nodeLagNanos, nodeUsage, "a node's"))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the highest usage that a node at {@code executedSlot} causes, by its share of the
+   * retained slots.
+   */
+  private double computeNodeUsage(long executedSlot) {
+    long lastSlot = samples.isEmpty() ? 0 : samples.lastKey();
+    double usage = 0;
+    for (Retention retention : executedSlot < lastSlot ? retentions : List.<Retention>of()) {
+      long retainedCount = lastSlot - Math.min(retention.stableSlot(), executedSlot);
+      usage = Math.max(usage, retention.usage() * (lastSlot - executedSlot) / retainedCount);
+    }
+    return usage;
+  }
+
+  private static String describeUsage(long lagNanos, double usage, String owner) {
+    return "it lags by %d ms, which takes %.0f%% of %s limit on retentionBytes, the heap or shared memory"
+        .formatted(NANOSECONDS.toMillis(lagNanos), 100 * usage, owner);
+  }
+}

@@ -1,0 +1,128 @@
+package org.baton.core.node.flow;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.core.timing.Crowding;
+import org.baton.core.timing.TimingConfig;
+
+/**
+ * The index that the group has consumed: the lowest among the voters, without those that consume
+ * nothing and without the slowest tenth. At least half of the voters have reached it, or are taking
+ * a snapshot.
+ */
+final class Pace {
+  /** A voter is skipped when it has reported no progress for this long. */
+  static final long INACTIVITY_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+
+  private static final int VOTERS_PER_SKIPPED_VOTER = 10;
+
+  /** A voter that is behind the pace spends one in this many messages on catching up. */
+  private static final int CATCH_UP_DIVISOR = 8;
+
+  private static final class Voter {
+    int hostVoterCount;
+    long consumedIndex;
+    long progressNanos = Long.MIN_VALUE / 2;
+    boolean isAwaited;
+    boolean isTakingSnapshot;
+
+    /**
+     * How far the voter fell behind while it was skipped. If it counts again, the pace follows its
+     * rate, instead of stopping until it has caught up.
+     */
+    double excusedCount;
+
+    long getPosition() {
+      return consumedIndex + (long) excusedCount;
+    }
+  }
+
+  private Map<Long, Voter> voters = Map.of();
+  private long index;
+  private long inactivityNanos = INACTIVITY_NANOS;
+
+  /** A healthy member that shares its core may not run for several slots. */
+  void setCrowding(Crowding crowding) {
+    inactivityNanos = INACTIVITY_NANOS * Math.max(1, crowding.membersPerCore());
+  }
+
+  void setVoters(List<Peer> members) {
+    Map<String, Integer> countsByHost = new HashMap<>();
+    members.forEach(member -> countsByHost.merge(member.host(), 1, Integer::sum));
+    Map<Long, Voter> previous = voters;
+    voters = new LinkedHashMap<>();
+    for (Peer member : members) {
+      Voter voter = previous.getOrDefault(member.id(), new Voter());
+      voter.hostVoterCount = countsByHost.getOrDefault(member.host(), 1);
+      voters.put(member.id(), voter);
+    }
+  }
+
+  /** These voters are never skipped. */
+  void setAwaitedVoters(Set<Long> memberIds) {
+    voters.forEach((id, voter) -> voter.isAwaited = memberIds.contains(id));
+  }
+
+  /** These voters do not count as stopped applications. */
+  void setSnapshotTakers(Set<Long> memberIds) {
+    voters.forEach((id, voter) -> voter.isTakingSnapshot = memberIds.contains(id));
+  }
+
+  void recordConsumed(long memberId, long consumedIndex, long orderedIndex, long nowNanos) {
+    Voter voter = voters.get(memberId);
+    if (voter != null && consumedIndex > voter.consumedIndex) {
+      double repaidCount = (double) (consumedIndex - voter.consumedIndex) / CATCH_UP_DIVISOR;
+      voter.excusedCount =
+          Math.max(
+              Math.min(voter.excusedCount - repaidCount, (double) (orderedIndex - consumedIndex)),
+              (double) Math.max(index - consumedIndex, 0));
+      voter.consumedIndex = consumedIndex;
+      voter.progressNanos = nowNanos;
+    }
+  }
+
+  long getIndex() {
+    return index;
+  }
+
+  void advanceTo(long newIndex) {
+    index = Math.max(index, newIndex);
+  }
+
+  /** Advances the pace as far as the reports allow. */
+  void updateIndex(long nowNanos) {
+    long[] positions = new long[voters.size()];
+    long[] activePositions = new long[voters.size()];
+    long limit = Long.MAX_VALUE;
+    long slowestPosition = Long.MAX_VALUE;
+    long highestPosition = 0;
+    int slowestHostCount = 0;
+    int count = 0;
+    for (Voter voter : voters.values()) {
+      boolean isActive = nowNanos - voter.progressNanos < inactivityNanos;
+      positions[count] = voter.isTakingSnapshot && !isActive ? Long.MAX_VALUE : voter.getPosition();
+      highestPosition = Math.max(highestPosition, voter.getPosition());
+      activePositions[count] = isActive ? voter.getPosition() : Long.MAX_VALUE;
+      if (activePositions[count++] < slowestPosition) {
+        slowestPosition = voter.getPosition();
+        slowestHostCount = voter.hostVoterCount;
+      }
+      limit = voter.isAwaited ? Math.min(limit, voter.getPosition()) : limit;
+    }
+    limit = Math.min(limit, highestPosition);
+    Arrays.sort(positions);
+    Arrays.sort(activePositions);
+    int minorityCount = (count - 1) / 2;
+    int skippedCount =
+        Math.clamp(
+            Math.ceilDiv(count, VOTERS_PER_SKIPPED_VOTER),
+            slowestHostCount <= minorityCount ? slowestHostCount : 0,
+            minorityCount);
+    advanceTo(Math.min(limit, Math.min(activePositions[skippedCount], positions[count / 2])));
+  }
+}

@@ -1,0 +1,130 @@
+package org.baton.core.node.health;
+
+import java.util.List;
+import java.util.Set;
+import org.baton.api.Peer;
+import org.baton.core.service.Flow;
+import org.baton.core.service.Group;
+import org.baton.core.service.Lanes;
+import org.baton.core.service.MemberReport;
+import org.baton.core.service.Status;
+import org.baton.core.service.VoterProgress;
+import org.baton.core.state.Command;
+import org.baton.core.state.DurableView;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.ChannelIds;
+import org.baton.core.system.LocalMember;
+import org.baton.core.system.RelayedChannel;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.BlockId;
+import org.baton.spi.service.Cut;
+import org.baton.spi.service.FailureDetector;
+import org.jspecify.annotations.Nullable;
+
+/** Reports this node's status, and collects the statuses of all nodes on a coordinator. */
+public final class HealthModule implements ProtocolModule, Group.Events {
+  private final Lanes lanes;
+  private final Flow flow;
+  private final FailureDetector detector;
+  private final RelayedChannel<HealthMessage> channel;
+  private final StatusTable statuses;
+  private final StatusReporter reporter;
+  private final SuspicionVerifier verifier;
+  private final HealthInspector inspector;
+  private final LinkChecker linkChecker;
+  private final LogSpaceMonitor logSpace;
+  private @Nullable Roster roster;
+  private Set<Long> voterIds = Set.of();
+
+  public HealthModule(ModuleContext context, LocalMember local) {
+    this.lanes = context.require(Lanes.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
+    this.detector = context.require(FailureDetector.SERVICE);
+    this.channel =
+        new RelayedChannel<>(context, ChannelIds.HEALTH, HealthMessage.class, this::onMessage);
+    this.statuses = new StatusTable(context);
+    this.reporter = new StatusReporter(context, channel);
+    this.verifier = new SuspicionVerifier(channel);
+    this.inspector = new HealthInspector(context, local, statuses);
+    this.linkChecker = new LinkChecker(context, reporter::forgetMulticastFailures);
+    this.logSpace = new LogSpaceMonitor(context);
+    context.subscribe(Group.SERVICE, this);
+  }
+
+  public HealthInspector getInspector() {
+    return inspector;
+  }
+
+  @Override
+  public void onState(GroupState state, Roster newRoster) {
+    reporter.updateState(state, newRoster);
+    inspector.updateMembership(state.membership());
+    if (newRoster != roster) {
+      roster = newRoster;
+      statuses.updateMembers(state.membership(), newRoster);
+      verifier.clear();
+      logSpace.updateLimits(newRoster);
+      linkChecker.updateRoster(newRoster);
+      voterIds =
+          isCoordinator(newRoster) ? DurableView.collectIds(state.membership().voters()) : Set.of();
+    }
+  }
+
+  @Override
+  public void onCheckpoint(Command.Checkpoint checkpoint) {
+    if (roster != null && isCoordinator(roster)) {
+      inspector.recordThrottleCauses();
+      logSpace.updateLimits(roster);
+    }
+  }
+
+  private void onMessage(Peer source, HealthMessage message) {
+    if (roster == null || roster.getRank(source.id()) < 0) {
+      return;
+    }
+    switch (message) {
+      case HealthMessage.Report(Status status) -> {
+        // A candidate records them too, so that its first slot as the leader can evict.
+        if (statuses.recordStatus(source, status) && isCoordinator(roster)) {
+          logSpace.recordStatus(source, status, roster);
+          onStatus(source, status);
+        }
+      }
+      case HealthMessage.Refutation(long suspectId) -> {
+        Peer suspect = roster.findMember(suspectId);
+        if (suspect != null && reporter.suspects(suspectId)) {
+          detector.refute(suspect);
+        }
+      }
+    }
+  }
+
+  private void onStatus(Peer node, Status status) {
+    for (MemberReport report : status.members()) {
+      if (voterIds.contains(report.memberId())) {
+        flow.recordProgress(
+            report.memberId(),
+            new VoterProgress(
+                statuses.findLastReport(report.memberId()).orElseThrow().getConsumedSlot(),
+                report.consumedIndex(),
+                report.snapshotDelayNanos(),
+                report.backlog(),
+                status.executedSlot(),
+                status.retainedBytes(),
+                status.retention()));
+      }
+    }
+    inspector.recordSuspicions(node, status);
+    verifier.recordStatus(node, status);
+    if (status.writtenPosition() > 0) {
+      // This is how blocks get ordered even if no multicast module works.
+      lanes.demand(new Cut(List.of(new BlockId(node.id(), status.writtenPosition()))), node.id());
+    }
+  }
+
+  private static boolean isCoordinator(Roster roster) {
+    return roster.getCoordinators().contains(roster.getSelf());
+  }
+}

@@ -1,0 +1,75 @@
+package org.baton.core.node.liveness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.baton.core.node.liveness.Heartbeat.RunningMember;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.state.Removal;
+import org.baton.core.timing.TimingConfig;
+
+/** The delegate's observation of the other members of its node, which nobody else observes. */
+final class FollowerMonitor {
+  private static final TimingConfig TIMING = TimingConfig.DEFAULT;
+
+  private final NodeMembers members;
+
+  /** For each silent follower, the number of lease renewals that found it silent. */
+  private Map<Long, Integer> silentRenewalCounts = Map.of();
+
+  FollowerMonitor(NodeMembers members) {
+    this.members = members;
+  }
+
+  List<RunningMember> listRunningMembers() {
+    List<RunningMember> running = new ArrayList<>();
+    for (long memberId : members.listMemberIds()) {
+      long silenceNanos = members.getSilenceNanos(memberId);
+      if (isRunning(memberId)) {
+        long silenceMillis = Math.ceilDiv(silenceNanos, MILLISECONDS.toNanos(1));
+        running.add(new RunningMember(memberId, Math.clamp(silenceMillis, 0, Integer.MAX_VALUE)));
+      }
+    }
+    return running;
+  }
+
+  /** Called at most once per heartbeat interval, and only while a majority is reachable. */
+  void recordLeaseRenewal() {
+    Map<Long, Integer> counts = new LinkedHashMap<>();
+    for (long memberId : members.listMemberIds()) {
+      if (!isRunning(memberId)) {
+        counts.put(memberId, silentRenewalCounts.getOrDefault(memberId, 0) + 1);
+      }
+    }
+    silentRenewalCounts = counts;
+  }
+
+  List<Removal> listFailedFollowers() {
+    List<Removal> removals = new ArrayList<>();
+    for (long memberId : members.listMemberIds()) {
+      long silenceNanos = members.getSilenceNanos(memberId);
+      if (members.hasExited(memberId)) {
+        removals.add(new Removal(memberId, false, "its process has exited"));
+      } else if (silenceNanos >= TIMING.getMinEvictionSilenceNanos() && hadTimeToRun(memberId)) {
+        String reason = "silent to its node for " + NANOSECONDS.toMillis(silenceNanos) + " ms";
+        removals.add(new Removal(memberId, false, reason));
+      }
+    }
+    return removals;
+  }
+
+  /** After a pause of the whole host, the delegate may be the first to resume. */
+  private boolean hadTimeToRun(long memberId) {
+    return silentRenewalCounts.getOrDefault(memberId, 0) * TIMING.getHeartbeatIntervalNanos()
+        >= TIMING.getGracePeriodNanos();
+  }
+
+  boolean isRunning(long memberId) {
+    return members.getSilenceNanos(memberId) < TIMING.getGracePeriodNanos()
+        && !members.hasExited(memberId);
+  }
+}

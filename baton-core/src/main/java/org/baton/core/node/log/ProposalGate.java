@@ -1,0 +1,80 @@
+package org.baton.core.node.log;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.baton.core.service.GroupLog;
+import org.baton.core.service.SlotExchange;
+import org.baton.core.slot.EndorsedRuns;
+import org.baton.core.slot.Slot;
+import org.baton.spi.service.Round;
+import org.jspecify.annotations.Nullable;
+
+/** Collects what this member's next slot will contain, and reports when there can be one. */
+final class ProposalGate {
+  private final CommandPool commands;
+  private final OrderingLimit limit;
+
+  private final SlotExchange.Events exchangeEvents;
+  private final GroupLog.Events logEvents;
+  private final Deque<EndorsedRuns> runs = new ArrayDeque<>();
+
+  private @Nullable Round proposingRound;
+
+  private boolean wasProposable;
+
+  ProposalGate(
+      CommandPool commands,
+      OrderingLimit limit,
+      SlotExchange.Events exchangeEvents,
+      GroupLog.Events logEvents) {
+
+    this.commands = commands;
+    this.limit = limit;
+    this.exchangeEvents = exchangeEvents;
+    this.logEvents = logEvents;
+  }
+
+  void addRuns(Round round, List<EndorsedRuns> endorsedRuns) {
+    if (round.equals(proposingRound)) {
+      runs.addAll(endorsedRuns);
+    }
+  }
+
+  /** Notifies of what has changed since the last call. */
+  void update(Replica replica) {
+    Round round = replica.isProposer() ? replica.getPromisedRound() : null;
+    if (!Objects.equals(round, proposingRound)) {
+      proposingRound = round;
+      runs.clear();
+
+      wasProposable = false;
+      logEvents.onProposingRound(Optional.ofNullable(round));
+    }
+    boolean isProposable = canPropose(replica);
+    if (isProposable && !wasProposable) {
+      exchangeEvents.onProposable();
+    }
+    wasProposable = isProposable;
+  }
+
+  /** An epoch needs a first slot even without traffic, because that slot announces its view. */
+  boolean canPropose(Replica replica) {
+    return replica.getPromisedRound().equals(proposingRound)
+        && replica.isBelowUndecidedLimit()
+        && (!commands.isEmpty()
+            || replica.getLog().getLast().round().epoch() < replica.getEpoch()
+            || (!runs.isEmpty() && limit.getAvailableBytes(replica.getLog()) > 0));
+  }
+
+  /** Returns the new slot, or null if there can be none. */
+  @Nullable Slot propose(Replica replica) {
+    wasProposable = false;
+    if (!replica.isProposer() || !canPropose(replica)) {
+      return null;
+    }
+    return replica.propose(limit.takeRuns(runs, replica.getLog()), commands.toList());
+  }
+}

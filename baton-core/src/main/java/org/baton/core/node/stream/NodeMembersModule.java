@@ -1,0 +1,207 @@
+package org.baton.core.node.stream;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.baton.core.block.SealedRun;
+import org.baton.core.memory.MemberSlot;
+import org.baton.core.service.DelegatePort;
+import org.baton.core.service.Footprint;
+import org.baton.core.service.Group;
+import org.baton.core.service.GroupLog;
+import org.baton.core.service.MemberReport;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.service.NodeRequest;
+import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.Position;
+import org.baton.core.state.Command;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
+import org.baton.core.system.LocalMember;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+
+/** Receives the reports, requests, runs and acknowledgements of this node's members. */
+public final class NodeMembersModule implements ProtocolModule, NodeMembers, Group.Events {
+  /** Another member of this node, with its last report. */
+  private static final class FollowerEntry {
+    final MemberSlot slot;
+    final ReportCodec codec = new ReportCodec();
+    Optional<MemberReport> report = Optional.empty();
+    long reportVersion;
+
+    FollowerEntry(MemberSlot slot) {
+      this.slot = slot;
+    }
+
+    Optional<MemberReport> readReport() {
+      long version = slot.getReportVersion();
+      byte[] bytes = version == reportVersion ? null : slot.readReport();
+      if (bytes != null) {
+        reportVersion = version;
+        report = Optional.of(codec.decode(slot.getMemberId(), bytes));
+      }
+      return report;
+    }
+  }
+
+  private final LocalMember local;
+  private final DelegatePort delegate;
+  private final NodeLog nodeLog;
+  private final ByteBufAllocator allocator;
+  private final GroupLog log;
+  private final NodeMembers.Events events;
+  private final AcknowledgementCounter acknowledgements;
+  private final Map<Long, FollowerEntry> followers = new LinkedHashMap<>();
+  private List<Long> memberIds = List.of();
+  private long soleVoterEpoch;
+
+  public NodeMembersModule(
+      ModuleContext context, LocalMember local, DelegatePort delegate, NodeLog nodeLog) {
+    this.local = local;
+    this.delegate = delegate;
+    this.nodeLog = nodeLog;
+    this.allocator = local.platform().getNetwork().getAllocator();
+    this.log = context.require(GroupLog.SERVICE);
+    this.events = context.getNotifier(NodeMembers.SERVICE);
+    this.acknowledgements = new AcknowledgementCounter(context, nodeLog, events);
+    context.subscribe(Group.SERVICE, this);
+    context.provide(NodeMembers.SERVICE, this);
+  }
+
+  /** Reads what the followers have written. {@code runHandler} takes ownership of each run. */
+  public void pollFollowers(Consumer<SealedRun> runHandler) {
+    acknowledgements.countAcknowledgements();
+    followers.forEach(
+        (memberId, follower) -> {
+          ByteBuf message;
+          while ((message = nodeLog.getWriter().pollMessage(follower.slot, allocator)) != null) {
+            RingMessages.dispatch(
+                memberId, message, runHandler, request -> acceptRequest(memberId, request));
+          }
+        });
+  }
+
+  public void acceptRequest(long memberId, NodeRequest request) {
+    if (memberIds.isEmpty()) {
+      return;
+    }
+    if (request instanceof NodeRequest.Submit(Command command)) {
+      log.submit(command);
+    } else {
+      events.onRequest(memberId, request);
+    }
+  }
+
+  /** A member attaches before it applies, so one without a slot has exited. */
+  @Override
+  public void onEpoch(EpochStart start) {
+    Membership membership = start.state().membership();
+    Node node = membership.findNode(nodeLog.getMemory().getNodeId()).orElseThrow();
+    memberIds = node.listMemberIds();
+    nodeLog.setMemberIds(memberIds);
+    Set<Long> followerIds = new HashSet<>(memberIds);
+    followerIds.remove(getDelegateId());
+    followers.keySet().retainAll(followerIds);
+    for (MemberSlot slot : nodeLog.getMemory().listMembers()) {
+      if (followerIds.contains(slot.getMemberId())) {
+        followers.computeIfAbsent(slot.getMemberId(), _ -> new FollowerEntry(slot));
+      }
+    }
+    List<MemberSlot> votingFollowers =
+        node.voterIds().stream()
+            .flatMap(id -> Stream.ofNullable(followers.get(id)))
+            .map(it -> it.slot)
+            .toList();
+    acknowledgements.enterEpoch(
+        membership, votingFollowers, node.voterIds().contains(getDelegateId()));
+    soleVoterEpoch = node.voterIds().equals(List.of(getDelegateId())) ? membership.epoch() : 0;
+  }
+
+  @Override
+  public long getDelegateId() {
+    return delegate.memberId();
+  }
+
+  @Override
+  public boolean isTermRecorded(Membership membership) {
+    Node node = membership.findNode(nodeLog.getMemory().getNodeId()).orElseThrow();
+    return node.term() >= nodeLog.getWriter().getState().term();
+  }
+
+  @Override
+  public MemberReport getDelegateReport() {
+    return delegate.report().get();
+  }
+
+  @Override
+  public List<Long> listMemberIds() {
+    return memberIds;
+  }
+
+  @Override
+  public Optional<MemberReport> findReport(long memberId) {
+    return memberId == getDelegateId()
+        ? Optional.of(getDelegateReport())
+        : Optional.ofNullable(followers.get(memberId)).flatMap(FollowerEntry::readReport);
+  }
+
+  @Override
+  public List<MemberReport> listReports() {
+    return memberIds.stream().flatMap(memberId -> findReport(memberId).stream()).toList();
+  }
+
+  @Override
+  public long getSilenceNanos(long memberId) {
+    if (memberId == getDelegateId()) {
+      return 0;
+    }
+    FollowerEntry follower = followers.get(memberId);
+    return follower == null ? Long.MAX_VALUE : follower.slot.getSilenceNanos();
+  }
+
+  @Override
+  public boolean hasExited(long memberId) {
+    return getSilenceNanos(memberId) == Long.MAX_VALUE;
+  }
+
+  @Override
+  public long getReleasedSlot() {
+    return getDelegateReport().releasedSlot();
+  }
+
+  @Override
+  public long getUnstableLogBytes() {
+    return nodeLog.getWriter().getEnd() - nodeLog.getFloorPosition();
+  }
+
+  @Override
+  public long measureOrderableBytes() {
+    return nodeLog.measureOrderableBytes();
+  }
+
+  @Override
+  public Footprint getRetentionLimit() {
+    Footprint limit = Footprint.computeLimit(local, nodeLog.getMemory());
+    return nodeLog.isEnabled()
+        ? limit
+        : new Footprint(limit.storedBytes(), limit.heapBytes(), Long.MAX_VALUE);
+  }
+
+  @Override
+  public boolean isDelegateSoleVoter(long epoch) {
+    return epoch == soleVoterEpoch;
+  }
+
+  @Override
+  public void requestAcknowledgements(Position slot) {
+    acknowledgements.addRequest(slot);
+  }
+}

@@ -1,0 +1,45 @@
+package org.baton.core.node.stream;
+
+/** The types of the records in a node's log. A follower skips those that it does not need. */
+public final class RecordTypes {
+  /** A block, decompressed. */
+  public static final int BLOCK = 1;
+
+  /** Has no content. The delegate awaits each voter's acknowledgement. */
+  public static final int ACKNOWLEDGEMENT_REQUEST = 2;
+
+  // The stream. See StreamEncoder.
+  public static final int EXECUTED = 3;
+  public static final int DURABLE = 4;
+  public static final int NOTICE = 5;
+
+  /** An executed slot of which every member's modules are notified. */
+  public static final int EXECUTED_WITH_STATE = 6;
+
+  /** {@link NodeLog#getFloorPosition} in a shortage, when no executed slot may follow for long. */
+  public static final int FLOOR = 7;
+
+  /**
+   * A slot index, and the start and the end of a range of positions. Each member retains the blocks
+   * in that range until the slot is stable. See {@link UnloadedBlocks}.
+   */
+  public static final int UNLOADED_RANGE = 9;
+
+  /** The stable slot, for as long as a member may retain unloaded blocks. */
+  public static final int STABLE_SLOT = 10;
+
+  // What a successor needs. See TakeoverLog.
+  public static final int SLOT = 16;
+  public static final int REPLICA = 17;
+  public static final int STATE = 18;
+  public static final int RESULTS = 19;
+
+  /** Has no content. It fills a chunk. */
+  static final int PADDING = 8;
+
+  private RecordTypes() {}
+
+  public static boolean isStream(int type) {
+    return type >= EXECUTED && type <= STABLE_SLOT && type != PADDING;
+  }
+}

@@ -1,0 +1,126 @@
+package org.baton.core.node.stream;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.baton.core.service.Archives;
+import org.baton.core.service.Flow;
+import org.baton.core.service.Group;
+import org.baton.core.service.MemberReport;
+import org.baton.core.service.NodeMembers;
+import org.baton.core.service.NodeStream;
+import org.baton.core.service.PeerLiveness;
+import org.baton.core.service.StreamRecord;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.baton.core.timing.TimingConfig;
+import org.baton.spi.ModuleContext;
+import org.baton.spi.ProtocolModule;
+import org.baton.spi.Roster;
+import org.baton.spi.service.Timer;
+
+/** Collects the records for the node's members, and adds the node's status. */
+public final class StreamPublisher implements ProtocolModule, NodeStream, Group.Events {
+  private final Archives archives;
+  private final NodeMembers members;
+  private final PeerLiveness liveness;
+  private final NodeLog log;
+  private final StreamEncoder encoder;
+  private final WakeUpCoalescer wakeUps;
+  private final Timer statusTimer;
+  private final Timer truncationTimer;
+  private final Flow flow;
+  private final Counters.Counter checkpointCount;
+  private final Counters.Counter throttledCheckpointCount;
+  private final List<StreamRecord> records = new ArrayList<>();
+
+  /** These go last, because the same turn may find further slots durable. */
+  private final List<StreamRecord> closingRecords = new ArrayList<>();
+
+  private boolean throttled;
+  private boolean isStatusDue;
+  private boolean isTruncationDue;
+  private boolean hasEntered;
+
+  public StreamPublisher(ModuleContext context, LocalMember local, NodeLog log) {
+    this.log = log;
+    this.encoder = new StreamEncoder(log);
+    this.wakeUps = new WakeUpCoalescer(context, log, local.platform().getCrowding());
+    this.statusTimer = new Timer(context, () -> isStatusDue = true);
+    this.truncationTimer = new Timer(context, () -> isTruncationDue = true);
+    this.members = context.require(NodeMembers.SERVICE);
+    this.liveness = context.require(PeerLiveness.SERVICE);
+    this.archives = context.require(Archives.SERVICE);
+    this.flow = context.require(Flow.SERVICE);
+    this.checkpointCount = local.counters().register("checkpoints");
+    this.throttledCheckpointCount = local.counters().register("checkpoints_throttled");
+    context.subscribe(Group.SERVICE, this);
+    context.provide(NodeStream.SERVICE, this);
+  }
+
+  @Override
+  public void publish(StreamRecord record) {
+    if (record instanceof StreamRecord.Closed) {
+      closingRecords.add(record);
+    } else {
+      records.add(record);
+    }
+  }
+
+  @Override
+  public void onState(GroupState state, Roster roster) {
+    hasEntered = true;
+    wakeUps.updateArchivers(state);
+    isStatusDue = true;
+  }
+
+  @Override
+  public void onCheckpoint(Command.Checkpoint checkpoint) {
+    throttled = flow.isThrottled();
+    checkpointCount.increment();
+    throttledCheckpointCount.add(throttled ? 1 : 0);
+    isStatusDue = true;
+  }
+
+  /** Also appends the records to the node's log. Called when the stack is idle. */
+  public List<StreamRecord> takeRecords() {
+    if (isStatusDue || isTruncationDue) {
+      isTruncationDue = false;
+      truncationTimer.cancel();
+      log.truncate();
+    }
+    if (log.isShort()) {
+      // A node that cannot hold its next slot executes no checkpoint.
+      truncationTimer.scheduleIfIdle(TimingConfig.DEFAULT.getHeartbeatIntervalNanos());
+    }
+    if (isStatusDue) {
+      isStatusDue = false;
+      // A node without a majority cannot evict that member. It appends no other records, so its
+      // reserve lasts.
+      if (!log.isBlockedBySilentMember()) {
+        records.add(
+            new StreamRecord.Status(throttled, archives.describeMembers(), listLaggardIds()));
+      }
+    }
+    records.addAll(closingRecords);
+    closingRecords.clear();
+    if (log.isEnabled() && hasEntered) {
+      records.forEach(encoder::append);
+      wakeUps.scheduleWakeUp(records);
+      // An applicant gives up on a node that publishes nothing.
+      statusTimer.scheduleIfIdle(TimingConfig.DEFAULT.getGracePeriodNanos());
+    }
+    List<StreamRecord> taken = List.copyOf(records);
+    records.clear();
+    return taken;
+  }
+
+  private List<Long> listLaggardIds() {
+    return members.listReports().stream()
+        .filter(report -> report.restored() && report.hasDroppedSlots())
+        .map(MemberReport::memberId)
+        .filter(liveness::isMemberRunning)
+        .toList();
+  }
+}

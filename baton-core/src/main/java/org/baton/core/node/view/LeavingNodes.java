@@ -1,0 +1,88 @@
+package org.baton.core.node.view;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.baton.api.Departure;
+import org.baton.api.Peer;
+import org.baton.core.state.Membership;
+import org.baton.core.state.Node;
+import org.baton.core.state.Removal;
+import org.baton.core.timing.TimingConfig;
+
+/** The nodes that have left the view by their own request, and may still be running. */
+public final class LeavingNodes {
+  private static final long SILENCE_TIMEOUT_NANOS =
+      TimingConfig.DEFAULT.getMaxEvictionSilenceNanos();
+
+  /** {@code members} are those of the node that have refused no connection. */
+  private record Entry(List<Peer> members, long removalSlot, long heardNanos) {}
+
+  private final SequencedMap<Long, Entry> entriesByNodeId = new LinkedHashMap<>();
+
+  public void addRemovedNodes(
+      Membership before, Membership after, long removalSlot, long nowNanos) {
+    Set<Long> remainingIds = after.nodes().stream().map(Node::id).collect(Collectors.toSet());
+    for (Node node : before.nodes()) {
+      if (!remainingIds.contains(node.id())
+          && after.listRemovals(node.listMemberIds()).stream().anyMatch(Removal::voluntary)) {
+        List<Peer> members = new ArrayList<>(before.listMembers());
+        members.removeIf(member -> !node.contains(member.id()));
+        entriesByNodeId.put(node.id(), new Entry(members, removalSlot, nowNanos));
+      }
+    }
+    // A follower learns of no stable slot, so the retained departures are its only bound.
+    while (entriesByNodeId.size() > after.departures().size()) {
+      entriesByNodeId.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Any leaver from before a joiner's admission may still be running, until a checkpoint passes
+   * {@code entrySlot}. Their nodes are unknown, so each counts as a node with its member id.
+   */
+  public void addEarlierLeavers(Membership membership, long entrySlot, long nowNanos) {
+    for (Departure departure : membership.listUnreplacedDepartures()) {
+      if (departure.voluntary()) {
+        List<Peer> members = new ArrayList<>(List.of(departure.member()));
+        entriesByNodeId.put(departure.member().id(), new Entry(members, entrySlot, nowNanos));
+      }
+    }
+  }
+
+  public void recordAnswer(long nodeId, long nowNanos) {
+    entriesByNodeId.computeIfPresent(
+        nodeId, (_, entry) -> new Entry(entry.members(), entry.removalSlot(), nowNanos));
+  }
+
+  /** A node is silent only from the first poll on. */
+  public void restartTimeouts(long nowNanos) {
+    List.copyOf(entriesByNodeId.keySet()).forEach(nodeId -> recordAnswer(nodeId, nowNanos));
+  }
+
+  /** Removes the nodes whose slots a leader has released. */
+  public void removeSettledNodes(long stableSlot) {
+    entriesByNodeId.values().removeIf(it -> it.removalSlot() < stableSlot);
+  }
+
+  public void recordTermination(Peer member) {
+    entriesByNodeId.values().forEach(entry -> entry.members().remove(member));
+    entriesByNodeId.values().removeIf(entry -> entry.members().isEmpty());
+  }
+
+  public void removeSilentNodes(long nowNanos) {
+    entriesByNodeId.values().removeIf(it -> nowNanos - it.heardNanos() > SILENCE_TIMEOUT_NANOS);
+  }
+
+  /** Returns one member of each node. */
+  public List<Peer> listContacts() {
+    return entriesByNodeId.values().stream().map(entry -> entry.members().getFirst()).toList();
+  }
+
+  public boolean isEmpty() {
+    return entriesByNodeId.isEmpty();
+  }
+}

@@ -1,5 +1,0 @@
-/** Starts a member from its data directory, and restarts a stopped group as a new generation. */
-@NullMarked
-package org.baton.core.restart;
-
-import org.jspecify.annotations.NullMarked;

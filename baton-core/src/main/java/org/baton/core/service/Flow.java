@@ -1,0 +1,46 @@
+package org.baton.core.service;
+
+import java.util.List;
+import java.util.Optional;
+import org.baton.core.state.Removal;
+import org.baton.spi.Service;
+
+/** The node's side of flow control. */
+public interface Flow {
+  Service<Flow, Service.None, Service.None> SERVICE =
+      Service.of(Flow.class, Service.None.class, Service.None.class);
+
+  /**
+   * How far a slot is behind this node's log, in time and in bytes of blocks.
+   *
+   * @param isLowerBound the slot precedes all checkpoints that this delegate has sampled
+   */
+  record Lag(long nanos, long byteCount, boolean isLowerBound) {}
+
+  /** The order module needs this long on top of the network's delays. */
+  void setDeclaredLatency(long latencyNanos);
+
+  /** Takes a voter's status, on a coordinator. */
+  void recordProgress(long memberId, VoterProgress progress);
+
+  /**
+   * On the leader, returns why a learner is evicted if it, or its node at {@code executedSlot},
+   * retains too much memory.
+   */
+  Optional<String> findExcessRetention(BacklogUsage backlog, long executedSlot, long asOfNanos);
+
+  /** On the leader, returns the voters that lag too far to stay in the group. */
+  List<Removal> listLagRemovals();
+
+  /**
+   * Returns the lag of a member that was at {@code slotIndex} at {@code asOfNanos}. The resolution
+   * is a checkpoint interval.
+   */
+  Lag getLag(long slotIndex, long asOfNanos);
+
+  /** Tells whether the last credit limits the senders. */
+  boolean isThrottled();
+
+  /** Tells whether executed slots spend much of the window's delay waiting for the archives. */
+  boolean isWaitingForArchives();
+}

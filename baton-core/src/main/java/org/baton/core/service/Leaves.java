@@ -1,0 +1,31 @@
+package org.baton.core.service;
+
+import java.util.List;
+import java.util.Optional;
+import org.baton.api.Peer;
+import org.baton.spi.Roster;
+import org.baton.spi.Service;
+
+/**
+ * The leaves: nodes that the leader has found to be slower than the majority. Unlike a demotion, a
+ * leaf takes effect on receipt, without a decision. See journal/leaves.md.
+ */
+public interface Leaves {
+  Service<Leaves, Service.None, Events> SERVICE =
+      Service.of(Leaves.class, Service.None.class, Events.class);
+
+  /** Returns the roster in which the leaves count as demoted. */
+  Optional<Roster> findRoutingRoster();
+
+  /**
+   * On the leader, returns the coordinators that should lose their roles because they keep being
+   * late. The leader can be one of them.
+   */
+  List<Peer> listSlowCoordinators();
+
+  /** The notifications. */
+  interface Events {
+    /** The routing roster changed. {@code newLeaves} stopped being eligible, or have departed. */
+    void onRoutingRoster(Roster roster, List<Peer> newLeaves);
+  }
+}

@@ -1,0 +1,66 @@
+package org.baton.core.service;
+
+import java.util.List;
+import java.util.Optional;
+import org.baton.core.slot.Position;
+import org.baton.core.state.Membership;
+import org.baton.spi.Service;
+
+/** What the node side observes of this node's own members. */
+public interface NodeMembers {
+  Service<NodeMembers, Service.None, Events> SERVICE =
+      Service.of(NodeMembers.class, Service.None.class, Events.class);
+
+  /** Returns the id of the member in this process, which the group may have removed. */
+  long getDelegateId();
+
+  /** Tells whether the group knows of this term. Until then, the node runs no swappable module. */
+  boolean isTermRecorded(Membership membership);
+
+  MemberReport getDelegateReport();
+
+  /** Returns the ids of the voters and then the learners, as of the last state with this node. */
+  List<Long> listMemberIds();
+
+  /** Returns the last report of a member, however old it is. */
+  Optional<MemberReport> findReport(long memberId);
+
+  /** Returns the existing reports of {@link #listMemberIds}. */
+  List<MemberReport> listReports();
+
+  /**
+   * Returns the time since a member's last heartbeat, which is 0 for the delegate and {@link
+   * Long#MAX_VALUE} after an exit.
+   */
+  long getSilenceNanos(long memberId);
+
+  /** Tells whether a member is known to have terminated or crashed. */
+  boolean hasExited(long memberId);
+
+  /**
+   * Returns the last slot that the delegate has consumed. Followers pin their blocks in the log.
+   */
+  long getReleasedSlot();
+
+  /** Returns the length of the node's log from its oldest block that is not stable. */
+  long getUnstableLogBytes();
+
+  /** Returns the size of the further blocks that the node's log can take, or Long.MAX_VALUE. */
+  long measureOrderableBytes();
+
+  /** Returns how much this node may retain for the nodes that lag. */
+  Footprint getRetentionLimit();
+
+  /** Tells whether the delegate is known to be this node's only voter in {@code epoch}. */
+  boolean isDelegateSoleVoter(long epoch);
+
+  /** Asks the voters to acknowledge a slot that this node holds, until it is decided. */
+  void requestAcknowledgements(Position slot);
+
+  /** The notifications. */
+  interface Events {
+    void onRequest(long memberId, NodeRequest request);
+
+    default void onAcknowledged(Position slot, int voterCount) {}
+  }
+}

@@ -1,0 +1,23 @@
+package org.baton.core.service;
+
+import org.baton.api.Peer;
+import org.baton.core.state.Command;
+import org.baton.core.state.Joiner;
+
+/** A message from a member to its node. It may be lost, so its sender repeats it. */
+public sealed interface NodeRequest {
+  /** Asks the node to send {@code command} to the proposer. */
+  record Submit(Command command) implements NodeRequest {}
+
+  /** A joiner has applied to a member of the leading node. */
+  record Admit(Joiner joiner) implements NodeRequest {}
+
+  /** The delegate of another node has mistaken this member for its node's delegate. */
+  record Redirect(DelegateAddress sender) implements NodeRequest {}
+
+  /** The member's {@link MemberReport.Details} have changed. */
+  record ReportChanged() implements NodeRequest {}
+
+  /** The member has received {@code notice} from a member of {@code sourceNode}. */
+  record ApplyRemoval(Peer sourceNode, RemovalNotice notice) implements NodeRequest {}
+}

@@ -1,0 +1,83 @@
+package org.baton.core.service;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.baton.api.ArchiveMember;
+import org.baton.api.Peer;
+import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.Command;
+import org.baton.core.state.GroupState;
+import org.baton.core.state.Removal;
+import org.baton.spi.codec.Codec;
+
+/** What a node tells its members, who all receive the same records in the same order. */
+public sealed interface StreamRecord {
+  /** A record that is rare enough for the generic {@link Codec}. */
+  sealed interface Notice extends StreamRecord {}
+
+  /** The node has entered the group, with its creator. */
+  record Entered(EpochStart start) implements Notice {}
+
+  record Executed(ExecutedSlot slot, Optional<StateChange> change) implements StreamRecord {}
+
+  /**
+   * The slots up to {@code slotIndex} are durable. One follows each executed slot.
+   *
+   * @param snapshotTurnId the archiving member that may take a snapshot, or 0
+   */
+  record Durable(long slotIndex, long snapshotTurnId) implements StreamRecord {}
+
+  /** A majority has run so recently that members may take new sends for {@code validNanos}. */
+  record Majority(long validNanos) implements Notice {}
+
+  /**
+   * A credit for the node's senders.
+   *
+   * @param releasedSequences by sender id, messages that the pace has passed, although this node
+   *     may not have executed them
+   */
+  record Grant(Command.Credit credit, Map<Long, Long> releasedSequences) implements Notice {}
+
+  /** The delegate keeps links to these members of other nodes open. */
+  record Linked(List<Peer> members) implements Notice {}
+
+  /** {@code laggardIds} are the node's running members that have dropped slots. */
+  record Status(boolean throttled, List<ArchiveMember> archiveMembers, List<Long> laggardIds)
+      implements Notice {
+    public static final Status INITIAL = new Status(false, List.of(), List.of());
+  }
+
+  /**
+   * The node is out of the group, and its members terminate.
+   *
+   * @param reason why the members without a removal are evicted
+   */
+  record Closed(List<Removal> removals, String reason) implements Notice {}
+
+  /** The preceding slot contains {@code barrier}. */
+  record BarrierExecuted(Command.Barrier barrier) implements Notice {}
+
+  /** The preceding slot contains a {@link Command.MarkRecord}. */
+  record MarkerRequested(long revision) implements Notice {}
+
+  /** The effect of a slot's commands. */
+  sealed interface StateChange {
+    GroupState state();
+  }
+
+  record NextEpoch(EpochStart start) implements StateChange {
+    @Override
+    public GroupState state() {
+      return start.state();
+    }
+  }
+
+  /**
+   * A change within an epoch, or the change that removes this node.
+   *
+   * @param senderSequences each voter's last message, if a member may now start to archive
+   */
+  record NextState(GroupState state, Map<Long, Long> senderSequences) implements StateChange {}
+}

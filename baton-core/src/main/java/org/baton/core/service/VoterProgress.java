@@ -1,0 +1,18 @@
+package org.baton.core.service;
+
+/**
+ * A voter's part of its node's status.
+ *
+ * @param consumedSlot {@code executedSlot}, if its application has consumed all durable slots
+ * @param executedSlot the last slot that its node has executed
+ * @param retainedBytes the size of the blocks that its node holds
+ * @param retention that of its node
+ */
+public record VoterProgress(
+    long consumedSlot,
+    long consumedIndex,
+    long snapshotDelayNanos,
+    BacklogUsage backlog,
+    long executedSlot,
+    long retainedBytes,
+    Retention retention) {}

@@ -1,0 +1,216 @@
+package org.baton.core.slot;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.baton.api.Application;
+import org.baton.api.Peer;
+import org.baton.core.block.Block;
+import org.baton.core.block.BlockReader;
+import org.baton.core.state.Command;
+import org.jspecify.annotations.Nullable;
+
+/** What one slot means to the application: a view if one starts here, messages, and then events. */
+public final class ExecutedSlot {
+  /**
+   * An estimate of the objects that a retained slot keeps on the heap, without its runs and blocks.
+   */
+  public static final long HEAP_BYTES = 512;
+
+  private static final long HEAP_BYTES_PER_RUN = 32;
+
+  /** A run that passed the delivery filter. */
+  public record DeliveredRun(Peer sender, Block block, int runIndex) {
+    public long getFirstSequence() {
+      return block.getFirstSequence(runIndex);
+    }
+
+    public long getLastSequence() {
+      return getFirstSequence() + block.getMessageCount(runIndex) - 1;
+    }
+  }
+
+  /** A slot's share of its blocks, if the runs of a block had equal sizes. */
+  public record Size(long storedBytes, long uncompressedBytes) {}
+
+  private final long slotIndex;
+  private final long firstIndex;
+  private final long lastIndex;
+  private final List<SlotEvent> eventsBefore;
+  private final List<Command> commands;
+  private final List<SlotEvent> eventsAfter;
+  private final boolean archivesState;
+  private List<DeliveredRun> runs;
+  private @Nullable PackedRuns packedRuns;
+  private long logPosition;
+
+  public ExecutedSlot(
+      long slotIndex,
+      long firstIndex,
+      long lastIndex,
+      List<SlotEvent> eventsBefore,
+      List<DeliveredRun> runs,
+      List<Command> commands,
+      List<SlotEvent> eventsAfter,
+      boolean archivesState) {
+    this.slotIndex = slotIndex;
+    this.firstIndex = firstIndex;
+    this.lastIndex = lastIndex;
+    this.eventsBefore = eventsBefore;
+    this.runs = runs;
+    this.commands = commands;
+    this.eventsAfter = eventsAfter;
+    this.archivesState = archivesState;
+  }
+
+  public long getSlotIndex() {
+    return slotIndex;
+  }
+
+  /** Returns the index of the last message in or before this slot. */
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  public long getMessageCount() {
+    return lastIndex - firstIndex + 1;
+  }
+
+  public long estimateByteCount() {
+    return estimateSize().uncompressedBytes();
+  }
+
+  public Size estimateSize() {
+    if (packedRuns != null) {
+      return packedRuns.getSize();
+    }
+    long storedBytes = 0;
+    long uncompressedBytes = 0;
+    for (DeliveredRun run : getRuns()) {
+      storedBytes += run.block().getStoredByteCount() / run.block().getRunCount();
+      uncompressedBytes += run.block().getUncompressedByteCount() / run.block().getRunCount();
+    }
+    return new Size(storedBytes, uncompressedBytes);
+  }
+
+  public synchronized long estimateHeapBytes() {
+    long heapBytes = HEAP_BYTES + (packedRuns == null ? 0 : packedRuns.estimateHeapBytes());
+    for (DeliveredRun run : runs) {
+      heapBytes += HEAP_BYTES_PER_RUN + Block.HEAP_BYTES / run.block().getRunCount();
+    }
+    return heapBytes;
+  }
+
+  /** Returns a position in the node's log that follows all records of this slot. */
+  public long getLogPosition() {
+    return logPosition;
+  }
+
+  /** Called before another thread has this slot. */
+  public void setLogPosition(long position) {
+    logPosition = position;
+  }
+
+  /** Tells whether the messages are delivered from the node's log, and not from the block store. */
+  public boolean isInNodeLog() {
+    return packedRuns != null;
+  }
+
+  /** Tells whether the archives store the group's state with this slot. */
+  public boolean archivesState() {
+    return archivesState;
+  }
+
+  /** A slot that only carries reports or checkpoints is not written, and waits for no sync. */
+  public boolean isArchived() {
+    return archivesState
+        || getMessageCount() > 0
+        || !eventsBefore.isEmpty()
+        || !eventsAfter.isEmpty();
+  }
+
+  public List<Command> getCommands() {
+    return commands;
+  }
+
+  public List<SlotEvent> getEventsBefore() {
+    return eventsBefore;
+  }
+
+  public List<SlotEvent> getEventsAfter() {
+    return eventsAfter;
+  }
+
+  /** The blocks are valid until the application has consumed this slot. */
+  public synchronized List<DeliveredRun> getRuns() {
+    if (runs.isEmpty() && packedRuns != null) {
+      runs = packedRuns.unpackRuns();
+    }
+    return runs;
+  }
+
+  /** Returns this slot with each block replaced by the result of {@code blockMapper}. */
+  public ExecutedSlot mapBlocks(UnaryOperator<Block> blockMapper) {
+    List<DeliveredRun> mappedRuns =
+        (packedRuns == null ? getRuns() : packedRuns.unpackRuns())
+            .stream()
+                .map(
+                    run ->
+                        new DeliveredRun(
+                            run.sender(), blockMapper.apply(run.block()), run.runIndex()))
+                .toList();
+    return new ExecutedSlot(
+        slotIndex,
+        firstIndex,
+        lastIndex,
+        eventsBefore,
+        mappedRuns,
+        commands,
+        eventsAfter,
+        archivesState);
+  }
+
+  /** Gives its runs to a slot that was created without any, and that no other thread has yet. */
+  public void setPackedRuns(PackedRuns value) {
+    packedRuns = value;
+  }
+
+  /** Returns the sequence of a sender's last message in this slot, or 0. */
+  public long findLastSequence(long senderId) {
+    if (packedRuns != null) {
+      return packedRuns.findLastSequence(senderId);
+    }
+    for (DeliveredRun run : getRuns().reversed()) {
+      if (run.sender().id() == senderId) {
+        return run.getLastSequence();
+      }
+    }
+    return 0;
+  }
+
+  /** Runs the callbacks. Called at most once, on the delivery thread. */
+  public void deliverTo(Application application, BlockReader reader) {
+    eventsBefore.forEach(event -> event.deliverTo(application));
+    if (packedRuns == null) {
+      deliverRuns(getRuns(), firstIndex, lastIndex, application, reader);
+    } else {
+      packedRuns.deliverTo(new MessageCursor(firstIndex, lastIndex, application, reader));
+    }
+    eventsAfter.forEach(event -> event.deliverTo(application));
+  }
+
+  public static void deliverRuns(
+      List<DeliveredRun> runs,
+      long firstIndex,
+      long lastIndex,
+      Application application,
+      BlockReader reader) {
+    var cursor = new MessageCursor(firstIndex, lastIndex, application, reader);
+    for (DeliveredRun run : runs) {
+      ByteBuffer messages = reader.readRun(run.block(), run.runIndex());
+      int messageCount = run.block().getMessageCount(run.runIndex());
+      cursor.deliverRun(
+          run.sender(), run.getFirstSequence(), messageCount, messages, messages.position());
+    }
+  }
+}

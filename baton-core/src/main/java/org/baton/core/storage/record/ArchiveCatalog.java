@@ -1,0 +1,199 @@
+package org.baton.core.storage.record;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.baton.api.Artifact;
+import org.baton.core.platform.Disk;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.state.Generation;
+import org.baton.core.storage.segment.Archive;
+import org.baton.core.storage.segment.ArchiveReader;
+import org.baton.core.storage.segment.CorruptFileException;
+import org.baton.core.storage.segment.RecordFiles;
+import org.baton.core.system.LocalMember;
+
+/**
+ * The archives and jars in a data directory. Every method blocks.
+ *
+ * <p>A member starts a new archive whenever it starts to archive. An archive counts before it has a
+ * snapshot, so the others are retired only once it has one, and reaches as far as they did.
+ */
+public record ArchiveCatalog(Disk disk) {
+  /** The generation, a serial number, and from format 4 on the founder's id and a unique tag. */
+  private static final Pattern ARCHIVE_NAME =
+      Pattern.compile("g(\\d{12})_(\\d{9})(?:m([0-9a-f]{16})t[0-9a-f]{16})?");
+
+  private static final Pattern ARCHIVE_FILE_NAME = Pattern.compile(ARCHIVE_NAME + "-[\\w.-]+");
+  private static final String JAR_PREFIX = "jar_";
+  private static final Pattern JAR_NAME = Pattern.compile(JAR_PREFIX + "(\\p{XDigit}+)");
+
+  /** Returns the archives that have segments or history, ordered by generation and start. */
+  public List<Archive> listWithHistory() throws IOException {
+    Set<String> names = new TreeSet<>();
+    disk.listFiles().stream()
+        .filter(ArchiveCatalog::isArchiveFile)
+        .forEach(fileName -> names.add(fileName.substring(0, fileName.indexOf('-'))));
+    Map<Archive, Long> startSlots = new LinkedHashMap<>();
+    for (String name : names) {
+      Archive archive = new Archive(disk, name).includeHistory();
+      archive.listSegments().stream()
+          .findFirst()
+          .ifPresent(start -> startSlots.put(archive, start.slotIndex()));
+    }
+    return startSlots.keySet().stream()
+        .sorted(
+            Comparator.<Archive>comparingLong(it -> getGeneration(it).number())
+                .thenComparing(startSlots::get))
+        .toList();
+  }
+
+  public List<Archive> listWithHistory(Generation generation) throws IOException {
+    return listWithHistory().stream().filter(it -> getGeneration(it).equals(generation)).toList();
+  }
+
+  /** Finds an archive, with its history, that has the entry at {@code position}. */
+  public Optional<Archive> findArchiveWithEntry(Generation generation, ArchivePosition position)
+      throws IOException {
+    for (Archive archive : listWithHistory(generation).reversed()) {
+      if (position.isAfter(archive.getStart())) {
+        try (ArchiveReader reader = archive.readAfterSlot(position.slotIndex() - 1)) {
+          ArchiveReader.Entry entry = reader.readNext();
+          if (entry != null && entry.position().equals(position)) {
+            return Optional.of(archive);
+          }
+        } catch (CorruptFileException _) {
+          // Another archive may have an intact copy.
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  static boolean isArchiveFile(String fileName) {
+    return ARCHIVE_FILE_NAME.matcher(fileName).matches();
+  }
+
+  public static Generation getGeneration(Archive archive) {
+    return getGeneration(archive.getName());
+  }
+
+  static Generation getGeneration(String archiveName) {
+    String founderId = ARCHIVE_NAME.matcher(archiveName).replaceFirst("$3");
+    return new Generation(parseName(archiveName, 1), HexFormat.fromHexDigitsToLong(founderId));
+  }
+
+  /**
+   * Names a new archive. Serial numbers repeat once their files are gone, so the name also has a
+   * tag that is unique to {@code writer} and this moment.
+   */
+  public Archive createArchive(Generation generation, LocalMember writer) throws IOException {
+    long serial = 0;
+    for (Archive archive : listArchives()) {
+      serial = Math.max(serial, parseName(archive.getName(), 2));
+      archive.deleteTemporaryFiles();
+    }
+    for (Archive archive : listWithHistory()) {
+      serial = Math.max(serial, parseName(archive.getName(), 2));
+    }
+    long tag = writer.self().id() ^ writer.platform().nanoTime();
+    return new Archive(
+        disk,
+        String.format(
+            Locale.ROOT,
+            "g%012d_%09dm%016xt%016x",
+            generation.number(),
+            serial + 1,
+            generation.founderId(),
+            tag));
+  }
+
+  /** Returns false, and retires nothing, while a forced restart may still be reverted. */
+  public boolean retireArchivesBefore(Archive newest, long epochSeconds) throws IOException {
+    long snapshotIndex = newest.listSnapshots().getLast().lastIndex();
+    if (MemberRecord.read(disk)
+        .flatMap(MemberRecord::forcedRestart)
+        .filter(it -> it.recoveredIndex() == snapshotIndex)
+        .isPresent()) {
+      return false;
+    }
+    for (Archive archive : listArchives()) {
+      if (archive.getName().compareTo(newest.getName()) < 0
+          || !getGeneration(archive).equals(getGeneration(newest))) {
+        archive.retire(epochSeconds);
+      }
+    }
+    return true;
+  }
+
+  /** Retires the archives whose generation number meets {@code condition}. */
+  public void retireGenerations(LongPredicate condition, long epochSeconds) throws IOException {
+    for (Archive archive : listArchives()) {
+      if (condition.test(getGeneration(archive).number())) {
+        archive.retire(epochSeconds);
+      }
+    }
+  }
+
+  /** Also matches an incomplete jar. */
+  static boolean isJarFile(String fileName) {
+    return fileName.startsWith(JAR_PREFIX);
+  }
+
+  public static String getJarFileName(String hash) {
+    return JAR_PREFIX + hash;
+  }
+
+  public void writeJar(Artifact jar) throws IOException {
+    RecordFiles.write(disk, getJarFileName(jar.getHash()), jar.copyBytes());
+  }
+
+  public List<String> listJarHashes() throws IOException {
+    return disk.listFiles().stream()
+        .map(JAR_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(it -> it.group(1))
+        .sorted()
+        .toList();
+  }
+
+  public Artifact readJar(String hash) throws IOException {
+    return new Artifact(
+        RecordFiles.read(disk, getJarFileName(hash))
+            .orElseThrow(() -> new IOException("the file " + JAR_PREFIX + hash + " is missing")));
+  }
+
+  public InputStream openJar(String hash) throws IOException {
+    return RecordFiles.openStream(disk, getJarFileName(hash));
+  }
+
+  public void deleteJarsExcept(Set<String> hashes) throws IOException {
+    for (String name : disk.listFiles()) {
+      if (isJarFile(name) && !hashes.contains(name.substring(JAR_PREFIX.length()))) {
+        disk.deleteFile(name);
+      }
+    }
+  }
+
+  /** The numbers have a fixed width, so the order of names is that of generations, then serials. */
+  public List<Archive> listArchives() throws IOException {
+    return Archive.listAll(disk).stream()
+        .filter(it -> ARCHIVE_NAME.matcher(it.getName()).matches())
+        .toList();
+  }
+
+  private static long parseName(String archiveName, int group) {
+    return Long.parseLong(ARCHIVE_NAME.matcher(archiveName).replaceFirst("$" + group));
+  }
+}

@@ -1,0 +1,292 @@
+package org.baton.core.storage.segment;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.baton.core.platform.Disk;
+import org.baton.core.state.ArchivePosition;
+
+/**
+ * One gapless run of slots on a disk, with snapshots. Its files are {@code
+ * NAME-SLOT-INDEX.segment}, which holds the entries after that position, and {@code
+ * NAME-SLOT-INDEX.snapshot}. One process writes an archive, and nothing is ever overwritten, so
+ * recovery only reads. Every method blocks, and any thread may call it.
+ *
+ * <p>A segment that no restart needs is retired: it becomes a {@link HistoryFile}, which only the
+ * result of {@link #includeHistory} lists and reads.
+ */
+public final class Archive {
+  private static final long SEGMENT_BYTES = 64 << 20;
+
+  /** The older snapshot stands in if the newest turns out corrupt. */
+  private static final int RETAINED_SNAPSHOT_COUNT = 2;
+
+  private static final String SEGMENT = "segment";
+  private static final String SNAPSHOT = "snapshot";
+  private static final String NAME_PATTERN = "[a-z0-9_]+";
+  static final String PREFIX_PATTERN = "(" + NAME_PATTERN + ")-(\\d{18})-(\\d{18})\\.";
+  private static final Pattern FILE_NAME =
+      Pattern.compile(PREFIX_PATTERN + "(segment|snapshot)(\\.tmp)?");
+
+  private final Disk disk;
+  private final String name;
+  private final boolean includesHistory;
+
+  public Archive(Disk disk, String name) {
+    this(disk, name, false);
+  }
+
+  private Archive(Disk disk, String name, boolean includesHistory) {
+    if (!name.matches(NAME_PATTERN)) {
+      throw new IllegalArgumentException("archive name '" + name + "' is not " + NAME_PATTERN);
+    }
+    this.disk = disk;
+    this.name = name;
+    this.includesHistory = includesHistory;
+  }
+
+  /** Returns this archive for reading, with its retired segments. */
+  public Archive includeHistory() {
+    return new Archive(disk, name, true);
+  }
+
+  /** Returns the archives that have any file on {@code disk}, ordered by name. */
+  public static List<Archive> listAll(Disk disk) throws IOException {
+    return matchFiles(disk)
+        .map(file -> file.group(1))
+        .distinct()
+        .map(name -> new Archive(disk, name))
+        .toList();
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Starts the archive, which must have no segment yet, with the entries after {@code start}. */
+  public ArchiveWriter createWriter(ArchivePosition start) throws IOException {
+    return createWriter(start, SEGMENT_BYTES);
+  }
+
+  /** A segment ends with the entry that takes it beyond {@code segmentBytes}. */
+  public ArchiveWriter createWriter(ArchivePosition start, long segmentBytes) throws IOException {
+    if (!listSegments().isEmpty()) {
+      throw new IOException("archive " + name + " already exists");
+    }
+    return new ArchiveWriter(this, start, segmentBytes);
+  }
+
+  /** Starts the snapshot that includes all slots up to {@code position}. */
+  public AtomicOutputStream createSnapshot(ArchivePosition position) throws IOException {
+    return new AtomicOutputStream(disk, getSnapshotName(position), position);
+  }
+
+  /** The stream throws {@link CorruptFileException} instead of returning a wrong byte. */
+  public InputStream openSnapshot(ArchivePosition position) throws IOException {
+    return new VerifyingInputStream(RecordReader.open(disk, getSnapshotName(position)));
+  }
+
+  /** Reads the newest intact snapshot and all later entries, or all entries if there is none. */
+  public ArchiveState inspect() throws IOException {
+    return inspect(new InspectionObserver() {});
+  }
+
+  public ArchiveState inspect(InspectionObserver observer) throws IOException {
+    return new ArchiveInspection(this, observer).inspectFiles();
+  }
+
+  /** Returns the position before the oldest retained entry. */
+  public ArchivePosition getStart() throws IOException {
+    return requireSegments().getFirst();
+  }
+
+  /** Reads the entries whose slot is after {@code slotIndex}. */
+  public ArchiveReader readAfterSlot(long slotIndex) throws IOException {
+    return openReader(position -> position.slotIndex() <= slotIndex, "slot " + (slotIndex + 1));
+  }
+
+  /** Reads from the entry that contains the message with {@code index}. */
+  public ArchiveReader readFromIndex(long index) throws IOException {
+    return openReader(position -> position.lastIndex() < index, "index " + index);
+  }
+
+  private ArchiveReader openReader(Predicate<ArchivePosition> isSkipped, String description)
+      throws IOException {
+    List<ArchivePosition> segments = requireSegments();
+    int firstSegment = (int) segments.stream().takeWhile(isSkipped).count() - 1;
+    if (firstSegment < 0) {
+      throw new IOException(
+          "archive %s starts after %s, and does not contain %s"
+              .formatted(name, segments.getFirst(), description));
+    }
+    return new ArchiveReader(this, segments.subList(firstSegment, segments.size()), isSkipped);
+  }
+
+  /** Deletes all but the two newest snapshots, and retires the segments that those do not need. */
+  public void retireObsoleteFiles(long epochSeconds) throws IOException {
+    retireObsoleteFiles(RETAINED_SNAPSHOT_COUNT, epochSeconds);
+  }
+
+  /** Keeps only the newest snapshot, which must be intact. */
+  public void retireSpareFiles(long epochSeconds) throws IOException {
+    retireObsoleteFiles(1, epochSeconds);
+  }
+
+  private void retireObsoleteFiles(int retainedSnapshotCount, long epochSeconds)
+      throws IOException {
+    List<ArchivePosition> snapshots = listSnapshots();
+    if (snapshots.isEmpty()) {
+      return;
+    }
+    int obsoleteCount = Math.max(0, snapshots.size() - retainedSnapshotCount);
+    for (ArchivePosition snapshot : snapshots.subList(0, obsoleteCount)) {
+      RecordFiles.delete(disk, getSnapshotName(snapshot));
+    }
+    ArchivePosition oldestRetained = snapshots.get(obsoleteCount);
+    List<ArchivePosition> segments = listSegments();
+    for (int next = 1;
+        next < segments.size() && !segments.get(next).isAfter(oldestRetained);
+        next++) {
+      retireSegment(segments.get(next - 1), epochSeconds);
+    }
+  }
+
+  /** Leaves only history, so that a restart no longer finds this archive. */
+  public void retire(long epochSeconds) throws IOException {
+    deleteSnapshots();
+    for (ArchivePosition segment : listSegments()) {
+      retireSegment(segment, epochSeconds);
+    }
+    delete();
+  }
+
+  /** One file at a time, or a power loss could leave a gap between the remaining segments. */
+  private void retireSegment(ArchivePosition start, long epochSeconds) throws IOException {
+    disk.renameFile(getSegmentName(start), new HistoryFile(name, start, epochSeconds).getName());
+    disk.syncDirectory();
+  }
+
+  /** Frees the space of writes that a crash has interrupted. Nobody may be writing. */
+  public void deleteTemporaryFiles() throws IOException {
+    for (Matcher file : matchFiles(disk).toList()) {
+      if (file.group(1).equals(name) && file.group().endsWith(RecordWriter.TEMPORARY_SUFFIX)) {
+        disk.deleteFile(file.group());
+      }
+    }
+  }
+
+  /** Deletes all files but the history. */
+  public void delete() throws IOException {
+    deleteSnapshots();
+    for (Matcher file : matchFiles(disk).filter(file -> file.group(1).equals(name)).toList()) {
+      disk.deleteFile(file.group());
+    }
+    disk.syncDirectory();
+  }
+
+  /** Precedes the segments, so that what a power loss leaves cannot pass as complete. */
+  private void deleteSnapshots() throws IOException {
+    for (ArchivePosition snapshot : listSnapshots()) {
+      RecordFiles.delete(disk, getSnapshotName(snapshot));
+    }
+  }
+
+  RecordWriter createSegment(ArchivePosition start) throws IOException {
+    RecordWriter segment = RecordWriter.create(disk, getSegmentName(start), start);
+    try {
+      segment.publish();
+      return segment;
+    } catch (IOException e) {
+      try (segment) {
+        throw e;
+      }
+    }
+  }
+
+  RecordReader openSegment(ArchivePosition start) throws IOException {
+    try {
+      return RecordReader.open(disk, getSegmentName(start));
+    } catch (NoSuchFileException e) {
+      HistoryFile retired = findHistoryFile(start).orElseThrow(() -> e);
+      return RecordReader.open(disk, retired.getName(), getSegmentName(start));
+    }
+  }
+
+  public List<ArchivePosition> listSegments() throws IOException {
+    // In this order, a segment that is being retired is listed at least once.
+    List<ArchivePosition> segments = listPositions(SEGMENT);
+    return Stream.concat(selectHistoryFiles().map(HistoryFile::start), segments.stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(ArchivePosition::slotIndex))
+        .toList();
+  }
+
+  public Optional<HistoryFile> findHistoryFile(ArchivePosition start) throws IOException {
+    return selectHistoryFiles().filter(file -> file.start().equals(start)).findAny();
+  }
+
+  private Stream<HistoryFile> selectHistoryFiles() throws IOException {
+    List<String> fileNames = includesHistory ? disk.listFiles() : List.of();
+    return fileNames.stream()
+        .filter(fileName -> fileName.startsWith(name + "-"))
+        .flatMap(fileName -> HistoryFile.parseName(fileName).stream());
+  }
+
+  /** Returns the positions of the snapshots, oldest first, without verifying them. */
+  public List<ArchivePosition> listSnapshots() throws IOException {
+    return listPositions(SNAPSHOT);
+  }
+
+  private List<ArchivePosition> requireSegments() throws IOException {
+    List<ArchivePosition> segments = listSegments();
+    if (segments.isEmpty()) {
+      throw new IOException("archive " + name + " has no segment");
+    }
+    return segments;
+  }
+
+  private List<ArchivePosition> listPositions(String kind) throws IOException {
+    return matchFiles(disk)
+        .filter(file -> file.group(1).equals(name) && file.group().endsWith(kind))
+        .map(Archive::parsePosition)
+        .toList();
+  }
+
+  static ArchivePosition parsePosition(Matcher file) {
+    return new ArchivePosition(Long.parseLong(file.group(2)), Long.parseLong(file.group(3)));
+  }
+
+  /** The numbers have a fixed width, so the order of names is the order of positions. */
+  private static Stream<Matcher> matchFiles(Disk disk) throws IOException {
+    return disk.listFiles().stream()
+        .filter(it -> !it.endsWith(HistoryFile.SUFFIX))
+        .sorted()
+        .map(FILE_NAME::matcher)
+        .filter(Matcher::matches);
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  String getSnapshotName(ArchivePosition position) {
+    return formatFileName(name, position, SNAPSHOT);
+  }
+
+  String getSegmentName(ArchivePosition start) {
+    return formatFileName(name, start, SEGMENT);
+  }
+
+  static String formatFileName(String name, ArchivePosition position, String kind) {
+    return String.format(
+        Locale.ROOT, "%s-%018d-%018d.%s", name, position.slotIndex(), position.lastIndex(), kind);
+  }
+}

@@ -1,0 +1,190 @@
+package org.baton.core.storage.segment;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.segment.RecordHeader.RecordKind;
+import org.baton.core.storage.segment.RecordReader.FileRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an archive's entries in order and without gaps. A writer may be appending meanwhile. */
+public final class ArchiveReader implements Closeable {
+  private final Archive archive;
+  private final Predicate<ArchivePosition> isSkipped;
+
+  /** The block records since the last entry, by offset. */
+  private final Map<Long, ByteBuffer> recentBlocks = new HashMap<>();
+
+  /** The start positions of the segments that follow the current one. */
+  private List<ArchivePosition> laterSegments;
+
+  private RecordReader segment;
+  private ArchivePosition position;
+  private ArchivePosition syncedPosition;
+  private @Nullable Bookmark lastSkippedBookmark;
+  private long entryOffset;
+  private boolean segmentEnded;
+  private boolean finished;
+
+  /**
+   * One slot.
+   *
+   * @param previous the position before it, so its first message has {@code previous.lastIndex + 1}
+   * @param formatVersion that of its segment. In version 2 the blocks are part of {@code payload}
+   */
+  public record Entry(
+      ArchivePosition previous,
+      ArchivePosition position,
+      int formatVersion,
+      List<ByteBuffer> blocks,
+      ByteBuffer payload) {}
+
+  /** Where the record of the entry at {@code position} starts in a segment. */
+  public record Bookmark(String segmentName, long offset, ArchivePosition position) {}
+
+  /** {@code segments} starts with the first segment to read. */
+  ArchiveReader(
+      Archive archive, List<ArchivePosition> segments, Predicate<ArchivePosition> isSkipped)
+      throws IOException {
+    this.archive = archive;
+    this.isSkipped = isSkipped;
+    position = segments.getFirst();
+    syncedPosition = position;
+    laterSegments = segments.subList(1, segments.size());
+    segment = archive.openSegment(position);
+  }
+
+  /**
+   * Returns the next entry, or null after the last complete one.
+   *
+   * @throws CorruptFileException if the next entry had been synced, but is corrupt or missing
+   */
+  public @Nullable Entry readNext() throws IOException {
+    while (!finished) {
+      FileRecord next = segmentEnded ? null : segment.readRecord();
+      if (next == null) {
+        leaveSegment();
+      } else if (next.kind() == RecordKind.BLOCK) {
+        recentBlocks.put(next.offset(), next.payload());
+      } else if (next.kind() == RecordKind.DATA) {
+        Entry entry = acceptEntry(next);
+        if (!isSkipped.test(entry.position())) {
+          return entry;
+        }
+        lastSkippedBookmark = getBookmark();
+      } else if (next.position().equals(position)) {
+        syncedPosition = position;
+        segmentEnded = next.kind() == RecordKind.END;
+      } else {
+        throw segment.createError("a marker for " + next.position() + " follows " + position);
+      }
+    }
+    return null;
+  }
+
+  private Entry acceptEntry(FileRecord data) throws IOException {
+    if (!data.position().isAfter(position) || data.position().lastIndex() < position.lastIndex()) {
+      throw segment.createError(data.position() + " does not follow " + position);
+    }
+    int version = segment.getFormatVersion();
+    List<ByteBuffer> blocks =
+        version == 2 ? List.of() : SegmentBlocks.readBlocks(segment, data.payload(), recentBlocks);
+    recentBlocks.clear();
+    Entry entry = new Entry(position, data.position(), version, blocks, data.payload().slice());
+    position = data.position();
+    entryOffset = data.offset();
+    return entry;
+  }
+
+  /** Continues in the next segment, or decides whether this is the true end of the archive. */
+  private void leaveSegment() throws IOException {
+    if (segmentEnded && !laterSegments.contains(position)) {
+      // A writer has created it since the last listing.
+      laterSegments =
+          archive.listSegments().stream().filter(start -> !position.isAfter(start)).toList();
+    }
+    if (laterSegments.indexOf(position) == 0) {
+      RecordReader next = openNextSegment();
+      try (RecordReader _ = segment) {
+        segment = next;
+        syncedPosition = position;
+        laterSegments = laterSegments.subList(1, laterSegments.size());
+        segmentEnded = false;
+      }
+    } else if (segmentEnded) {
+      throw createMissingSegmentError();
+    } else if (!laterSegments.isEmpty() || segment.hasLaterSyncProof()) {
+      throw segment.createInvalidRecordError();
+    } else {
+      finished = true;
+    }
+  }
+
+  private RecordReader openNextSegment() throws IOException {
+    try {
+      return archive.openSegment(position);
+    } catch (NoSuchFileException _) {
+      throw createMissingSegmentError();
+    }
+  }
+
+  /** Retention deletes the oldest segment first, so it never leaves an earlier one. */
+  private CorruptFileException createMissingSegmentError() throws IOException {
+    boolean wasDeleted = archive.listSegments().stream().allMatch(start -> start.isAfter(position));
+    return new CorruptFileException(
+        archive.getSegmentName(position),
+        wasDeleted
+            ? "the segment was deleted as obsolete before this reader reached it"
+            : "the segment is missing");
+  }
+
+  /** Returns the position after the last valid entry so far, skipped ones included. */
+  public ArchivePosition getPosition() {
+    return position;
+  }
+
+  /** Returns the last position so far that a marker or the start of a segment follows. */
+  ArchivePosition getSyncedPosition() {
+    return syncedPosition;
+  }
+
+  /** Call it after {@link #readNext} has returned an entry. */
+  public Bookmark getBookmark() {
+    return new Bookmark(segment.getOriginalName(), entryOffset, position);
+  }
+
+  /** Returns the bookmark of the last entry that {@link #readNext} has read and skipped. */
+  public Optional<Bookmark> getLastSkippedBookmark() {
+    return Optional.ofNullable(lastSkippedBookmark);
+  }
+
+  /**
+   * Spares a new reader the entries up to {@code bookmark}, which it would skip anyway. Does
+   * nothing if a copy with other offsets has replaced the segment.
+   */
+  public void skipTo(Bookmark bookmark) throws IOException {
+    if (bookmark.segmentName().equals(segment.getOriginalName())
+        && bookmark.position().isAfter(position)
+        && isSkipped.test(bookmark.position())
+        && segment.skipEntry(bookmark.offset(), bookmark.position())) {
+      position = bookmark.position();
+    }
+  }
+
+  /** Returns the size of the incomplete write at the end, once {@link #readNext} returned null. */
+  long getTornBytes() {
+    return segment.getRemainingBytes();
+  }
+
+  @Override
+  public void close() throws IOException {
+    segment.close();
+  }
+}

@@ -1,0 +1,171 @@
+package org.baton.core.storage.segment;
+
+import static org.baton.core.storage.segment.RecordHeader.FORMAT_VERSION;
+import static org.baton.core.storage.segment.RecordHeader.MIN_FORMAT_VERSION;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.baton.core.platform.Disk;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.storage.segment.RecordHeader.RecordKind;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of a published file, up to the size that it had when it was opened. */
+final class RecordReader implements Closeable {
+  private static final int SCAN_BYTES = 1 << 20;
+
+  private final String name;
+  private final String originalName;
+  private final Disk.File file;
+  private long size;
+  private int formatVersion;
+  private long offset = RecordHeader.PREAMBLE_BYTES;
+
+  record FileRecord(long offset, RecordKind kind, ArchivePosition position, ByteBuffer payload) {}
+
+  private RecordReader(String name, String originalName, Disk.File file) {
+    this.originalName = originalName;
+    this.name = name;
+    this.file = file;
+  }
+
+  /** Checks the preamble and the first record, which were synced before the file got its name. */
+  static RecordReader open(Disk disk, String name) throws IOException {
+    return open(disk, name, name);
+  }
+
+  /** The checksums cover {@code originalName}. */
+  static RecordReader open(Disk disk, String name, String originalName) throws IOException {
+    var reader = new RecordReader(name, originalName, disk.openFile(name));
+    try {
+      reader.readStart();
+      return reader;
+    } catch (IOException e) {
+      try (reader) {
+        throw e;
+      }
+    }
+  }
+
+  private void readStart() throws IOException {
+    size = file.getSize();
+    if (size < RecordHeader.PREAMBLE_BYTES
+        || readBytes(0, Integer.BYTES).getInt() != RecordHeader.MAGIC) {
+      throw new CorruptFileException(name, "it does not start like a Baton data file");
+    }
+    formatVersion = readBytes(Integer.BYTES, Integer.BYTES).getInt();
+    if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
+      String problem =
+          "it has format version %d, and this release reads versions %d to %d"
+              .formatted(formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION);
+      // The checksum of the first record covers the version.
+      throw readRecord() == null
+          ? createError(problem)
+          : CorruptFileException.ofUnknownVersion(name, problem);
+    }
+    FileRecord first = readRecord();
+    if (first == null || first.kind() != RecordKind.START) {
+      throw createInvalidRecordError();
+    }
+  }
+
+  /** Returns null, and keeps its offset, if no complete and valid record follows. */
+  @Nullable FileRecord readRecord() throws IOException {
+    FileRecord next = readRecordAt(offset);
+    if (next != null) {
+      offset += RecordHeader.BYTES + next.payload().remaining();
+    }
+    return next;
+  }
+
+  /** Reads and verifies again the block record at {@code blockOffset}, which this reader passed. */
+  ByteBuffer readBlock(long blockOffset) throws IOException {
+    FileRecord block = blockOffset > 0 && blockOffset < offset ? readRecordAt(blockOffset) : null;
+    if (block == null || block.kind() != RecordKind.BLOCK) {
+      throw createError("the block at offset " + blockOffset + " is corrupt or missing");
+    }
+    return block.payload();
+  }
+
+  private @Nullable FileRecord readRecordAt(long start) throws IOException {
+    long payloadOffset = start + RecordHeader.BYTES;
+    if (payloadOffset > size) {
+      return null;
+    }
+    RecordHeader header =
+        RecordHeader.decode(
+            readBytes(start, RecordHeader.BYTES), 0, originalName, start, formatVersion);
+    if (header == null || header.payloadLength() > size - payloadOffset) {
+      return null;
+    }
+    ByteBuffer payload = readBytes(payloadOffset, header.payloadLength());
+    if (RecordHeader.computeChecksum(payload) != header.payloadChecksum()) {
+      return null;
+    }
+    return new FileRecord(start, header.kind(), header.position(), payload);
+  }
+
+  String getOriginalName() {
+    return originalName;
+  }
+
+  /**
+   * Continues after the record at {@code recordOffset} if that is the entry at {@code position}.
+   */
+  boolean skipEntry(long recordOffset, ArchivePosition position) throws IOException {
+    FileRecord entry = readRecordAt(recordOffset);
+    if (entry == null || entry.kind() != RecordKind.DATA || !entry.position().equals(position)) {
+      return false;
+    }
+    offset = recordOffset + RecordHeader.BYTES + entry.payload().remaining();
+    return true;
+  }
+
+  int getFormatVersion() {
+    return formatVersion;
+  }
+
+  long getRemainingBytes() {
+    return size - offset;
+  }
+
+  /**
+   * Tells whether the unread bytes contain a record that is written only after a sync. If so, the
+   * invalid record before it was once durable: it is corrupt, not torn by a power loss.
+   */
+  boolean hasLaterSyncProof() throws IOException {
+    for (long start = offset; start + RecordHeader.BYTES <= size; start += SCAN_BYTES) {
+      int length = (int) Math.min(size - start, SCAN_BYTES + RecordHeader.BYTES - 1);
+      ByteBuffer bytes = readBytes(start, length);
+      for (int index = 0; index + RecordHeader.BYTES <= length; index++) {
+        RecordHeader header =
+            RecordHeader.decode(bytes, index, originalName, start + index, formatVersion);
+        if (header != null
+            && (header.kind() == RecordKind.SYNCED || header.kind() == RecordKind.END)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  CorruptFileException createInvalidRecordError() {
+    return createError("the record at offset " + offset + " is corrupt or missing");
+  }
+
+  CorruptFileException createError(String problem) {
+    return new CorruptFileException(name, problem);
+  }
+
+  private ByteBuffer readBytes(long fileOffset, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    file.read(fileOffset, bytes);
+    return bytes.flip();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

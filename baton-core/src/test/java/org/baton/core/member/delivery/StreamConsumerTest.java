@@ -1,0 +1,133 @@
+package org.baton.core.member.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.baton.api.MemberConfig;
+import org.baton.api.Peer;
+import org.baton.api.Termination;
+import org.baton.api.View;
+import org.baton.core.member.send.SendQueue;
+import org.baton.core.member.transfer.SnapshotDelay;
+import org.baton.core.platform.Platform;
+import org.baton.core.service.StreamRecord;
+import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.EventSlots;
+import org.baton.core.system.Counters;
+import org.baton.core.system.LocalMember;
+import org.junit.jupiter.api.Test;
+
+class StreamConsumerTest implements DeliveryQueue.Observer {
+  private static final Peer SELF = new Peer(1, "self", "host", "host:1");
+  private static final MemberConfig CONFIG =
+      MemberConfig.builder("group", SELF.address()).memoryOnly().disableSecurity().build();
+
+  private static final EpochStart START = EpochStart.found(SELF, CONFIG.modules());
+
+  private final DeliveryQueue queue =
+      new DeliveryQueue(SELF, _ -> {}, Runnable::run, new SnapshotDelay(() -> 0), this);
+
+  /** On a follower, the protocol thread can terminate before the node thread ends its batch. */
+  @Test
+  void durableSlotsAreDeliveredIfTheTerminationPrecedesTheEndOfTheBatch() {
+    List<Long> finalSlots = new ArrayList<>();
+
+    closeAfterOneSlot(
+            Optional.empty(),
+            cause -> queue.finish(cause, () -> {}, () -> finalSlots.add(queue.getConsumedSlot())))
+        .endBatch();
+
+    assertThat(finalSlots).containsExactly(1L);
+  }
+
+  /** The status is published just before the batch ends, and no callback may precede it. */
+  @Test
+  void departureDeliversNoStateChangeBeforeTheEndOfTheBatch() {
+    var change = new StreamRecord.NextState(START.state(), Map.of());
+    StreamConsumer consumer = closeAfterOneSlot(Optional.of(change), _ -> {});
+    assertThat(queue.getConsumedSlot()).isZero();
+
+    consumer.endBatch();
+
+    assertThat(queue.getConsumedSlot()).isOne();
+  }
+
+  @Test
+  void nodeThreadDeliversNoStateChangeThatTheProtocolThreadHasNotPublished() {
+    StreamConsumer consumer = createEnteredConsumer(_ -> {});
+    consumer.endBatch();
+    acceptDurableSlot(consumer, Optional.of(new StreamRecord.NextState(START.state(), Map.of())));
+
+    assertSlotWaitsForTheProtocolThread(consumer);
+  }
+
+  @Test
+  void nodeThreadDeliversNoSlotBeforeTheAdmissionIsPublished() {
+    StreamConsumer consumer = createEnteredConsumer(_ -> {});
+    acceptDurableSlot(consumer, Optional.empty());
+
+    assertSlotWaitsForTheProtocolThread(consumer);
+  }
+
+  private void assertSlotWaitsForTheProtocolThread(StreamConsumer consumer) {
+    consumer.endNodeThreadBatch();
+    assertThat(queue.getConsumedSlot()).isZero();
+
+    consumer.endBatch();
+    assertThat(queue.getConsumedSlot()).isOne();
+  }
+
+  private StreamConsumer closeAfterOneSlot(
+      Optional<StreamRecord.StateChange> change, Consumer<Termination> terminator) {
+    StreamConsumer consumer = createEnteredConsumer(terminator);
+    consumer.endBatch();
+    acceptDurableSlot(consumer, change);
+    consumer.accept(new StreamRecord.Closed(List.of(), "test"), 0);
+    return consumer;
+  }
+
+  private static void acceptDurableSlot(
+      StreamConsumer consumer, Optional<StreamRecord.StateChange> change) {
+    consumer.accept(new StreamRecord.Executed(EventSlots.createSlot(1, List.of()), change), 0);
+    consumer.accept(new StreamRecord.Durable(1, 0), 0);
+  }
+
+  private StreamConsumer createEnteredConsumer(Consumer<Termination> terminator) {
+    queue.skipRestore();
+    var sends =
+        new SendQueue(
+            SELF.id(), 1000, () -> 0, Runnable::run, () -> Platform.ThreadRole.OTHER, () -> {});
+    var consumer =
+        new StreamConsumer(
+            new LocalMember(SELF, CONFIG, false, createClockStub(), new Counters()),
+            new DurableOutput(() -> 0, sends, queue, new StatusPublisher()),
+            _ -> {},
+            terminator,
+            _ -> {});
+    consumer.setNodeId(SELF.id());
+    consumer.accept(new StreamRecord.Entered(START), 0);
+    return consumer;
+  }
+
+  private static Platform createClockStub() {
+    return (Platform)
+        Proxy.newProxyInstance(
+            Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, _, _) -> 0L);
+  }
+
+  @Override
+  public void onJoining() {}
+
+  @Override
+  public void onJoined(View view) {}
+
+  @Override
+  public void onCallbackFailed(Throwable cause) {
+    throw new AssertionError(cause);
+  }
+}

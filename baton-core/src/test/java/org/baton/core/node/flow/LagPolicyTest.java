@@ -1,0 +1,136 @@
+package org.baton.core.node.flow;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.baton.api.Peer;
+import org.baton.core.service.BacklogUsage;
+import org.baton.core.service.Retention;
+import org.baton.core.service.VoterProgress;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Ten voters get a slot of 100 messages and 1,000 bytes every 100 ms. */
+@ParameterizedClass
+@EnumSource(LagPolicyTest.Laggard.class)
+class LagPolicyTest {
+  enum Laggard {
+    /** All nodes retain the slots that it has not executed. */
+    NODE,
+    /** Its node executes every slot, and only its own member retains them. */
+    APPLICATION
+  }
+
+  private static final int VOTER_COUNT = 10;
+
+  private final LagPolicy policy = new LagPolicy();
+  private final Laggard laggard;
+  private long lastVoterRetentionBytes = Long.MAX_VALUE;
+  private long firstVoterRetentionBytes = Long.MAX_VALUE;
+  private boolean isOverloaded;
+
+  LagPolicyTest(Laggard laggard) {
+    this.laggard = laggard;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, 10, 0",
+    "3, 0, 11, 3",
+    "6, 0, 100, 0",
+    "2, 25, 79, 0",
+    "2, 25, 82, 2",
+    "6, 25, 100, 0"
+  })
+  void evictsOnlyAMinorityThatStopsOrLagsByAMinute(
+      int slowCount, int ratePercent, int seconds, int expectedCount) {
+    assertThat(assessAfter(slowCount, ratePercent, seconds).removals()).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 60, 70, 0", "true, 60, 80, 1", "false, 60, 80, 0", "true, 45, 80, 0"})
+  void overloadedGroupWaitsForALaggardWithHalfOfItsRate(
+      boolean overloaded, int ratePercent, int seconds, int expectedCount) {
+    isOverloaded = overloaded;
+
+    assertThat(assessAfter(1, ratePercent, seconds).awaitedIds()).hasSize(expectedCount);
+  }
+
+  @Test
+  void pauseThatFillsTheSmallestRetentionDelaysSendersAndEvictsNobody() {
+    limitRetentionForLaggard(5000);
+
+    assertThat(assessAfter(1, 0, 1)).isEqualTo(new LagPolicy.Assessment(List.of(), Set.of(1L)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14, 0", "16, 1"})
+  void evictsAtThreeQuartersOfTheRetentionBeforeSendersWait(int seconds, int expectedCount) {
+    limitRetentionForLaggard(100_000);
+
+    LagPolicy.Assessment assessment = assessAfter(1, 50, seconds);
+
+    assertThat(assessment.removals()).hasSize(expectedCount);
+    assertThat(assessment.awaitedIds()).isEmpty();
+  }
+
+  @Test
+  void retentionOfAnotherVoterLimitsOnlyALaggingNode() {
+    lastVoterRetentionBytes = 5000;
+
+    assertThat(assessAfter(1, 50, 20).removals()).hasSize(laggard == Laggard.NODE ? 1 : 0);
+  }
+
+  private void limitRetentionForLaggard(long byteCount) {
+    switch (laggard) {
+      case NODE -> lastVoterRetentionBytes = byteCount;
+      case APPLICATION -> firstVoterRetentionBytes = byteCount;
+    }
+  }
+
+  private LagPolicy.Assessment assessAfter(int slowCount, int ratePercent, int seconds) {
+    policy.setGroup(
+        LongStream.rangeClosed(1, VOTER_COUNT)
+            .mapToObj(id -> new Peer(id, "m", "h", "h:" + id))
+            .toList(),
+        false);
+    var assessment = new LagPolicy.Assessment(List.of(), Set.of());
+    for (long slot = 1; slot <= 10L * seconds; slot++) {
+      long nowNanos = MILLISECONDS.toNanos(100 * slot);
+      policy.recordCheckpoint(slot, 1000 * slot, nowNanos);
+      for (long id = 1; id <= VOTER_COUNT; id++) {
+        policy.recordProgress(
+            id, createProgress(id, slot, id <= slowCount, ratePercent), 1000 * slot, nowNanos);
+      }
+      assessment = policy.assessVoters(isOverloaded, nowNanos);
+    }
+    return assessment;
+  }
+
+  private VoterProgress createProgress(long id, long slot, boolean isSlow, int ratePercent) {
+    long index = slot * (isSlow ? ratePercent : 100);
+    long consumedSlot = index / 100;
+    long executedSlot = laggard == Laggard.NODE ? consumedSlot : slot;
+    long stableSlot = laggard == Laggard.NODE ? slot * ratePercent / 100 : slot;
+    long limitBytes =
+        id == 1
+            ? firstVoterRetentionBytes
+            : id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
+    long backlogCount = executedSlot - consumedSlot;
+    return new VoterProgress(
+        consumedSlot,
+        index,
+        0,
+        new BacklogUsage(
+            1000.0 * backlogCount / limitBytes, MILLISECONDS.toNanos(100 * backlogCount)),
+        executedSlot,
+        1000 * (slot - stableSlot),
+        new Retention(stableSlot, 1000.0 * (slot - stableSlot) / limitBytes, limitBytes));
+  }
+}
