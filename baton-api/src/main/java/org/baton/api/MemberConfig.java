@@ -261,7 +261,7 @@ public record MemberConfig(
      * Disables the archive, on every member of a group or on none. A message is then accepted one
      * disk sync and one ordering round earlier, but the crash of a majority ends the group and
      * loses everything. Use it only if the messages can be recreated. See
-     * journal/archive-acceptance.md.
+     * journal/decisions/archive-acceptance.md.
      */
     public Builder memoryOnly() {
       memoryOnly = true;
@@ -317,7 +317,7 @@ public record MemberConfig(
     /**
      * Makes this member work in ticks, which adds about two intervals of latency and saves most of
      * its wake-ups. It is off by default, and lets a dozen nodes share each core; allow 4 ms for
-     * each node per core. See journal/dense-machines.md.
+     * each node per core. See journal/decisions/dense-machines.md.
      */
     public Builder batchInterval(Duration value) {
       batchInterval = value;

@@ -15,7 +15,7 @@ import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Uneven senders offer more than the links carry. See journal/backlog-control.md. */
+/** Uneven senders offer more than the links carry. See journal/decisions/backlog-control.md. */
 final class SaturatedNetworkTest {
   private static final int MEMBER_COUNT = 36;
   private static final int LINK_BYTES_PER_SECOND = 2_000_000;

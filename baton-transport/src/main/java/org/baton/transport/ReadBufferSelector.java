@@ -8,7 +8,7 @@ import io.netty.util.UncheckedBooleanSupplier;
 /**
  * Chooses where a connection reads. A large plaintext frame goes from the socket straight into its
  * own buffer. Small frames arrive many to a system call in a shared buffer that stays in the CPU
- * cache, and are copied from there. Measurements: journal/transport-buffers.md.
+ * cache, and are copied from there. Measurements: journal/decisions/transport-buffers.md.
  */
 final class ReadBufferSelector extends DefaultMaxMessagesRecvByteBufAllocator {
   enum Mode {

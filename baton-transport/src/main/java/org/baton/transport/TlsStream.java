@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drives a connection's TLS engine once Netty's {@code SslHandler} has completed the handshake.
  * Unlike that handler it allocates no buffer, encrypts a large frame from where it is, and decrypts
- * it into its own buffer. Measurements: journal/transport-buffers.md.
+ * it into its own buffer. Measurements: journal/decisions/transport-buffers.md.
  */
 final class TlsStream extends ChannelInboundHandlerAdapter implements ByteSink {
   /** Holds any record, encrypted or not. */

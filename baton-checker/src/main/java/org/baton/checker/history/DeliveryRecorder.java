@@ -200,7 +200,7 @@ final class DeliveryRecorder {
 
   /**
    * On a shared core, a large batch finds each sender's state evicted from the caches. Here those
-   * misses overlap. See journal/dense-machines.md.
+   * misses overlap. See journal/decisions/dense-machines.md.
    */
   private void prefetchSenders() {
     long sum = 0;

@@ -82,7 +82,7 @@ public final class MemberCommand implements Callable<Integer> {
   /**
    * Spares a member seconds of lag when it joins at full load. It is off by default, because it
    * delays every start, after an outage too, by about 10 s. Turn it on if the group carries tens of
-   * thousands of messages per second. See journal/member-jvm.md.
+   * thousands of messages per second. See journal/decisions/member-jvm.md.
    */
   @Option(
       names = "--warm-up",

@@ -27,7 +27,7 @@ import org.baton.spi.ProtocolModule;
 /**
  * Loads, generates and links the code of a takeover, which a follower would otherwise do while its
  * node waits. A throwaway node in the heap gets two terms. It starts no swappable module, and its
- * frames are never flushed. See journal/takeover.md.
+ * frames are never flushed. See journal/decisions/takeover.md.
  */
 public final class TakeoverWarmUp {
   private static final int CHUNK_BYTES = 64 << 10;

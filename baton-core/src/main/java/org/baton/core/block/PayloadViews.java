@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
 /**
  * Presents one payload at a time as a buffer of exactly its bytes. A slice allocates for each
  * message, so one view is moved instead, if the JVM's options open {@code java.nio}. See
- * journal/application-threads.md.
+ * journal/decisions/application-threads.md.
  */
 final class PayloadViews {
   private static final boolean CAN_MOVE_VIEW =

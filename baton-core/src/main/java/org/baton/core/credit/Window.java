@@ -8,7 +8,7 @@ import org.baton.core.timing.Crowding;
 /**
  * The cost that all senders together may have beyond the pace: what the pace passes in one target
  * delay. Whichever resource is the bottleneck, its queue is therefore about that long. See
- * journal/flow-control.md.
+ * journal/decisions/flow-control.md.
  */
 public final class Window {
   /** The window of an idle group, whose capacity is unknown. */

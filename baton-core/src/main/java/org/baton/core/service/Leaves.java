@@ -8,7 +8,7 @@ import org.baton.spi.Service;
 
 /**
  * The leaves: nodes that the leader has found to be slower than the majority. Unlike a demotion, a
- * leaf takes effect on receipt, without a decision. See journal/leaves.md.
+ * leaf takes effect on receipt, without a decision. See journal/decisions/leaves.md.
  */
 public interface Leaves {
   Service<Leaves, Service.None, Events> SERVICE =

@@ -11,7 +11,7 @@ import org.baton.spi.Service;
  * because a frame alone may be old, and its sender may be unable to receive.
  *
  * <p>A node probes its <b>subjects</b> once per heartbeat interval. Probes and replies echo each
- * other, so a subject also has round trips with its observers. See journal/liveness.md.
+ * other, so a subject also has round trips with its observers. See journal/decisions/liveness.md.
  */
 public interface PeerLiveness {
   Service<PeerLiveness, Service.None, Events> SERVICE =

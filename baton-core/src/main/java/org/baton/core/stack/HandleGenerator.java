@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 
 /**
  * Writes the stub of a service interface, once per JVM. A call then needs no reflection and no
- * boxing (journal/wake-up-cost.md). For {@code Clock}, the result is equivalent to:
+ * boxing (journal/decisions/wake-up-cost.md). For {@code Clock}, the result is equivalent to:
  *
  * <pre>{@code
  * public void schedule(long deadlineNanos, Listener listener) {

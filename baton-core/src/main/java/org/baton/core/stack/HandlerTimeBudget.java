@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Long stalls on different members would still expire one election after another. After those, a
  * suspension is <b>extended</b> until the group has no member to remove. See
- * journal/threads-and-watchdog.md.
+ * journal/decisions/threads-and-watchdog.md.
  */
 public final class HandlerTimeBudget {
   /** The watchdog abandons a longer handler, so any further time was a pause of the process. */

@@ -13,7 +13,7 @@ import org.baton.api.ModuleKind;
  * the effect.
  *
  * <p>A recovery sends the undecided slots from one member to all, so no command lists every member.
- * See journal/separate-machines.md.
+ * See journal/decisions/separate-machines.md.
  */
 public sealed interface Command {
   /**

@@ -16,7 +16,7 @@ import org.baton.spi.codec.Codec;
  *
  * <p>The history is bounded. A signed request that has left it still cannot run again, because its
  * expiry is in {@code forgottenExpiries}. No member's clock has a part in that. An unsigned request
- * has no expiry, and leaves a digest of its id. See journal/swap-history.md.
+ * has no expiry, and leaves a digest of its id. See journal/decisions/swap-history.md.
  *
  * @param entries oldest first
  * @param forgottenExpiryMillis every expiry up to this one counts as forgotten, in state that an

@@ -3,7 +3,7 @@ package org.baton.core.timing;
 /**
  * Schedules an eviction backward from the removal deadline. A <b>gap</b> is the time since a node's
  * last answer arrived. Its silence ends at the last probe that a majority has answered, and is
- * therefore one round trip shorter. See journal/O1-long-round-trips.md.
+ * therefore one round trip shorter. See journal/bugs/eviction/O1-long-round-trips.md.
  *
  * @param minRoundTripNanos excludes transient queues, so that a burst shortens no timeout
  */

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 
 /**
  * Removes a file's name at once, and frees its space in small steps. Freeing 64 MiB in one call
- * delays every sync on the file system by up to 50 ms (journal/archive-acceptance.md).
+ * delays every sync on the file system by up to 50 ms (journal/decisions/archive-acceptance.md).
  *
  * <p>A reader, in any process, locks the file and then checks its name. A deletion removes the name
  * and then locks the file, so at least one notices the other. A file with a reader is not

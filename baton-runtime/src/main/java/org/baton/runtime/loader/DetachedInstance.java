@@ -33,7 +33,7 @@ public final class DetachedInstance {
 
   /**
    * Links the constructor's lambdas and generates its codecs, which would otherwise stall the
-   * protocol thread (journal/swap-cost.md). A failure is left for the trial to report.
+   * protocol thread (journal/decisions/swap-cost.md). A failure is left for the trial to report.
    */
   static void linkConstructor(MemberConfig config, ModuleSpec spec, ModuleFactory factory) {
     Thread thread =

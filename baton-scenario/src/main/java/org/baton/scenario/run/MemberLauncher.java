@@ -149,7 +149,7 @@ final class MemberLauncher {
 
   /**
    * A wake-up costs as much as dozens of sends, so senders that share cores send in bursts. The
-   * wait counts as latency, which runs from the scheduled time (journal/harness-cost.md).
+   * wait counts as latency, which runs from the scheduled time (journal/decisions/harness-cost.md).
    */
   private long computeSendIntervalNanos() {
     long nanosPerMember =

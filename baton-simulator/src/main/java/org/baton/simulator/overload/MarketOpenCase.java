@@ -6,7 +6,7 @@ import org.baton.api.ModuleSpec;
 import org.baton.simulator.cost.Host;
 import org.baton.simulator.platform.SeededRandom;
 
-/** Overloads that were observed on real machines. See journal/simulator-costs.md. */
+/** Overloads that were observed on real machines. See journal/decisions/simulator-costs.md. */
 public enum MarketOpenCase {
   BURST(40),
   BURST_WITH_SLOW_HOSTS(40),

@@ -27,7 +27,7 @@ public final class OverloadRun {
   private static final NetworkConditions NETWORK =
       new NetworkConditions(800_000, 400_000, Long.MAX_VALUE, 0, 0, 0, true);
 
-  /** journal/simulator-costs.md derives these values. */
+  /** journal/decisions/simulator-costs.md derives these values. */
   private static final CostModel COSTS =
       new CostModel(20_000, 15_000, 1, 3_000_000, 200 * OpenLoopLoad.BATCH_SIZE);
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a sender's oldest unordered run is overdue. The timeout runs only while slots are
- * executed, because a stalled log has lost nothing. See journal/separate-machines.md.
+ * executed, because a stalled log has lost nothing. See journal/decisions/separate-machines.md.
  */
 final class ResendTimeout {
   private static final long MIN_NANOS = MILLISECONDS.toNanos(35);

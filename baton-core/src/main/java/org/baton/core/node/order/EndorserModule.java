@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When a run misses that deadline, the endorser orders all pending runs itself and has the
  * instance replaced. It blames the module only if nothing else explains the miss. See
- * journal/endorser.md.
+ * journal/decisions/endorser.md.
  */
 public final class EndorserModule
     implements ProtocolModule, Agreement.Events, Group.Events, GroupLog.Events {

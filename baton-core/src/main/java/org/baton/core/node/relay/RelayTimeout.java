@@ -12,7 +12,7 @@ import org.baton.spi.service.Clock;
 
 /**
  * How far a node may be behind the majority. The nodes of a distant or saturated group differ by
- * more, but a slow node must not be able to raise the timeout. See journal/leaves.md.
+ * more, but a slow node must not be able to raise the timeout. See journal/decisions/leaves.md.
  */
 final class RelayTimeout {
   /**

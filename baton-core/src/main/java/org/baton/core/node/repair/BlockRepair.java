@@ -19,7 +19,7 @@ import org.baton.spi.service.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls the blocks that their routes did not deliver. See journal/repair.md.
+ * Pulls the blocks that their routes did not deliver. See journal/decisions/repair.md.
  *
  * <p>Only a lane whose route has stopped, or passes through a leaf, is pulled. A lane that is
  * merely late is limited by bandwidth, and a second copy of its blocks would make it later still.

@@ -3,7 +3,7 @@ package org.baton.core.node.repair;
 /**
  * Limits the blocks that this node sends to requesters other than its few neighbors. In a congested
  * group, dozens ask the proposer and the writers for every late block. See
- * journal/backlog-control.md.
+ * journal/decisions/backlog-control.md.
  */
 final class RepairBudget {
   private static final long MAX_BYTES = 4 << 20;

@@ -12,7 +12,7 @@ import org.baton.spi.service.Timer;
 /**
  * Wakes the followers for executed slots. In a busy log, the next slot's request for
  * acknowledgements wakes them anyway, so on a crowded machine an execution waits briefly for it.
- * See journal/dense-machines.md.
+ * See journal/decisions/dense-machines.md.
  */
 final class WakeUpCoalescer {
   private final NodeLog log;

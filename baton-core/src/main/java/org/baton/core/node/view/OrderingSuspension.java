@@ -15,7 +15,7 @@ import org.baton.spi.service.Timer;
 
 /**
  * Keeps messages out of the slots of an eviction while the log waits long for blocks. Each of those
- * slots would otherwise wait as long again. See journal/O1-slow-blocks.md.
+ * slots would otherwise wait as long again. See journal/bugs/eviction/O1-slow-blocks.md.
  */
 final class OrderingSuspension {
   private static final TimingConfig TIMING = TimingConfig.DEFAULT;
