@@ -29,7 +29,7 @@ import org.baton.transport.security.Role;
  */
 final class Handshake {
   static final int MAGIC = 0x4241_544e; // "BATN"
-  static final int WIRE_VERSION = 8;
+  static final int WIRE_VERSION = 9;
   static final int MAX_FRAME_BYTES = 16 << 10;
 
   private static final int MAX_NAME_CHARACTERS = 4096;
