@@ -181,6 +181,7 @@ final class StackDriver implements Network.Receiver {
   }
 
   private void runStacks() {
+    local.turnBudget().beginTurn(local.platform().getTurnBudgetNanos());
     if (lifecycle.getTermination() == null) {
       consumer.beginBatch();
       stack.runOnce();

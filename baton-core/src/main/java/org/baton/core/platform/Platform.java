@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.timing.Crowding;
+import org.baton.core.timing.TimingConfig;
 
 /** The threads, time, network and storage of one member. */
 public interface Platform {
@@ -28,6 +29,11 @@ public interface Platform {
 
   default Crowding getCrowding() {
     return Crowding.NONE;
+  }
+
+  /** Returns the time after which the loops of one turn of the protocol thread stop. */
+  default long getTurnBudgetNanos() {
+    return TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
   }
 
   /** Returns the limit of the JVM's heap. */

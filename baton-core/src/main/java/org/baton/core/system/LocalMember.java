@@ -5,6 +5,7 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Snapshot;
 import org.baton.core.platform.Platform;
+import org.baton.core.stack.TurnBudget;
 
 /**
  * What the fixed modules of one member are constructed with.
@@ -20,14 +21,15 @@ public record LocalMember(
     MemberConfig config,
     boolean hasState,
     Platform platform,
-    Counters counters) {
+    Counters counters,
+    TurnBudget turnBudget) {
   public LocalMember(
       Peer self, MemberConfig config, boolean hasState, Platform platform, Counters counters) {
-    this(self, self, config, hasState, platform, counters);
+    this(self, self, config, hasState, platform, counters, new TurnBudget(platform::nanoTime));
   }
 
   public LocalMember withSelf(Peer newSelf) {
-    return new LocalMember(newSelf, member, config, hasState, platform, counters);
+    return new LocalMember(newSelf, member, config, hasState, platform, counters, turnBudget);
   }
 
   /** Runs on the delivery thread. */

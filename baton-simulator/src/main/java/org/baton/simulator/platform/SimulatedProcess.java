@@ -393,6 +393,12 @@ public final class SimulatedProcess implements Platform, Network {
     return clockOriginNanos + getThreadNanos();
   }
 
+  /** Work without costs exhausts no budget, so one in four such processes has none. */
+  @Override
+  public long getTurnBudgetNanos() {
+    return !world.hasCosts() && clockOriginNanos % 4 == 0 ? 0 : Platform.super.getTurnBudgetNanos();
+  }
+
   @Override
   public RandomGenerator getRandom() {
     return protocolRandom;
