@@ -16,7 +16,6 @@ import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.attachment.SignalCoalescer;
 import org.baton.core.member.attachment.StallDetector;
 import org.baton.core.member.attachment.TakeoverTrigger;
-import org.baton.core.member.delivery.BacklogMemory;
 import org.baton.core.member.delivery.StreamConsumer;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.service.OwnNode;
@@ -175,8 +174,7 @@ final class Attachment {
 
   /**
    * Gives up as much of the shared memory as possible at the termination, because a callback that
-   * does not return would postpone {@link #close} for good. A large backlog moves into the
-   * process's own memory, unless its member has left.
+   * does not return would postpone {@link #close} for good. A large backlog is dropped.
    */
   void releaseSharedMemory() {
     Follower current = follower;
@@ -185,10 +183,8 @@ final class Attachment {
     }
     delegation.closeWriter();
     current.stopReading();
-    if (requireNonNull(lifecycle.getTermination()).cause() != Termination.Cause.LEFT
-        && port.backlog().getUsage().ageNanos() > TimingConfig.DEFAULT.getGracePeriodNanos()
-        && !port.backlog().canOutlastTermination()) {
-      port.backlog().detachSlots();
+    if (port.backlog().getUnconsumedBytes() > requireNonNull(memory).getLogCapacityBytes() / 32) {
+      port.backlog().dropSlots(Long.MAX_VALUE);
       current.getPins().releaseBacklog();
     }
   }
@@ -239,10 +235,9 @@ final class Attachment {
               () -> lifecycle.runGuarded(() -> onLogLost(opened)));
     }
     Follower current = follower;
-    port.backlog()
-        .setMemory(
-            new NodeBacklogMemory(
-                local, opened, Optional.ofNullable(current).map(Follower::getPins)));
+    if (current != null) {
+      port.backlog().setMemory(slot -> current.getPins().pinSlot(slot)::close);
+    }
     if (opened.getNodeId() == local.self().id()) {
       delegation.createNode(opened, Optional.ofNullable(current));
       enterIfCreated();
@@ -308,23 +303,5 @@ final class Attachment {
     memory = null;
   }
 
-  private record NodeBacklogMemory(LocalMember local, NodeMemory memory, Optional<LogPins> pins)
-      implements BacklogMemory {
-    @Override
-    public long getNanos() {
-      return local.platform().nanoTime();
-    }
-
-    @Override
-    public Footprint getLimit() {
-      return Footprint.computeLimit(local, memory);
-    }
-
-    @Override
-    public Runnable retainSlot(ExecutedSlot slot) {
-      return slot.isInNodeLog()
-          ? pins.orElseThrow().pinSlot(slot)::close
-          : BacklogMemory.super.retainSlot(slot);
-    }
-  }
+  
 }

@@ -60,7 +60,8 @@ final class Delegation {
   /** Deposes the holder of {@code expectedTerm}, unless that term has ended. */
   void takeOver(NodeMemory memory, Follower follower, long expectedTerm) {
     long startNanos = local.platform().nanoTime();
-    boolean isEligible = term == null && follower.fetchRecords();
+    boolean isEligible =
+        term == null && !port.backlog().isLeaveDeferred() && follower.fetchRecords();
     LogWriter writer = isEligible ? memory.tryTakeOver(expectedTerm) : null;
     if (writer == null) {
       return;
@@ -135,6 +136,9 @@ final class Delegation {
             it -> it.skipRecords(log.getWriter().getEnd(), log.getFloorPosition(), startNanos));
     if (current.node().isResignationDue()) {
       LOG.warn("{} resigns as the delegate, because a module has failed on it", local.self());
+      log.getWriter().resign();
+      endTerm(current);
+    } else if (log.isEnabled() && port.backlog().isLeaveDeferred()) {
       log.getWriter().resign();
       endTerm(current);
     }

@@ -40,7 +40,7 @@ record MemberModules(
     StateTransfer stateTransfer,
     JarLibrary library,
     ArchiveModule archive,
-    Optional<HistoryModule> history,
+    HistoryModule history,
     RestartModule restart,
     RemovalModule removal,
     DiagnosticsModule diagnostics) {
@@ -94,17 +94,12 @@ record MemberModules(
                     library,
                     terminator,
                     port.sendQueue()::isFullyAccepted));
-    Optional<HistoryModule> history =
-        local
-            .platform()
-            .getDisk()
-            .map(
-                _ ->
-                    stack.install(
-                        FixedModule.HISTORY,
-                        context ->
-                            new HistoryModule(
-                                context, local, protocolExecutor, deliveryQueue.getBacklog())));
+    HistoryModule history =
+        stack.install(
+            FixedModule.HISTORY,
+            context ->
+                new HistoryModule(
+                    context, local, protocolExecutor, deliveryQueue.getBacklog(), output.getMemoryHistory(), terminator));
     RestartModule restart =
         stack.install(
             FixedModule.RESTART,
@@ -162,7 +157,7 @@ record MemberModules(
     stateTransfer.close();
     library.close();
     archive.close();
-    history.ifPresent(HistoryModule::close);
+    history.close();
     restart.close();
   }
 

@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.member.history.MemoryHistory;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Optional;
@@ -55,7 +56,10 @@ final class StackDriver implements Network.Receiver {
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.lifecycle = lifecycle;
-    this.output = new DurableOutput(local.platform()::nanoTime, sendQueue, deliveryQueue, status);
+    var memoryHistory = new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
+    this.output =
+        new DurableOutput(
+            local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory);
     var port =
         new MemberPort(
             this::createReport,
@@ -101,7 +105,7 @@ final class StackDriver implements Network.Receiver {
   void requestLeave() {
     sendQueue.close();
     deliveryQueue.recordLeaveRequest();
-    deliveryQueue.getBacklog().stopDropping();
+    
     lifecycle.executeOnProtocolThread(
         () -> {
           leaveRequested = true;
@@ -197,7 +201,7 @@ final class StackDriver implements Network.Receiver {
     boolean leaving =
         leaveRequested
             && sendQueue.isFullyAccepted()
-            && !deliveryQueue.getBacklog().needsArchives();
+            ;
     if (leaving && !consumer.hasEntered()) {
       // A joiner has nothing to hand over until it is admitted.
       lifecycle.depart(new Termination(Termination.Cause.LEFT, "it left"));
@@ -231,7 +235,7 @@ final class StackDriver implements Network.Receiver {
         output.getAcceptanceMonitor().getSendWaitNanos(),
         sendQueue.getDemand(),
         sendQueue.isWaitingForCredit(),
-        deliveryQueue.getBacklog().getUsage(),
+        
         deliveryQueue.isRestored(),
         details,
         deliveredIndex - consumedIndex);
@@ -272,6 +276,7 @@ final class StackDriver implements Network.Receiver {
     counters.put("retained_bytes", blocks.map(Lanes.Statistics::retainedBytes).orElse(0L));
     counters.put("blocks_written", blocks.map(Lanes.Statistics::writtenPosition).orElse(0L));
     counters.put("blocks_received", blocks.map(Lanes.Statistics::receivedCount).orElse(0L));
+    counters.put("history_memory_bytes", output.getMemoryHistory().getKeptBytes());
     counters.put("is_delegate", node.isPresent() ? 1L : 0L);
     counters.put("executed_slot", consumer.getExecutedPosition().slotIndex());
     return counters;

@@ -82,7 +82,11 @@ public final class StackMember implements ManagedMember {
             new DeliveryObserver());
     sendQueue.watchCallbacks(
         deliveryQueue::getCallbackPosition,
-        () -> deliveryQueue.getBacklog().getUsage().usage(),
+        () ->
+            platform.getDisk().isPresent()
+                ? 0
+                : (double) deliveryQueue.getBacklog().getUnconsumedBytes()
+                    / local.config().retentionBytes(),
         local.config().retentionBytes());
     lifecycle = new Lifecycle(local, sendQueue, deliveryQueue);
     driver = new StackDriver(local, sendQueue, deliveryQueue, lifecycle);

@@ -7,13 +7,13 @@ import java.util.Optional;
  *
  * @param consumedSlot the last slot that the application has consumed or skipped, or 0
  * @param releasedSlot the last slot whose blocks the member no longer needs. It reads those after
- *     {@code consumedSlot} from the archives
+ *     {@code consumedSlot} from the history
  * @param consumedIndex the last consumed message, even in the middle of a slot
  * @param snapshotDelayNanos the part of the application's lag that its snapshots explain
  * @param sendWaitNanos how long the member has had pending sends without an acceptance
  * @param demand the cost of its messages that are queued, or sent but not passed by the pace
  * @param isWaitingForCredit its next message waits for credit
- * @param backlog what it retains for its application
+ 
  * @param restored the application has its state: it founded the group or restored a snapshot
  * @param bufferedCount the messages after {@code consumedIndex} whose callback has returned, and
  *     which wait in the bounded buffer of an application in another process
@@ -27,7 +27,7 @@ public record MemberReport(
     long sendWaitNanos,
     long demand,
     boolean isWaitingForCredit,
-    BacklogUsage backlog,
+    
     boolean restored,
     Details details,
     long bufferedCount) {

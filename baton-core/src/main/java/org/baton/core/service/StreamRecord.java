@@ -1,5 +1,6 @@
 package org.baton.core.service;
 
+import org.baton.core.state.ArchivePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,27 @@ public sealed interface StreamRecord {
    * @param snapshotTurnId the archiving member that may take a snapshot, or 0
    */
   record Durable(long slotIndex, long snapshotTurnId) implements StreamRecord {}
+
+  /**
+   * The stream omits the slots up to {@code position}, and applications read them from the history.
+   * They are durable once a {@link Durable} says so. A member that has executed {@code position}
+   * ignores this record.
+   *
+   * @param archivedSlot the last slot up to {@code position} that {@linkplain
+   *     ExecutedSlot#isArchived is archived}
+   * @param epochStart the start of the epoch of {@code state}
+   * @param state the state after {@code position}
+   * @param senderSequences each voter's last message up to {@code position}, by member id
+   * @param restartNotice present if the first view after a restart is still to be announced
+   */
+  record Skipped(
+      ArchivePosition position,
+      long archivedSlot,
+      EpochStart epochStart,
+      GroupState state,
+      Map<Long, Long> senderSequences,
+      Optional<EpochStart.RestartNotice> restartNotice)
+      implements Notice {}
 
   /** A majority has run so recently that members may take new sends for {@code validNanos}. */
   record Majority(long validNanos) implements Notice {}

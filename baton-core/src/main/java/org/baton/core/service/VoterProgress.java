@@ -12,7 +12,7 @@ public record VoterProgress(
     long consumedSlot,
     long consumedIndex,
     long snapshotDelayNanos,
-    BacklogUsage backlog,
+    
     long executedSlot,
     long retainedBytes,
     Retention retention) {}

@@ -63,6 +63,12 @@ public final class ExecutedSlot {
     this.archivesState = archivesState;
   }
 
+  /** Returns a slot without messages, events or commands. */
+  public static ExecutedSlot createEmpty(long slotIndex, long lastIndex) {
+    return new ExecutedSlot(
+        slotIndex, lastIndex + 1, lastIndex, List.of(), List.of(), List.of(), List.of(), false);
+  }
+
   public long getSlotIndex() {
     return slotIndex;
   }

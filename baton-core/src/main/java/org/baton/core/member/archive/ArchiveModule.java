@@ -166,6 +166,14 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     }
   }
 
+  /** An archive has no gaps, so a new one starts at the durable position, as a replacement's does. */
+  @Override
+  public void onSkipped() {
+    isArchiving = false;
+    archiver.closeSession();
+    reporter.invalidate();
+  }
+
   @Override
   public void onDurable(boolean hasSnapshotTurn) {
     snapshots.setTurn(hasSnapshotTurn);

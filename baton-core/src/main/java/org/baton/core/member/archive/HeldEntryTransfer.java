@@ -90,7 +90,7 @@ final class HeldEntryTransfer {
   private void requestPage(Peer source) {
     transfer.download(
         source,
-        new Request(end, node.getDurabilityGate().getPosition().slotIndex()),
+        new Request(end, node.getDurabilityGate().getMissingEnd().slotIndex()),
         FileTransfer.Priority.FOREGROUND,
         input ->
             readQueue.run(
@@ -114,7 +114,7 @@ final class HeldEntryTransfer {
     }
     if (page.start().isAfter(end)) {
       entries.clear();
-      start = page.start().isAfter(gate.getPosition()) ? gate.getPosition() : page.start();
+      start = page.start().isAfter(gate.getMissingEnd()) ? gate.getMissingEnd() : page.start();
       end = start;
     }
     for (EncodedEntry entry : page.entries()) {
@@ -124,7 +124,7 @@ final class HeldEntryTransfer {
           ArchivedSlot.decode(
               entry.header(), entry.blocks().stream().map(ByteBuffer::wrap).toList()));
     }
-    if (end.equals(gate.getPosition())) {
+    if (end.equals(gate.getMissingEnd())) {
       gate.addEarlierEntries(start, entries);
       resetFetch();
     } else {

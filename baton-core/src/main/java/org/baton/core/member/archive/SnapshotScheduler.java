@@ -82,6 +82,7 @@ final class SnapshotScheduler {
     if (phase == Phase.IDLE
         && application.isRestored()
         && session.isSnapshotDue()
+        && !gate.holdsGap()
         && (!durability.established() || hasTurn || isExemptFromTurns())) {
       phase = Phase.USING_TURN;
       session.beginSnapshot();

@@ -330,6 +330,7 @@ public final class Follower {
 
   /** Also releases the records that the application has consumed or dropped. */
   private void publishReport() {
+    port.backlog().dropSlots(pins.findLastExcessSlot(memory.getLogCapacityBytes() / 8));
     MemberReport report = port.report().get();
     pins.releaseRecords(report.releasedSlot());
     memory.publishReport(reportCodec.encode(report));

@@ -65,6 +65,15 @@ public final class LogPins {
     reader.release(lastFloorPosition);
   }
 
+  /** Returns the last slot that starts over {@code maxBytes} before the last one's end, or 0. */
+  synchronized long findLastExcessSlot(long maxBytes) {
+    return slotStarts.stream()
+        .takeWhile(it -> backlogEnd - it.position() > maxBytes && it != slotStarts.getLast())
+        .mapToLong(SlotStart::slotIndex)
+        .max()
+        .orElse(0);
+  }
+
   /** Pins the oldest slot that is not released by itself. */
   public PinnedRecords pinSlot(ExecutedSlot slot) {
     return backlog.pinPrefix(slot.getLogPosition());

@@ -54,7 +54,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
   private final Runnable stepTask = this::runNextStep;
   private final AtomicLong consumedIndex = new AtomicLong();
 
-  private final SlotBacklog backlog = new SlotBacklog(this::wakeIfIdle);
+  private final SlotBacklog backlog;
   private final List<SnapshotRequest> snapshotRequests = new ArrayList<>();
   private @Nullable Step restoreStep;
   private @Nullable Step finalStep;
@@ -79,6 +79,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
       SnapshotDelay snapshotDelay,
       Observer observer) {
     this.self = self;
+    this.backlog = new SlotBacklog(self, this::wakeIfIdle);
 
     this.application = application;
     this.executor = executor;
@@ -88,6 +89,14 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   synchronized void addSlots(List<ExecutedSlot> newSlots) {
     backlog.addSlots(newSlots);
+    if (restored) {
+      wakeIfIdle();
+    }
+  }
+
+  /** See {@link SlotBacklog#skipSlots}. */
+  synchronized void skipSlots(long lastSlot, long lastArchivedSlot) {
+    backlog.skipSlots(lastSlot, lastArchivedSlot);
     if (restored) {
       wakeIfIdle();
     }
@@ -112,7 +121,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
 
   @Override
   public boolean isFarBehind() {
-    return backlog.needsArchives();
+    return backlog.hasGap();
   }
 
   @Override
@@ -273,7 +282,7 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     if (step == null && finalStep != null) {
       hasDroppedCallback =
           hasDroppedCallback
-              || (stopped && restored && (backlog.needsArchives() || backlog.takeSlot() != null));
+              || (stopped && restored && (backlog.takeSlot() != null || backlog.hasGap()));
       stopped = true;
       backlog.clear();
       step = finalStep;
@@ -305,8 +314,9 @@ public final class DeliveryQueue implements SnapshotPort, ReplayPort {
     if (slot != null) {
       return () -> consumeSlot(slot);
     }
-    if (!backlog.needsArchives()) {
+    if (!backlog.hasGap()) {
       snapshotDelay.reset();
+      return null;
     }
     EntryBatch batch = backlog.peekBatch();
     return batch == null ? null : () -> backlog.readFetchedSlot(batch);

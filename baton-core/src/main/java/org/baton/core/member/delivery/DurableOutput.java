@@ -1,5 +1,8 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.storage.record.LogEntry;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.member.history.MemoryHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,12 +29,20 @@ public final class DurableOutput implements DurabilityGate.Output {
   private final SendLatencyRecorder sendLatencies;
   private final List<MessageTap> taps = new CopyOnWriteArrayList<>();
   private final List<ExecutedSlot> slots = new ArrayList<>();
+  private final MemoryHistory memoryHistory;
+
+  /** The last omitted slot before {@link #slots}, or 0. */
+  private long skippedSlot;
+
+  private long skippedArchivedSlot;
 
   public DurableOutput(
       LongSupplier clock,
       SendQueue sendQueue,
       DeliveryQueue deliveryQueue,
-      StatusPublisher status) {
+      StatusPublisher status,
+      MemoryHistory memoryHistory) {
+    this.memoryHistory = memoryHistory;
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.status = status;
@@ -47,6 +58,11 @@ public final class DurableOutput implements DurabilityGate.Output {
   /** Thread-safe. */
   public LatencyHistogram getSendLatencies() {
     return sendLatencies.getHistogram();
+  }
+
+  /** Thread-safe. */
+  public MemoryHistory getMemoryHistory() {
+    return memoryHistory;
   }
 
   /** Thread-safe. */
@@ -86,6 +102,10 @@ public final class DurableOutput implements DurabilityGate.Output {
 
   /** Hands the slots since the last call to the delivery thread. */
   void flushSlots() {
+    if (skippedSlot > 0) {
+      deliveryQueue.skipSlots(skippedSlot, skippedArchivedSlot);
+      skippedSlot = 0;
+    }
     if (!slots.isEmpty()) {
       deliveryQueue.addSlots(slots);
       slots.clear();
@@ -93,8 +113,19 @@ public final class DurableOutput implements DurabilityGate.Output {
   }
 
   @Override
-  public void deliver(ExecutedSlot slot) {
+  public void skipTo(ArchivePosition position, long archivedSlot) {
+    slots.clear();
+    skippedSlot = position.slotIndex();
+    skippedArchivedSlot = archivedSlot;
+    taps.forEach(tap -> tap.skipMessages(status.getOrderedIndex(), position.lastIndex()));
+    status.setOrderedIndex(position.lastIndex());
+  }
+
+  @Override
+  public void deliver(ArchivePosition previous, LogEntry entry) {
+    ExecutedSlot slot = entry.slot();
     slots.add(slot);
+    memoryHistory.append(previous, entry);
     acceptanceMonitor.recordDelivered(slot);
     if (!taps.isEmpty()) {
       taps.forEach(tap -> tap.offerSlot(slot));

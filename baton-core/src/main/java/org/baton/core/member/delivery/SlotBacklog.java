@@ -1,16 +1,17 @@
 package org.baton.core.member.delivery;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import org.baton.api.Peer;
+import org.baton.core.block.Block;
 import org.baton.core.member.history.CatchUpPort;
 import org.baton.core.member.history.EntryBatch;
 import org.baton.core.member.transfer.SnapshotPosition;
-import org.baton.core.service.BacklogUsage;
-import org.baton.core.service.Footprint;
 import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.record.ArchivedSlot;
@@ -18,92 +19,133 @@ import org.baton.core.storage.segment.ArchiveReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable slots that the application has yet to consume. Beyond its memory limit it drops the
- * oldest, which come back from the archives:
+ * The durable slots that the application has yet to consume:
  *
  * <pre>
  * consumed | fetched batches | gap | in memory
  * </pre>
  *
- * Thread-safe. Only the delivery thread takes slots.
+ * The gap has every slot that is not in memory, whether the stream has omitted it, the node's log
+ * has reused its memory, or the queue was full. Those slots come back from the history.
+ *
+ * <p>Thread-safe. Only the delivery thread takes slots.
  */
 public final class SlotBacklog implements CatchUpPort {
   /** One batch is fetched while the application consumes another. */
   private static final int MAX_BATCH_COUNT = 2;
 
+  private final Peer self;
   private final Runnable onBatchAdded;
   private final ArrayDeque<EntryBatch> batches = new ArrayDeque<>();
   private final SlotQueue queue = new SlotQueue();
-  private final SlotCopies copies = new SlotCopies();
-  private BacklogMemory memory = BacklogMemory.NONE;
+  private SlotMemory memory = _ -> null;
 
   private Runnable onGapChanged = () -> {};
-  private long maxStoredBytes = Long.MAX_VALUE;
+  private LongSupplier maxPrivateBytes = () -> Long.MAX_VALUE;
 
   /** Null until the application has its state. */
   private @Nullable SnapshotPosition position;
 
-  private ArchivePosition fetchedEnd = ArchivePosition.ORIGIN;
+  /** The end of the last slot that was taken from the memory, or fetched. */
+  private ArchivePosition obtainedEnd = ArchivePosition.ORIGIN;
 
-  /** The last slot that was read from a batch. It is {@code fetchedSlot} until it is taken. */
+  /** The last slot that was taken from the memory, or read from a batch. */
   private long readSlot;
 
+  /** The slot that was read from a batch, until it is taken. */
   private @Nullable ExecutedSlot fetchedSlot;
 
-  /** The last slot that has left the memory, by being taken, skipped or dropped. */
+  /** The last slot that is not in the queue. */
   private long removedSlot;
 
-  /** The last dropped slot that archives store. The others mean nothing to the application. */
+  /** The last archived slot of the gap. The others mean nothing to the application. */
   private long gapEndSlot;
 
-  /** The slot from memory that a callback is reading. */
-  private @Nullable ExecutedSlot slotInUse;
+  /** The compressed blocks that were dropped since the application last had no gap. */
+  private long droppedBytes;
 
-  /** Present once {@link #slotInUse} is retained by itself, so that later slots can be released. */
-  private @Nullable Runnable releaseSlotInUse;
+  /** Present while a callback is reading a slot from the memory. */
+  private @Nullable Runnable unpinSlot;
 
-  private volatile BacklogUsage usage = BacklogUsage.NONE;
+  private @Nullable Runnable deferredLeave;
+
+  private volatile long unconsumedBytes;
   private volatile long consumedSlot;
   private volatile long releasedSlot;
 
   /** {@code onBatchAdded} runs without this object's lock. */
-  SlotBacklog(Runnable onBatchAdded) {
+  SlotBacklog(Peer self, Runnable onBatchAdded) {
+    this.self = self;
     this.onBatchAdded = onBatchAdded;
   }
 
+  public synchronized void setMemory(SlotMemory newMemory) {
+    memory = newMemory;
+  }
+
   synchronized void addSlots(List<ExecutedSlot> slots) {
-    queue.addSlots(slots, memory.getNanos());
-    releaseSlots();
+    queue.addSlots(slots);
+    long maxBytes = maxPrivateBytes.getAsLong();
+    if (queue.getPrivateBytes() > maxBytes) {
+      // The margin lets a gap close before the next slots are dropped.
+      while (queue.getPrivateBytes() > maxBytes / 4 * 3) {
+        dropSlot();
+      }
+      onGapChanged.run();
+    }
+    updateProgress();
+  }
+
+  /** Adds the queued slots, and the omitted ones up to {@code lastSlot}, to the gap. */
+  synchronized void skipSlots(long lastSlot, long lastArchivedSlot) {
+    dropSlots(lastSlot);
+    removedSlot = lastSlot;
+    gapEndSlot = Math.max(gapEndSlot, lastArchivedSlot);
+    updateProgress();
+    onGapChanged.run();
+  }
+
+  /** Adds the queued slots up to {@code lastSlot} to the gap. Their messages are not read. */
+  public synchronized void dropSlots(long lastSlot) {
+    if (isQueued(lastSlot)) {
+      while (isQueued(lastSlot)) {
+        dropSlot();
+      }
+      updateProgress();
+      onGapChanged.run();
+    }
   }
 
   long getConsumedSlot() {
     return consumedSlot;
   }
 
-  public BacklogUsage getUsage() {
-    return usage;
-  }
-
+  /** Returns the last slot whose memory the queue no longer needs. */
   public long getReleasedSlot() {
     return releasedSlot;
   }
 
+  /** Estimates the compressed size of the backlog, without the slots that the stream has omitted. */
+  public long getUnconsumedBytes() {
+    return unconsumedBytes;
+  }
+
   /** The application has restored a snapshot, or consumed the result of {@link #takeSlot}. */
   synchronized void setPosition(SnapshotPosition reached) {
-    boolean wasGapHidden = position == null || slotInUse != null;
+    boolean isFirst = position == null;
     position = reached;
-    clearSlotInUse();
-    releaseSlots();
-    if (wasGapHidden && needsArchives()) {
+    unpinSlot();
+    updateProgress();
+    if (isFirst) {
       onGapChanged.run();
     }
   }
 
-  /** Passes the empty slots that were dropped, at most up to {@code maxSlot}. */
+  /** Passes the empty slots of the gap, at most up to {@code maxSlot}. */
   synchronized SnapshotPosition skipEmptySlots(long maxSlot) {
     SnapshotPosition current = requireNonNull(position);
     long emptyEndSlot =
-        fetchedSlot != null ? fetchedSlot.getSlotIndex() - 1 : needsArchives() ? 0 : removedSlot;
+        fetchedSlot != null ? fetchedSlot.getSlotIndex() - 1 : hasGap() ? 0 : removedSlot;
     if (Math.min(emptyEndSlot, maxSlot) > current.slotIndex()) {
       current = new SnapshotPosition(Math.min(emptyEndSlot, maxSlot), current.lastIndex());
       setPosition(current);
@@ -114,11 +156,21 @@ public final class SlotBacklog implements CatchUpPort {
   /** Returns the next slot, whose blocks stay valid until {@link #setPosition}, or null. */
   synchronized @Nullable ExecutedSlot takeSlot() {
     ExecutedSlot slot = fetchedSlot;
-    if (slot == null && !needsArchives() && queue.peekSlot() != null) {
-      slot = removeSlot();
-      slotInUse = slot;
-    }
     fetchedSlot = null;
+    if (slot != null || hasGap()) {
+      return slot;
+    }
+    slot = queue.peekSlot();
+    if (slot == null) {
+      return null;
+    }
+    unpinSlot = slot.isInNodeLog() ? memory.tryPinSlot(slot) : retainBlocks(slot);
+    if (unpinSlot == null) {
+      dropSlots(slot.getSlotIndex());
+      return null;
+    }
+    readSlot = removeSlot().getSlotIndex();
+    obtainedEnd = new ArchivePosition(readSlot, slot.getLastIndex());
     return slot;
   }
 
@@ -130,10 +182,15 @@ public final class SlotBacklog implements CatchUpPort {
   void readFetchedSlot(EntryBatch batch) throws IOException {
     try {
       ArchiveReader.Entry entry = batch.readEntry();
-      ExecutedSlot slot = ArchivedSlot.decode(entry).toExecutedSlot(entry.position());
+      ArchivedSlot slot = ArchivedSlot.decode(entry);
+      boolean removesSelf = slot.state().filter(it -> !it.membership().contains(self)).isPresent();
       synchronized (this) {
-        fetchedSlot = slot;
-        readSlot = slot.getSlotIndex();
+        fetchedSlot = slot.toExecutedSlot(entry.position());
+        readSlot = entry.position().slotIndex();
+        if (removesSelf) {
+          // The stream has omitted this member's removal, and the slots that follow it.
+          gapEndSlot = readSlot;
+        }
         if (!batch.hasNext() && batches.remove(batch)) {
           batch.close();
           onGapChanged.run();
@@ -146,68 +203,45 @@ public final class SlotBacklog implements CatchUpPort {
     }
   }
 
-  /** Tells whether the application lacks slots that a terminated member could not deliver. */
-  public synchronized boolean needsArchives() {
+  /** Tells whether the application needs slots from the history. */
+  public synchronized boolean hasGap() {
     return position != null && Math.max(position.slotIndex(), readSlot) < gapEndSlot;
   }
 
-  public synchronized void setMemory(BacklogMemory newMemory) {
-    memory = newMemory;
-  }
-
   /**
-   * Tells whether a terminated member can deliver the slots in memory, and they take no more shared
-   * memory than a running member may keep without dropping any. Otherwise see {@link #detachSlots}.
+   * A terminated member cannot read the history. If the application may need it, this returns true,
+   * and runs {@code leave} once it no longer does.
    */
-  public synchronized boolean canOutlastTermination() {
-    var limit =
-        new Footprint(Long.MAX_VALUE, Long.MAX_VALUE, getDropLimit(memory.getLimit()).logBytes());
-    return position != null && !needsArchives() && queue.measureUsage(limit).usage() <= 1;
-  }
-
-  /**
-   * Makes the slots independent of the node's log, after the last was added. It copies those that
-   * can be delivered, as far as they fit into the member's own limits, and discards the others.
-   */
-  public synchronized void detachSlots() {
-    retainSlotInUse();
-    stopDropping();
-    List<ExecutedSlot> slots = queue.listSlots();
-    queue.clear();
-    if (position != null && !needsArchives()) {
-      queue.addSlots(copies.copySlots(slots, memory.getLimit()), memory.getNanos());
-    }
-  }
-
-  /** Keeps every later slot in memory, so that the gap closes. */
-  public synchronized void stopDropping() {
-    maxStoredBytes = Long.MAX_VALUE;
-  }
-
-  synchronized void clear() {
-    queue.clear();
-    clearSlotInUse();
-    copies.releaseBlocks();
+  public synchronized boolean tryDeferLeave(Runnable leave) {
+    deferredLeave = mayNeedHistory() ? leave : null;
+    return deferredLeave != null;
   }
 
   @Override
-  public synchronized void limitMemory(long limitBytes, Runnable listener) {
-    maxStoredBytes = limitBytes;
+  public synchronized boolean isLeaveDeferred() {
+    return deferredLeave != null;
+  }
+
+  /** Ends the validity of the slot in use, and forgets the others. */
+  synchronized void clear() {
+    dropSlots(Long.MAX_VALUE);
+    unpinSlot();
+  }
+
+  @Override
+  public synchronized void limitMemory(LongSupplier maxBytes, Runnable listener) {
+    maxPrivateBytes = maxBytes;
     onGapChanged = listener;
   }
 
   @Override
   public synchronized Optional<Gap> findGap() {
-    // The gap starts after the slot in use, which the position does not include yet.
-    if (position == null
-        || slotInUse != null
-        || !needsArchives()
-        || batches.size() == MAX_BATCH_COUNT) {
+    if (position == null || !hasGap() || batches.size() == MAX_BATCH_COUNT) {
       return Optional.empty();
     }
     ArchivePosition start =
-        fetchedEnd.slotIndex() > position.slotIndex()
-            ? fetchedEnd
+        obtainedEnd.slotIndex() > position.slotIndex()
+            ? obtainedEnd
             : new ArchivePosition(position.slotIndex(), position.lastIndex());
     return Optional.of(new Gap(start, gapEndSlot)).filter(_ -> start.slotIndex() < gapEndSlot);
   }
@@ -216,7 +250,7 @@ public final class SlotBacklog implements CatchUpPort {
   public void addBatch(EntryBatch batch) {
     synchronized (this) {
       batches.add(batch);
-      fetchedEnd = batch.getEnd();
+      obtainedEnd = batch.getEnd();
     }
     onBatchAdded.run();
   }
@@ -226,56 +260,48 @@ public final class SlotBacklog implements CatchUpPort {
     batches.clear();
   }
 
-  private void releaseSlots() {
+  private boolean mayNeedHistory() {
+    return position != null && (hasGap() || queue.hasSlotsInNodeLog());
+  }
+
+  private void updateProgress() {
     long reachedSlot = position == null ? 0 : position.slotIndex();
-    for (var next = queue.peekSlot();
-        next != null && next.getSlotIndex() <= reachedSlot;
-        next = queue.peekSlot()) {
+    while (isQueued(reachedSlot)) {
       removeSlot();
     }
-    Footprint limit = memory.getLimit();
-    if (maxStoredBytes < Long.MAX_VALUE) {
-      dropExcessSlots(getDropLimit(limit));
-    }
-    usage = queue.measureUsage(limit);
-    if (slotInUse == null || releaseSlotInUse != null) {
-      releasedSlot = removedSlot;
-      consumedSlot = Math.min(reachedSlot, removedSlot);
-    }
-  }
-
-  private Footprint getDropLimit(Footprint limit) {
-    return new Footprint(maxStoredBytes, limit.heapBytes() / 2, limit.logBytes() / 4);
-  }
-
-  private void dropExcessSlots(Footprint limit) {
-    if (queue.measureUsage(limit).usage() > 1) {
-      retainSlotInUse();
-      // The margin lets a gap close before the next slots are dropped.
-      while (queue.measureUsage(limit).usage() > 0.75) {
-        dropSlot();
-      }
-      onGapChanged.run();
+    droppedBytes = hasGap() ? droppedBytes : 0;
+    unconsumedBytes = droppedBytes + queue.getStoredBytes();
+    consumedSlot = Math.min(reachedSlot, removedSlot);
+    // The node takes a released slot that is not consumed for a gap.
+    releasedSlot = unpinSlot != null && removedSlot == readSlot ? consumedSlot : removedSlot;
+    if (deferredLeave != null && !mayNeedHistory()) {
+      deferredLeave.run();
     }
   }
 
-  /** Slots are released in order, and a callback may never return. */
-  private void retainSlotInUse() {
-    if (slotInUse != null && releaseSlotInUse == null) {
-      releaseSlotInUse = memory.retainSlot(slotInUse);
+  private static Runnable retainBlocks(ExecutedSlot slot) {
+    List<Block> blocks = slot.getRuns().stream().map(ExecutedSlot.DeliveredRun::block).toList();
+    blocks.forEach(Block::retain);
+    return () -> blocks.forEach(Block::release);
+  }
+
+  private void unpinSlot() {
+    if (unpinSlot != null) {
+      unpinSlot.run();
+      unpinSlot = null;
     }
   }
 
-  private void clearSlotInUse() {
-    slotInUse = null;
-    if (releaseSlotInUse != null) {
-      releaseSlotInUse.run();
-      releaseSlotInUse = null;
-    }
+  /** Tells whether the queue has a slot up to {@code lastSlot}. */
+  private boolean isQueued(long lastSlot) {
+    ExecutedSlot first = queue.peekSlot();
+    return first != null && first.getSlotIndex() <= lastSlot;
   }
 
   private void dropSlot() {
+    long queuedBytes = queue.getStoredBytes();
     gapEndSlot = removeSlot().isArchived() ? removedSlot : gapEndSlot;
+    droppedBytes += queuedBytes - queue.getStoredBytes();
   }
 
   private ExecutedSlot removeSlot() {

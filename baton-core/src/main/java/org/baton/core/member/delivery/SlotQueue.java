@@ -2,46 +2,42 @@ package org.baton.core.member.delivery;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.stream.Stream;
-import org.baton.core.service.BacklogUsage;
-import org.baton.core.service.Footprint;
 import org.baton.core.slot.ExecutedSlot;
 import org.jspecify.annotations.Nullable;
 
 /** The slots of a {@link SlotBacklog} that are in memory, and what they retain. */
 final class SlotQueue {
-  private record SizedSlot(ExecutedSlot slot, long storedBytes, long heapBytes, long addedNanos) {}
+  private record SizedSlot(ExecutedSlot slot, long storedBytes, long privateBytes) {}
 
   private final ArrayDeque<SizedSlot> olderSlots = new ArrayDeque<>();
 
   /** The last addition. Its size is not computed if the application keeps up. */
   private final ArrayDeque<ExecutedSlot> newSlots = new ArrayDeque<>();
 
-  private long addedNanos;
-
-  // The size of olderSlots.
   private long storedBytes;
-  private long heapBytes;
+  private long privateBytes;
 
-  void addSlots(List<ExecutedSlot> slots, long nowNanos) {
+  /** The last added slot whose messages are in the node's log. */
+  private long lastSlotInLog;
+
+  void addSlots(List<ExecutedSlot> slots) {
     for (ExecutedSlot slot = newSlots.poll(); slot != null; slot = newSlots.poll()) {
+      long blockBytes = slot.estimateSize().storedBytes();
       var sized =
           new SizedSlot(
-              slot, slot.estimateSize().storedBytes(), slot.estimateHeapBytes(), addedNanos);
+              slot, blockBytes, slot.estimateHeapBytes() + (slot.isInNodeLog() ? 0 : blockBytes));
       olderSlots.add(sized);
       storedBytes += sized.storedBytes();
-      heapBytes += sized.heapBytes();
+      privateBytes += sized.privateBytes();
     }
-    newSlots.addAll(slots);
-    addedNanos = nowNanos;
+    for (ExecutedSlot slot : slots) {
+      newSlots.add(slot);
+      lastSlotInLog = slot.isInNodeLog() ? slot.getSlotIndex() : lastSlotInLog;
+    }
   }
 
   @Nullable ExecutedSlot peekSlot() {
     return olderSlots.isEmpty() ? newSlots.peek() : olderSlots.element().slot();
-  }
-
-  List<ExecutedSlot> listSlots() {
-    return Stream.concat(olderSlots.stream().map(SizedSlot::slot), newSlots.stream()).toList();
   }
 
   ExecutedSlot removeSlot() {
@@ -50,26 +46,22 @@ final class SlotQueue {
       return newSlots.remove();
     }
     storedBytes -= older.storedBytes();
-    heapBytes -= older.heapBytes();
+    privateBytes -= older.privateBytes();
     return older.slot();
   }
 
-  /** Measures the slots before the last addition, as of that addition. */
-  BacklogUsage measureUsage(Footprint limit) {
-    if (olderSlots.isEmpty()) {
-      return BacklogUsage.NONE;
-    }
-    SizedSlot first = olderSlots.getFirst();
-    long logBytes = olderSlots.getLast().slot().getLogPosition() - first.slot().getLogPosition();
-    return new BacklogUsage(
-        new Footprint(storedBytes, heapBytes, logBytes).computeUsage(limit),
-        addedNanos - first.addedNanos());
+  /** Returns the size of the compressed blocks, without the last addition. */
+  long getStoredBytes() {
+    return storedBytes;
   }
 
-  void clear() {
-    olderSlots.clear();
-    newSlots.clear();
-    storedBytes = 0;
-    heapBytes = 0;
+  /** Returns what the slots take of the process's own memory, without the last addition. */
+  long getPrivateBytes() {
+    return privateBytes;
+  }
+
+  boolean hasSlotsInNodeLog() {
+    ExecutedSlot first = peekSlot();
+    return first != null && first.getSlotIndex() <= lastSlotInLog;
   }
 }

@@ -96,6 +96,10 @@ public final class StatusPublisher implements ProtocolModule, OwnNode.Events, Re
     archiveMembers = members;
   }
 
+  long getOrderedIndex() {
+    return orderedIndex;
+  }
+
   void setOrderedIndex(long index) {
     orderedIndex = index;
   }

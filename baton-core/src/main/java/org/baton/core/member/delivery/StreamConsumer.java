@@ -1,5 +1,6 @@
 package org.baton.core.member.delivery;
 
+import org.baton.core.slot.ExecutedSlot;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -82,6 +83,7 @@ public final class StreamConsumer {
     switch (record) {
       case StreamRecord.Entered(EpochStart start) -> enter(start);
       case StreamRecord.Executed executed -> onExecuted(executed, publishedNanos);
+      case StreamRecord.Skipped gap -> onSkipped(gap, publishedNanos);
       case StreamRecord.Durable durable -> onDurable(durable);
       case StreamRecord.Majority(long validNanos) ->
           majorityDeadlineNanos = publishedNanos + validNanos;
@@ -212,18 +214,51 @@ public final class StreamConsumer {
     if (departure != null) {
       return;
     }
-    maxSlotGapNanos = Math.max(maxSlotGapNanos, publishedNanos - slotNanos);
-    slotNanos = publishedNanos;
     LogEntry entry =
         new LogEntry(executed.slot(), change == null ? requireNonNull(state) : change.state());
-    executedPosition = entry.getPosition();
     gate.add(entry);
+    applySlot(entry, change, publishedNanos);
+  }
+
+  private void onSkipped(StreamRecord.Skipped gap, long publishedNanos) {
+    if (gate == null) {
+      enter(gap.epochStart());
+    }
+    if (gate == null || departure != null || !gap.position().isAfter(executedPosition)) {
+      return;
+    }
+    LOG.info("{} continues after {}, and reads the slots since {} from the history",
+        self, gap.position(), gate.getPosition());
+    gate.addGap(gap);
+    notifier.accept(OwnNode.Events::onSkipped);
+    if (gap.state().membership().contains(self)
+        && gap.state().getEpoch() != requireNonNull(state).getEpoch()) {
+      notifier.accept(events -> events.onEpoch(gap.epochStart()));
+    }
+    var slot = ExecutedSlot.createEmpty(gap.position().slotIndex(), gap.position().lastIndex());
+    applySlot(
+        new LogEntry(slot, gap.state()),
+        new StreamRecord.NextState(gap.state(), gap.senderSequences()),
+        publishedNanos);
+  }
+
+  private void applySlot(
+      LogEntry entry, StreamRecord.@Nullable StateChange change, long publishedNanos) {
+    maxSlotGapNanos = Math.max(maxSlotGapNanos, publishedNanos - slotNanos);
+    slotNanos = publishedNanos;
+    executedPosition = entry.getPosition();
     hasUnpublishedState |= change != null;
     if (change != null && !change.state().membership().contains(self)) {
-      departure = change.state().membership().findDeparture(self.id()).orElseThrow();
+      // A long gap can outlast the departure's entry.
+      departure =
+          change
+              .state()
+              .membership()
+              .findDeparture(self.id())
+              .orElse(new Departure(self, false, "the group has removed it", 0));
       isArchiving = false;
       notifier.accept(events -> events.onRemoved(entry));
-    } else if (change != null || isArchiving || executed.slot().archivesState()) {
+    } else if (change != null || isArchiving || entry.slot().archivesState()) {
       Map<Long, Long> senderSequences = change == null ? Map.of() : applyChange(change);
       notifier.accept(events -> events.onExecuted(entry, senderSequences));
     }

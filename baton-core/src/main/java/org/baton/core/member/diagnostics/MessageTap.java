@@ -55,12 +55,17 @@ public final class MessageTap implements AutoCloseable {
       if (!slot.getRuns().isEmpty()) {
         addBatch(slot.getRuns(), lastIndex);
       }
-    } else if (lastIndex > batches.getLast().lastIndex()) {
-      long previousIndex =
-          batches.getLast().isSkipped()
-              ? batches.removeLast().previousIndex()
-              : batches.getLast().lastIndex();
-      batches.add(new Batch(previousIndex, lastIndex, new byte[0], List.of()));
+    } else {
+      skipMessages(batches.getLast().lastIndex(), lastIndex);
+    }
+  }
+
+  /** Tells the reader that it misses the messages after {@code previousIndex}. */
+  public synchronized void skipMessages(long previousIndex, long lastIndex) {
+    if (lastIndex > previousIndex) {
+      boolean extendsLast = !batches.isEmpty() && batches.getLast().isSkipped();
+      long startIndex = extendsLast ? batches.removeLast().previousIndex() : previousIndex;
+      batches.add(new Batch(startIndex, lastIndex, new byte[0], List.of()));
     }
   }
 

@@ -115,7 +115,7 @@ final class Backfill {
               },
               this::onDiskFailure);
         },
-        this::scheduleRetry);
+        _ -> scheduleRetry());
   }
 
   private void onDiskFailure(Throwable cause) {

@@ -1,5 +1,8 @@
 package org.baton.core.member.history;
 
+import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBuf;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -25,13 +28,12 @@ public final class EntryBatch implements Closeable {
   }
 
   /**
-   * Reads only the header, which does not block. Throws unless the entries follow {@code position}.
+   * Reads only the header, which does not block. Throws unless the entries include {@code start}.
    */
-  static EntryBatch open(InputStream spooled, ArchivePosition position) throws IOException {
+  static EntryBatch open(InputStream spooled, HistoryStart start) throws IOException {
     EntryBatch batch = new EntryBatch(spooled);
-    ArchivePosition start = batch.position;
-    if (start.isAfter(position) || start.lastIndex() != position.lastIndex()) {
-      throw new IOException("the entries follow " + start + ", not " + position);
+    if (!start.skips(batch.position) || start.skips(batch.end)) {
+      throw new IOException("the entries from " + batch.position + " to " + batch.end + " lack " + start);
     }
     return batch;
   }
@@ -43,13 +45,34 @@ public final class EntryBatch implements Closeable {
 
   /** Writes the whole reply to a {@link HistoryRequest}. */
   static void writeReply(List<Entry> entries, DataOutputStream output) throws IOException {
-    output.writeBoolean(true);
-    entries.getFirst().previous().writeTo(output);
-    entries.getLast().position().writeTo(output);
-    output.writeInt(entries.getFirst().formatVersion());
+    Entry first = entries.getFirst();
+    writeHeader(first.previous(), entries.getLast().position(), first.formatVersion(), output);
     for (Entry entry : entries) {
       FileCopy.writeEntry(output, entry);
     }
+  }
+
+  /** Starts a reply, which continues with results of {@link #encodeEntry}. */
+  static void writeHeader(
+      ArchivePosition start, ArchivePosition end, int formatVersion, DataOutputStream output)
+      throws IOException {
+    output.writeBoolean(true);
+    start.writeTo(output);
+    end.writeTo(output);
+    output.writeInt(formatVersion);
+  }
+
+  /** Returns the bytes of {@link FileCopy#writeEntry}, for blocks that need not be on the heap. */
+  static ByteBuf encodeEntry(
+      ArchivePosition position, List<ByteBuffer> blocks, ByteBuffer payload, ByteBufAllocator allocator) {
+    int byteCount =
+        2 * (Long.BYTES + Integer.BYTES)
+            + payload.remaining()
+            + blocks.stream().mapToInt(it -> Integer.BYTES + it.remaining()).sum();
+    ByteBuf bytes = allocator.buffer(byteCount, byteCount);
+    bytes.writeLong(position.slotIndex()).writeLong(position.lastIndex()).writeInt(blocks.size());
+    blocks.forEach(block -> bytes.writeInt(block.remaining()).writeBytes(block));
+    return bytes.writeInt(payload.remaining()).writeBytes(payload);
   }
 
   public ArchivePosition getEnd() {

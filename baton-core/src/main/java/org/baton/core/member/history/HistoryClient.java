@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -22,9 +23,11 @@ final class HistoryClient {
     void onReply(InputStream reply, long durationNanos) throws IOException;
   }
 
-  private record Call(HistoryRequest request, ReplyHandler handler, Runnable onUnavailable) {}
+  private record Call(HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {}
 
-  private record Attempt(long id, Call call, Peer source, int failureCount, long startNanos) {}
+  /** Of the {@code failureCount} sources before {@code source}, {@code lackCount} lack the data. */
+  private record Attempt(
+      long id, Call call, Peer source, int failureCount, int lackCount, long startNanos) {}
 
   private final FileTransfer<HistoryRequest> transfer;
   private final FileTransfer.Priority priority;
@@ -50,7 +53,7 @@ final class HistoryClient {
     if (current != null && sources.remove(current.source())) {
       sources.addFirst(current.source());
     } else if (current != null) {
-      startAttempt(current.call(), 0);
+      startAttempt(current.call(), 0, 0);
     }
   }
 
@@ -58,23 +61,27 @@ final class HistoryClient {
     setSources(sources.stream().filter(filter.negate()).toList());
   }
 
-  /** {@code onUnavailable} runs once every source has failed, or was busy. */
-  void sendRequest(HistoryRequest request, ReplyHandler handler, Runnable onUnavailable) {
-    startAttempt(new Call(request, handler, onUnavailable), 0);
+  /** {@code onFailure} runs once every source has failed, was busy, or lacks the data. */
+  void sendRequest(HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {
+    startAttempt(new Call(request, handler, onFailure), 0, 0);
   }
 
   void selectNextSource() {
     sources.add(sources.remove());
   }
 
-  private void startAttempt(Call call, int failureCount) {
+  private void startAttempt(Call call, int failureCount, int lackCount) {
     if (failureCount >= sources.size()) {
       current = null;
-      call.onUnavailable().run();
+      call.onFailure()
+          .accept(
+              lackCount > 0 && lackCount == failureCount
+                  ? HistoryFailure.NOT_RETAINED
+                  : HistoryFailure.UNAVAILABLE);
       return;
     }
     var attempt =
-        new Attempt(++lastAttemptId, call, sources.element(), failureCount, clock.getNanos());
+        new Attempt(++lastAttemptId, call, sources.element(), failureCount, lackCount, clock.getNanos());
     current = attempt;
     transfer.download(
         attempt.source(),
@@ -84,16 +91,18 @@ final class HistoryClient {
           try {
             acceptReply(attempt, reply);
           } catch (IOException e) {
-            onFailure(attempt, String.valueOf(e.getMessage()));
+            onFailure(attempt, String.valueOf(e.getMessage()), false);
           }
         },
-        reason -> onFailure(attempt, reason));
+        reason -> onFailure(attempt, reason, false));
   }
 
   private void acceptReply(Attempt attempt, InputStream reply) throws IOException {
     try {
       if (!attempt.equals(current) || reply.read() != 1) {
-        throw new IOException("the source does not retain it");
+        reply.close();
+        onFailure(attempt, "the source does not retain it", true);
+        return;
       }
       attempt.call().handler().onReply(reply, clock.getNanos() - attempt.startNanos());
     } catch (IOException e) {
@@ -107,11 +116,11 @@ final class HistoryClient {
     }
   }
 
-  private void onFailure(Attempt attempt, String reason) {
+  private void onFailure(Attempt attempt, String reason, boolean lacksData) {
     if (attempt.equals(current)) {
       LOG.debug("no {} from {}: {}", attempt.call().request(), attempt.source(), reason);
       selectNextSource();
-      startAttempt(attempt.call(), attempt.failureCount() + 1);
+      startAttempt(attempt.call(), attempt.failureCount() + 1, attempt.lackCount() + (lacksData ? 1 : 0));
     }
   }
 }

@@ -24,7 +24,7 @@ import org.baton.core.storage.segment.FileCopy;
 import org.baton.core.storage.segment.HistoryFile;
 
 /** Answers requests from this member's data directory. Thread-safe. */
-final class HistoryExporter {
+final class HistoryExporter implements HistoryStore {
   private static final int MAX_BOOKMARK_COUNT = 256;
 
   private final Disk disk;
@@ -44,47 +44,42 @@ final class HistoryExporter {
    * A download of a segment waits for as long as the disk makes progress. One of entries does not,
    * because its member must try another source before it is evicted. Its retry uses a bookmark.
    */
-  Snapshot prepareExport(HistoryRequest request) {
-    return switch (request) {
-      case HistoryRequest.Entries entries ->
-          output -> exportEntries(entries, new DataOutputStream(output));
-      case HistoryRequest.ProxiedEntries _ ->
-          _ -> {
-            throw new IOException("only a proxy answers " + request);
-          };
-      case HistoryRequest.Segment segment -> {
-        var hasProgress = new AtomicBoolean();
-        var catalog = new ArchiveCatalog(new ProgressDisk(disk, () -> hasProgress.set(true)));
-        yield new MonitoredExport(
-            output -> exportSegment(catalog, segment, new DataOutputStream(output)),
-            () -> hasProgress.getAndSet(false));
-      }
-    };
+  Snapshot prepareSegment(HistoryRequest.Segment segment) {
+    var hasProgress = new AtomicBoolean();
+    var catalog = new ArchiveCatalog(new ProgressDisk(disk, () -> hasProgress.set(true)));
+    return new MonitoredExport(
+        output -> exportSegment(catalog, segment, new DataOutputStream(output)),
+        () -> hasProgress.getAndSet(false));
   }
 
-  private void exportEntries(HistoryRequest.Entries request, DataOutputStream output)
+  @Override
+  public boolean exportEntries(HistoryRequest.Entries request, DataOutputStream output)
       throws IOException {
     for (Archive archive :
         new ArchiveCatalog(disk).listWithHistory(request.generation()).reversed()) {
-      if (archive.getStart().slotIndex() <= request.afterSlot()) {
+      if (request.start().skips(archive.getStart())) {
         List<ArchiveReader.Entry> entries = readEntries(archive, request);
         if (!entries.isEmpty()) {
           EntryBatch.writeReply(entries, output);
-          return;
+          return true;
         }
       }
     }
-    output.writeBoolean(false);
+    return false;
   }
 
   private List<ArchiveReader.Entry> readEntries(Archive archive, HistoryRequest.Entries request)
       throws IOException {
     List<ArchiveReader.Entry> entries = new ArrayList<>();
-    try (ArchiveReader reader = archive.readAfterSlot(request.afterSlot())) {
+    HistoryStart start = request.start();
+    try (ArchiveReader reader =
+        start.minIndex() > 0
+            ? archive.readFromIndex(start.minIndex())
+            : archive.readAfterSlot(start.afterSlot())) {
       for (ArchiveReader.Bookmark bookmark : bookmarks.reversed()) {
         reader.skipTo(bookmark);
       }
-      long remainingBytes = Math.min(request.maxBytes(), HistoryReader.MAX_BATCH_BYTES);
+      long remainingBytes = request.getLimitBytes();
       ArchiveReader.Bookmark end = null;
       while (remainingBytes > 0) {
         ArchiveReader.Entry entry = reader.readNext();

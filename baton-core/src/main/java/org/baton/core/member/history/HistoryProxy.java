@@ -112,7 +112,7 @@ final class HistoryProxy {
     isFetching = true;
     reader.fetchEntries(
         first.range().generation(),
-        first.range().position(),
+        HistoryStart.after(first.range().position()),
         first.range().lastSlot(),
         batch ->
             platform
@@ -122,7 +122,7 @@ final class HistoryProxy {
                       List<Entry> entries = readEntries(batch);
                       protocolExecutor.execute(() -> finishFetch(first, entries, startNanos));
                     }),
-        () -> finishFetch(first, List.of(), startNanos));
+        _ -> finishFetch(first, List.of(), startNanos));
   }
 
   /** Blocks. The result is empty if the spool fails. */

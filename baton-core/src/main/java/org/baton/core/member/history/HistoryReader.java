@@ -5,8 +5,11 @@ import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
 import org.baton.core.timing.TimingConfig;
 
-/** Fetches durable slots from whichever archives have them, in batches that suit the path. */
-final class HistoryReader {
+/**
+ * Reads durable slots from whichever archives or keepers have them, in batches that suit the path.
+ * It runs one read at a time, and the protocol thread uses it.
+ */
+public final class HistoryReader {
   static final int MAX_BATCH_BYTES = 8 << 20;
 
   private static final int MIN_BATCH_BYTES = 128 << 10;
@@ -27,26 +30,26 @@ final class HistoryReader {
   }
 
   /**
-   * Fetches the next entries after {@code position}, up to the durable {@code lastSlot}. {@code
-   * onUnavailable} runs if no archive can supply the first of them now.
+   * Fetches the next entries from {@code start}, at most up to the durable {@code lastSlot}. One of
+   * the callbacks runs. A batch can end early, as where its source's part of the history does.
    */
-  void fetchEntries(
+  public void fetchEntries(
       Generation generation,
-      ArchivePosition position,
+      HistoryStart start,
       long lastSlot,
       Consumer<EntryBatch> onFetched,
-      Runnable onUnavailable) {
+      Consumer<HistoryFailure> onFailure) {
     client.sendRequest(
-        new HistoryRequest.Entries(generation, position.slotIndex(), lastSlot, batchBytes),
+        new HistoryRequest.Entries(generation, start, lastSlot, batchBytes),
         (reply, durationNanos) -> {
-          EntryBatch batch = EntryBatch.open(reply, position);
+          EntryBatch batch = EntryBatch.open(reply, start);
           adaptBatchSize(durationNanos, batch.getEnd().slotIndex() < lastSlot);
           onFetched.accept(batch);
         },
-        () -> {
+        failure -> {
           // A small batch needs no temporary file, on either side.
           resetBatchSize();
-          onUnavailable.run();
+          onFailure.accept(failure);
         });
   }
 

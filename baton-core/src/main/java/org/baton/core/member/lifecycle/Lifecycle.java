@@ -175,8 +175,17 @@ public final class Lifecycle {
     requestTermination(cause);
   }
 
-  /** Terminates by the protocol's decision, after the queued slots are delivered. */
+  /**
+   * Terminates by the protocol's decision, after the queued slots are delivered. A member that has
+   * left first keeps running for as long as its application may need the history.
+   */
   public void depart(Termination cause) {
+    if (cause.cause() == Termination.Cause.LEFT
+        && deliveryQueue
+            .getBacklog()
+            .tryDeferLeave(() -> executeOnProtocolThread(() -> depart(cause)))) {
+      return;
+    }
     if (termination.get() == null) {
       LOG.info("{} terminates as {}: {}", self, cause.cause(), cause.detail());
     }

@@ -37,7 +37,7 @@ public final class CallbackWaits {
   /** What all senders together may have beyond the pace for blocked callbacks. */
   private static final double RETENTION_FRACTION = 0.25;
 
-  /** Above the usage at which a member with archives drops its backlog, and below an eviction's. */
+  /** Below the part of a memory-only group's history at which a laggard is evicted. */
   private static final double MAX_BACKLOG_USAGE = 0.625;
 
   private final SendCredit credit;
@@ -86,8 +86,8 @@ public final class CallbackWaits {
   }
 
   /**
-   * {@code positionSource} identifies the running callback, and {@code usageSource} gives the used
-   * fraction of the memory for the application's backlog. They take no lock.
+   * {@code positionSource} identifies the running callback, and {@code usageSource} gives the
+   * fraction of the history that the application's backlog takes. They take no lock.
    */
   void watchCallbacks(
       LongSupplier positionSource, DoubleSupplier usageSource, long retentionBytes) {

@@ -1,5 +1,7 @@
 package org.baton.core.member.service;
 
+import org.baton.api.Departure;
+import org.baton.core.service.StreamRecord;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class DurabilityGate {
   /** Receives what is durable. No method may block. */
   public interface Output {
-    /** Slots arrive in order, without gaps. */
-    void deliver(ExecutedSlot slot);
+    /** Slots arrive in order. {@code previous} follows the last earlier slot that is archived. */
+    void deliver(ArchivePosition previous, LogEntry entry);
+
+    /** Replaces {@link #deliver} for the slots that the stream has omitted. */
+    void skipTo(ArchivePosition position, long archivedSlot);
 
     /** This member's messages up to {@code sequence} are accepted. */
     void onAccepted(long sequence, long firstIndex, long lastIndex);
@@ -47,14 +52,34 @@ public final class DurabilityGate {
   private @Nullable Map<ArchivePosition, ArchivedSlot> earlierEntries;
   private boolean hasReleasedSlots;
 
+  /** Precedes the held entries, until its slots are durable. */
+  private StreamRecord.@Nullable Skipped heldGap;
+
+  /** The position after the last archived slot that this member does not hold. */
+  private ArchivePosition missingEnd;
+
   /** {@code start} is this member's first epoch. */
   public DurabilityGate(Peer self, Output output, EpochStart start) {
     this.self = self;
     this.output = output;
     this.position = new ArchivePosition(start.slotIndex(), start.orderedIndex());
     this.state = start.state();
-    this.withheldSwaps = WithheldSwaps.of(start);
+    this.withheldSwaps = WithheldSwaps.of(start.restartNotice());
     this.archivedPosition = position;
+    this.missingEnd = position;
+  }
+
+  /** Discards the held entries without reading them, because their memory may have been reused. */
+  public void addGap(StreamRecord.Skipped gap) {
+    heldEntries.clear();
+    heldGap = gap;
+    lastStateSlot = gap.position().slotIndex();
+    state = gap.state();
+    withheldSwaps = WithheldSwaps.of(gap.restartNotice());
+    missingEnd = new ArchivePosition(gap.archivedSlot(), gap.position().lastIndex());
+    archivedPosition = missingEnd;
+    earlierEntries = null;
+    hasReleasedSlots = false;
   }
 
   public void add(LogEntry entry) {
@@ -67,6 +92,9 @@ public final class DurabilityGate {
   public void release(long durableSlot) {
     long acceptedSequence = 0;
     long firstIndex = position.lastIndex() + 1;
+    if (heldGap != null && heldGap.position().slotIndex() <= durableSlot) {
+      acceptedSequence = releaseGap(heldGap);
+    }
     while (!heldEntries.isEmpty() && heldEntries.element().slot().getSlotIndex() <= durableSlot) {
       LogEntry entry = heldEntries.remove();
       hasReleasedSlots = true;
@@ -77,18 +105,38 @@ public final class DurabilityGate {
       position = entry.getPosition();
       withheldSwaps = withheldSwaps.applySlot(entry.slot().getEventsBefore(), state, entry.state());
       state = entry.state();
-      if (entry.slot().isArchived()) {
-        archivedPosition = position;
-      }
+      
       if (isGenerationFinal && entry.slot().archivesState()) {
         output.onStateFinal(state);
       }
       acceptedSequence = Math.max(acceptedSequence, entry.slot().findLastSequence(self.id()));
-      output.deliver(entry.slot());
+      output.deliver(archivedPosition, entry);
+      if (entry.slot().isArchived()) {
+        archivedPosition = position;
+      }
     }
     if (acceptedSequence > 0) {
       output.onAccepted(acceptedSequence, firstIndex, position.lastIndex());
     }
+  }
+
+  /** Returns the sequence of this member's last message in or before {@code gap}. */
+  private long releaseGap(StreamRecord.Skipped gap) {
+    heldGap = null;
+    hasReleasedSlots = true;
+    earlierEntries = null;
+    position = gap.position();
+    archivedPosition = missingEnd;
+    // Otherwise the next slot starts the epoch, and makes its state final.
+    if (!state.isProvisional() && position.slotIndex() > gap.epochStart().slotIndex()) {
+      output.onStateFinal(state);
+    }
+    output.skipTo(position, gap.archivedSlot());
+    return state
+        .membership()
+        .findDeparture(self.id())
+        .map(Departure::lastSequence)
+        .orElse(gap.senderSequences().getOrDefault(self.id(), 0L));
   }
 
   /** Returns the position after the last released slot. Thread-safe. */
@@ -101,12 +149,22 @@ public final class DurabilityGate {
     return archivedPosition;
   }
 
-  /** Returns the state at {@link #getPosition}. */
+  /** Returns the position of this member's admission, or of the last archived slot of its last gap. */
+  public ArchivePosition getMissingEnd() {
+    return missingEnd;
+  }
+
+  /** Tells whether omitted slots wait for their durability. */
+  public boolean holdsGap() {
+    return heldGap != null;
+  }
+
+  /** Returns the state before the held entries. */
   public GroupState getState() {
     return state;
   }
 
-  /** Until then, {@link #getPosition} is that of the admission, which need not be durable. */
+  /** Until then, {@link #getMissingEnd} need not be durable. */
   public boolean hasReleasedSlots() {
     return hasReleasedSlots;
   }
@@ -116,7 +174,7 @@ public final class DurabilityGate {
     return hasReleasedSlots || earlierEntries != null;
   }
 
-  /** Adds the entries after the durable {@code start}, up to this member's admission. */
+  /** Adds the entries after the durable {@code start}, up to {@link #getMissingEnd}. */
   public void addEarlierEntries(ArchivePosition start, Map<ArchivePosition, ArchivedSlot> entries) {
     archivedPosition = start;
     earlierEntries = new LinkedHashMap<>(entries);
@@ -141,7 +199,7 @@ public final class DurabilityGate {
   }
 
   /**
-   * Describes the group at {@link #getPosition}.
+   * Describes the group at {@link #getPosition}, unless it {@link #holdsGap}.
    *
    * @param lastSequences gives a voter's last message in or before the last held slot
    */

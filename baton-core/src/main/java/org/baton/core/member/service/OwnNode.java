@@ -68,6 +68,12 @@ public interface OwnNode {
      */
     default void onExecuted(LogEntry entry, Map<Long, Long> senderSequences) {}
 
+    /**
+     * The stream has omitted slots. The notifications of one slot without messages follow, which
+     * may skip epochs and states.
+     */
+    default void onSkipped() {}
+
     /** The gate of a member that archives has released the durable slots. */
     default void onDurable(boolean hasSnapshotTurn) {}
 

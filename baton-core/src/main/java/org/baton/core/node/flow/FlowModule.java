@@ -10,7 +10,6 @@ import java.util.Optional;
 import org.baton.api.Peer;
 import org.baton.core.credit.TargetDelay;
 import org.baton.core.service.Archives;
-import org.baton.core.service.BacklogUsage;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Group;
 import org.baton.core.service.GroupLog;
@@ -115,8 +114,8 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
 
   @Override
   public Optional<String> findExcessRetention(
-      BacklogUsage backlog, long executedSlot, long asOfNanos) {
-    return lagPolicy.assessLearner(backlog, executedSlot, asOfNanos);
+      long executedSlot, long asOfNanos) {
+    return lagPolicy.findExcessRetention(executedSlot, asOfNanos);
   }
 
   @Override

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.baton.api.Peer;
-import org.baton.core.service.BacklogUsage;
 import org.baton.core.service.Flow;
 import org.baton.core.service.Retention;
 import org.baton.core.service.VoterProgress;
@@ -22,17 +21,16 @@ import org.baton.core.timing.TimingConfig;
 
 /**
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
- * is about to need messages that are no longer retained. One that falls out of the archives
+ * is about to need messages that are no longer retained. One that falls out of the history
  * consumes nothing.
  *
- * <p>Memory is measured where it is held. An application's backlog counts against its own member's
- * limits. A node's lag counts against the limits of every node, because they all retain its blocks.
+ * <p>A node's lag counts against the limits of every node, because they all retain its blocks.
  */
 final class LagPolicy {
   private static final long MAX_STALL_NANOS = TimingConfig.DEFAULT.getProgressTimeoutNanos();
   private static final long CAUGHT_UP_LAG_NANOS = TimingConfig.DEFAULT.getGracePeriodNanos();
 
-  /** What a memory-only group retains, and the least that archives retain by default. */
+  /** The least that the history retains by default. */
   private static final long RETENTION_NANOS = SECONDS.toNanos(60);
 
   /** More than a tolerated pause and the following catch-up leave behind. */
@@ -179,25 +177,30 @@ final class LagPolicy {
       VoterProgress report = voter.report;
       Flow.Lag lag = getLag(report.consumedSlot(), voter.reportNanos);
       laggardCount +=
-          Math.max(lag.nanos(), report.backlog().ageNanos()) > MIN_EVICTION_LAG_NANOS ? 1 : 0;
+          lag.nanos() > MIN_EVICTION_LAG_NANOS ? 1 : 0;
       if (lag.nanos() < CAUGHT_UP_LAG_NANOS) {
         voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
       }
       long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
       double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
+      double historyUsage = hasArchives ? 0 : (double) lag.byteCount() / retentionBytes;
+      boolean isRecent = lagNanos <= MIN_EVICTION_LAG_NANOS;
       if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
-          || (!hasArchives && timeFraction > 1)) {
+          || (!hasArchives && timeFraction > 1)
+          || (historyUsage > EVICTION_USAGE && !isRecent)) {
         String reason =
             "it lags by %d ms and %d bytes"
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
         removals.add(new Removal(entry.getKey(), false, reason));
       } else {
-        findExcessRetention(report.backlog(), report.executedSlot(), voter.reportNanos)
+        findExcessRetention(report.executedSlot(), voter.reportNanos)
             .ifPresent(reason -> removals.add(new Removal(entry.getKey(), false, reason)));
       }
-      double usage = Math.max(report.backlog().usage(), computeNodeUsage(report.executedSlot()));
+      double usage = Math.max(historyUsage, computeNodeUsage(report.executedSlot()));
       boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
+      // A tolerated pause must not outlast a small history.
       if (usage > 1
+          || (historyUsage > 0.5 && isRecent)
           || (isOverloaded
               && hasHalfRate
               && Math.max(timeFraction, usage / EVICTION_USAGE) > 0.5)) {
@@ -214,21 +217,11 @@ final class LagPolicy {
     return new Assessment(removals, awaitedIds);
   }
 
-  /** Senders never wait for a learner, so it is evicted as soon as they would have to. */
-  Optional<String> assessLearner(BacklogUsage backlog, long executedSlot, long asOfNanos) {
-    return backlog.usage() > 1
-        ? Optional.of(describeUsage(backlog.ageNanos(), backlog.usage(), "its own"))
-        : findExcessRetention(backlog, executedSlot, asOfNanos);
-  }
-
-  private Optional<String> findExcessRetention(
-      BacklogUsage backlog, long executedSlot, long asOfNanos) {
+  Optional<String> findExcessRetention(long executedSlot, long asOfNanos) {
     if (asOfNanos - groupLagNanos <= MIN_EVICTION_LAG_NANOS) {
       return Optional.empty();
     }
-    if (backlog.ageNanos() > MIN_EVICTION_LAG_NANOS && backlog.usage() > EVICTION_USAGE) {
-      return Optional.of(describeUsage(backlog.ageNanos(), backlog.usage(), "its own"));
-    }
+    
     long nodeLagNanos = getLag(executedSlot, asOfNanos).nanos();
     double nodeUsage = computeNodeUsage(executedSlot);
     return nodeLagNanos > MIN_EVICTION_LAG_NANOS && nodeUsage > EVICTION_USAGE

@@ -100,7 +100,7 @@ public final class HealthInspector {
         && member.getConsumedSlot() < member.nodeStatus().executedSlot()) {
       return Optional.of(MemberHealth.ThrottleCause.LAG);
     }
-    if (Math.max(member.nodeStatus().retention().usage(), member.report().backlog().usage()) > 1) {
+    if (member.nodeStatus().retention().usage() > 1) {
       return Optional.of(MemberHealth.ThrottleCause.RETENTION);
     }
     return flow.isWaitingForArchives()

@@ -110,7 +110,7 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 statuses.findLastReport(report.memberId()).orElseThrow().getConsumedSlot(),
                 report.consumedIndex(),
                 report.snapshotDelayNanos(),
-                report.backlog(),
+                
                 status.executedSlot(),
                 status.retainedBytes(),
                 status.retention()));

@@ -2,7 +2,6 @@ package org.baton.core.node.stream;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.baton.core.service.BacklogUsage;
 import org.baton.core.service.MemberReport;
 import org.baton.spi.codec.Codec;
 
@@ -13,7 +12,7 @@ import org.baton.spi.codec.Codec;
 public final class ReportCodec {
   private static final Codec<MemberReport.Details> DETAILS_CODEC =
       Codec.of(MemberReport.Details.class);
-  private static final int PROGRESS_BYTES = 9 * Long.BYTES + 2;
+  private static final int PROGRESS_BYTES = 7 * Long.BYTES + 2;
 
   private MemberReport.Details details = MemberReport.Details.INITIAL;
   private byte[] detailBytes = DETAILS_CODEC.encode(details);
@@ -31,8 +30,7 @@ public final class ReportCodec {
         .putLong(report.sendWaitNanos())
         .putLong(report.demand())
         .put((byte) (report.isWaitingForCredit() ? 1 : 0))
-        .putDouble(report.backlog().usage())
-        .putLong(report.backlog().ageNanos())
+        
         .put((byte) (report.restored() ? 1 : 0))
         .putLong(report.bufferedCount())
         .put(detailBytes)
@@ -54,7 +52,7 @@ public final class ReportCodec {
         input.getLong(),
         input.getLong(),
         input.get() != 0,
-        new BacklogUsage(input.getDouble(), input.getLong()),
+        
         input.get() != 0,
         details,
         input.getLong());

@@ -136,7 +136,7 @@ final class LearnerPolicy {
     }
     Optional<String> excess =
         flow.findExcessRetention(
-            learner.report().backlog(), status.executedSlot(), learner.receivedNanos());
+            status.executedSlot(), learner.receivedNanos());
     if (excess.isPresent()) {
       return Optional.of(new Removal(memberId, false, excess.get()));
     }
@@ -144,7 +144,7 @@ final class LearnerPolicy {
         > TIMING.getProgressTimeoutNanos()) {
       String reason =
           learner.report().hasDroppedSlots()
-              ? "its application hangs, or it receives nothing from the archives"
+              ? "its application hangs, or it receives nothing from the history"
               : "its application consumes nothing";
       return Optional.of(new Removal(memberId, false, reason));
     }

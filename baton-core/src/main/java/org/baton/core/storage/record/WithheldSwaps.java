@@ -1,5 +1,6 @@
 package org.baton.core.storage.record;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import org.baton.api.SwapRecord;
@@ -17,8 +18,8 @@ import org.baton.core.state.GroupState;
 public record WithheldSwaps(boolean awaitsFirstView, List<SwapRecord> events) {
   public static final WithheldSwaps NONE = new WithheldSwaps(false, List.of());
 
-  public static WithheldSwaps of(EpochStart start) {
-    return start.restartNotice().map(it -> new WithheldSwaps(true, it.swaps())).orElse(NONE);
+  public static WithheldSwaps of(Optional<EpochStart.RestartNotice> notice) {
+    return notice.map(it -> new WithheldSwaps(true, it.swaps())).orElse(NONE);
   }
 
   /**

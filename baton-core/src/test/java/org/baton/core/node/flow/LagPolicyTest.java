@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.baton.api.Peer;
-import org.baton.core.service.BacklogUsage;
 import org.baton.core.service.Retention;
 import org.baton.core.service.VoterProgress;
 import org.junit.jupiter.api.Test;
@@ -81,10 +80,10 @@ class LagPolicyTest {
   }
 
   @Test
-  void retentionOfAnotherVoterLimitsOnlyALaggingNode() {
+  void retentionOfAnotherVoterLimitsTheHistoryOfEveryLaggard() {
     lastVoterRetentionBytes = 5000;
 
-    assertThat(assessAfter(1, 50, 20).removals()).hasSize(laggard == Laggard.NODE ? 1 : 0);
+    assertThat(assessAfter(1, 50, 20).removals()).hasSize(1);
   }
 
   private void limitRetentionForLaggard(long byteCount) {
@@ -122,13 +121,12 @@ class LagPolicyTest {
         id == 1
             ? firstVoterRetentionBytes
             : id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
-    long backlogCount = executedSlot - consumedSlot;
+    
     return new VoterProgress(
         consumedSlot,
         index,
         0,
-        new BacklogUsage(
-            1000.0 * backlogCount / limitBytes, MILLISECONDS.toNanos(100 * backlogCount)),
+        
         executedSlot,
         1000 * (slot - stableSlot),
         new Retention(stableSlot, 1000.0 * (slot - stableSlot) / limitBytes, limitBytes));

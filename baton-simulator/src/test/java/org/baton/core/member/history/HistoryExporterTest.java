@@ -1,5 +1,6 @@
 package org.baton.core.member.history;
 
+import java.io.DataOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -40,13 +41,13 @@ final class HistoryExporterTest {
 
   @Test
   void repeatedRequestForEntriesDoesNotReadTheSkippedOnesAgain() throws IOException {
-    var request = new HistoryRequest.Entries(GENERATION, ENTRY_COUNT - 1, ENTRY_COUNT, 1);
+    var request = new HistoryRequest.Entries(GENERATION, HistoryStart.atIndex(ENTRY_COUNT), ENTRY_COUNT, 1);
     var firstReply = new ByteArrayOutputStream();
-    exporter.prepareExport(request).writeTo(firstReply);
+    exporter.exportEntries(request, new DataOutputStream(firstReply));
     long firstReadBytes = disk.getReadBytes();
 
     var secondReply = new ByteArrayOutputStream();
-    exporter.prepareExport(request).writeTo(secondReply);
+    exporter.exportEntries(request, new DataOutputStream(secondReply));
 
     assertThat(secondReply.toByteArray())
         .hasSizeGreaterThan(ENTRY_BYTES)
@@ -58,7 +59,7 @@ final class HistoryExporterTest {
   void searchForASegmentCountsAsProgressOnce() throws IOException {
     var absentEnd = new ArchivePosition(ENTRY_COUNT + 1, ENTRY_COUNT + 1);
     var export =
-        (MonitoredExport) exporter.prepareExport(new HistoryRequest.Segment(GENERATION, absentEnd));
+        (MonitoredExport) exporter.prepareSegment(new HistoryRequest.Segment(GENERATION, absentEnd));
     assertThat(export.hasProgress().getAsBoolean()).isFalse();
 
     export.writeTo(OutputStream.nullOutputStream());
