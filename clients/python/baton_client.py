@@ -56,21 +56,16 @@ class _FrameType(IntEnum):
     TERMINATED = 76
 
 
-# The protocol version that added each progress report.
-_REPORT_VERSIONS = {
-    _FrameType.SNAPSHOT_STARTED: 2,
-    _FrameType.SNAPSHOT_CAPTURED: 2,
-    _FrameType.RESTORED: 2,
-    _FrameType.CONSUMED: 3,
-}
-
-
 class BatonError(Exception):
     """The connection has ended. `code` is the daemon's error code, DISCONNECTED or INTERRUPTED."""
 
     def __init__(self, code: str, detail: str) -> None:
         super().__init__(f"{code}: {detail}")
         self.code = code
+
+
+class UnhandledRefusalError(RuntimeError):
+    """A send would take the id of a refused one. Nothing was sent, and the connection continues."""
 
 
 class Peer(NamedTuple):
@@ -91,6 +86,11 @@ class Message(NamedTuple):
     sequence: int
     payload: bytes
 
+    @property
+    def index(self) -> int:  # type: ignore[override]
+        """The index in the group's order, instead of the method that a tuple has by this name."""
+        return self.delivery_index
+
 
 class View(NamedTuple):
     id: int
@@ -105,7 +105,7 @@ class Accepted(NamedTuple):
 
 
 class Refused(NamedTuple):
-    """No member delivers these sends. The next sends reuse their sequence numbers."""
+    """No member delivers these sends. Repeat them in order, or call Member.discard_refused."""
 
     sequences: range
     reason: str
@@ -211,8 +211,7 @@ class _Connection:
     may change is updated by consecutive statements without either.
     """
 
-    def __init__(self, connected_socket: socket.socket, version: int) -> None:
-        self._version = version
+    def __init__(self, connected_socket: socket.socket) -> None:
         self._socket = connected_socket
         self._poller = select.poll()
         self._poller.register(connected_socket, select.POLLIN)
@@ -244,11 +243,7 @@ class _Connection:
             self._socket.shutdown(socket.SHUT_RDWR)
 
     def queue_frame(self, frame_type: _FrameType, body: bytes) -> None:
-        self.output += self._encode_if_supported(frame_type, body)
-
-    def _encode_if_supported(self, frame_type: _FrameType, body: bytes) -> bytes:
-        is_supported = self._version >= _REPORT_VERSIONS.get(frame_type, 1)
-        return _encode_frame(frame_type, body) if is_supported else b""
+        self.output += _encode_frame(frame_type, body)
 
     def write_frame(self, frame_type: _FrameType, body: bytes) -> None:
         self.queue_frame(frame_type, body)
@@ -289,7 +284,7 @@ class _Connection:
 
     def _flush_with_report(self) -> None:
         self.begin_update()
-        frame = self._encode_if_supported(_FrameType.CONSUMED, _U64.pack(self.message_index))
+        frame = _encode_frame(_FrameType.CONSUMED, _U64.pack(self.message_index))
         if self.message_index > self._reported_index and not self._is_output_ended:
             self.output += frame
         self._reported_index = self.message_index
@@ -345,19 +340,15 @@ class Member:
     """
 
     def __init__(self, path: str | os.PathLike[str], group: str, *, has_state: bool = True) -> None:
-        for version in range(PROTOCOL_VERSION, 0, -1):
-            self._socket = socket.socket(socket.AF_UNIX)
-            try:
-                self._socket.settimeout(None)  # Overrides socket.setdefaulttimeout.
-                self._socket.connect(os.fspath(path))
-                self._connection = _Connection(self._socket, version)
-                welcome = self._exchange_hello(version, group, has_state)
-                break
-            except BaseException as error:
-                self.close()
-                is_refused = isinstance(error, BatonError) and error.code == "UNSUPPORTED_VERSION"
-                if not is_refused or version == 1:
-                    raise
+        self._socket = socket.socket(socket.AF_UNIX)
+        try:
+            self._socket.settimeout(None)  # Overrides socket.setdefaulttimeout.
+            self._socket.connect(os.fspath(path))
+            self._connection = _Connection(self._socket)
+            welcome = self._exchange_hello(group, has_state)
+        except BaseException:
+            self.close()
+            raise
         self.peer = welcome.read_peer()
         self.has_joined = False
         self._buffer_bytes = welcome.read_u32()
@@ -365,6 +356,11 @@ class Member:
         self._last_sequence = 0
         # The size of all sends up to each sequence number, from the last accepted one.
         self._cumulative_bytes = {0: 0}
+        # The payload of each pending or refused send, by its sequence number.
+        self._payloads: dict[int, bytes] = {}
+        # Below this bound, a sequence number after the last one still names a refused send.
+        self._refused_end = 0
+        self._last_refusal: Event | None = None
         # The bounds of the sequence numbers whose result receive_event has yet to return.
         self._unreported_bounds = 0, 0
         self._unanswered_count = 0
@@ -413,9 +409,11 @@ class Member:
                 while end_sequence != self._last_sequence + 1:  # Repeats if a handler has sent.
                     end_sequence = self._last_sequence + 1
                     event = Refused(range(first_sequence, end_sequence), reason)
+                    refused_end = max(self._refused_end, end_sequence)
                 # No call may follow: a handler's send would reuse a sequence of the event.
                 self._unreported_bounds = first_sequence, end_sequence
                 self._last_sequence = first_sequence - 1
+                self._last_refusal, self._refused_end = event, refused_end
             else:
                 event = self._decode_event(frame_type, _FieldReader(body))
             if event is not None:
@@ -443,6 +441,9 @@ class Member:
         Without `flush`, the message may stay buffered until the next request that flushes, or
         until receive_event has consumed its input. If the call is interrupted, get_pending_ids
         tells whether the message was queued. It is then sent, and must not be repeated.
+
+        After Refused, a send of the first refused payload is its repetition, and has its id. Any
+        other raises UnhandledRefusalError, until all are repeated or discard_refused is called.
         """
         if len(payload) > MAX_MESSAGE_BYTES:
             raise ValueError(f"payload has {len(payload)} bytes; the limit is {MAX_MESSAGE_BYTES}")
@@ -453,6 +454,12 @@ class Member:
         while sequence != self._last_sequence + 1:  # Repeats if a signal handler has sent.
             sequence = self._last_sequence + 1
             frame = _encode_frame(_FrameType.SEND, _U64.pack(sequence) + content)
+        if sequence < self._refused_end and self._payloads[sequence] != content:
+            self._connection.end_update()
+            raise UnhandledRefusalError(
+                f"send {sequence} was refused: repeat its payload, or call discard_refused, first"
+            )
+        self._payloads[sequence] = content
         self._cumulative_bytes[sequence] = self._cumulative_bytes[sequence - 1] + size
         self._last_sequence = sequence
         self._connection.output += frame
@@ -460,6 +467,11 @@ class Member:
         if flush or self._connection.is_output_full():
             self._connection.flush()
         return MessageId(self.peer.id, sequence)
+
+    def discard_refused(self, refusal: Refused) -> None:
+        """Give up the sends of `refusal` that were not repeated. Later sends take their ids."""
+        if refusal is self._last_refusal:  # Otherwise a later refusal has yet to be handled.
+            self._refused_end = 0
 
     def get_pending_ids(self) -> list[MessageId]:
         """Return the sends without a result. Once the connection has ended, they are unknown."""
@@ -508,8 +520,8 @@ class Member:
         """Disconnect. The member leaves the group."""
         self._socket.close()
 
-    def _exchange_hello(self, version: int, group: str, has_state: bool) -> _FieldReader:
-        hello = _U32.pack(version) + _encode_string(group) + bytes([has_state])
+    def _exchange_hello(self, group: str, has_state: bool) -> _FieldReader:
+        hello = _U32.pack(PROTOCOL_VERSION) + _encode_string(group) + bytes([has_state])
         self._connection.write_frame(_FrameType.HELLO, hello)
         frame = self._connection.read_frame(None)
         assert frame is not None
@@ -572,7 +584,7 @@ class Member:
         self._unreported_bounds = previous_sequence + 1, last_sequence + 1
         self._accepted_sequence = last_sequence
         for sequence in range(previous_sequence, last_sequence):
-            del self._cumulative_bytes[sequence]
+            del self._cumulative_bytes[sequence], self._payloads[sequence + 1]
         return Accepted(last_sequence)
 
 

@@ -148,7 +148,9 @@ class ClientTest(unittest.TestCase):
         payload = bytes(baton.MAX_MESSAGE_BYTES)
         while member.has_capacity(len(payload)):
             member.send_message(payload)
-        self.assertEqual(member.receive_event(), baton.Refused(range(1, 32), "NOT_JOINED"))
+        refusal = member.receive_event()
+        self.assertEqual(refusal, baton.Refused(range(1, 32), "NOT_JOINED"))
+        member.discard_refused(refusal)
         self.assertTrue(member.has_capacity(len(payload)))
 
     def test_replicas_stay_identical_through_joins_and_faults(self):

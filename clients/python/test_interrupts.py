@@ -1,5 +1,6 @@
 """Tests the client against a scripted daemon, which can block it at an exact byte."""
 
+import contextlib
 import itertools
 import linecache
 import signal
@@ -196,30 +197,6 @@ class InterruptTest(unittest.TestCase):
         self.assertIsNone(member.receive_event(0))
         self.assertEqual(read_frames(daemon), [(FrameType.SNAPSHOT_CAPTURED, request_id)])
 
-    def test_older_daemon_gets_only_the_frames_of_its_version(self):
-        def accept_client(daemon_version):
-            while True:
-                connection, _ = self.listener.accept()
-                if int.from_bytes(connection.recv(1024)[5:9]) <= daemon_version:
-                    connection.sendall(encode_frame(FrameType.WELCOME, bytes(24)))
-                    return connection
-                with connection:
-                    error = baton._encode_string("UNSUPPORTED_VERSION") + bytes(4)
-                    connection.sendall(encode_frame(FrameType.ERROR, error))
-
-        for daemon_version, expected_types in (1, set()), (2, {8, 9, 10}), (3, {8, 9, 10, 11}):
-            accepted = self.executor.submit(accept_client, daemon_version)
-            self.addCleanup(self.listener.shutdown, socket.SHUT_RDWR)
-            member = self.enterContext(baton.Member(self.path, "orders"))
-            daemon = self.enterContext(accepted.result())
-            daemon.sendall(encode_frame(FrameType.RESTORE_END, bytes(8)))
-            daemon.sendall(encode_frame(FrameType.MESSAGE, struct.pack(">QQQ", 1, 7, 1)))
-            daemon.sendall(encode_frame(FrameType.SNAPSHOT_REQUEST, (3).to_bytes(8)))
-
-            self.assertEqual(len(list(iter(lambda: member.receive_event(0), None))), 3)
-            member.close()
-            self.assertEqual({frame_type for frame_type, _ in read_frames(daemon)}, expected_types)
-
     def test_message_is_reported_as_consumed_by_the_next_receive(self):
         member, daemon = self.connect_member()
         daemon.setblocking(False)
@@ -284,35 +261,62 @@ class InterruptTest(unittest.TestCase):
             self.assertEqual(sorted(ids.values()), [(7, 1), *member.get_pending_ids()])
         self.assertGreater(call_count, 20)
 
-    def test_refusal_covers_a_signal_handlers_send_before_its_return(self):
+    def test_refusal_covers_a_signal_handlers_send_or_the_send_raises(self):
+        def send_message():
+            with contextlib.suppress(baton.UnhandledRefusalError):
+                ids.append(member.send_message(b"b"))
+
         outcomes = []
         for call_count in itertools.count():
             member, daemon = self.connect_member()
             ids, events = [member.send_message(b"a")], []
             daemon.sendall(encode_frame(FrameType.REFUSED, struct.pack(">QI", 1, 0)))
             if not run_handler_at_call(
-                call_count,
-                lambda: ids.append(member.send_message(b"b")),
-                lambda: events.append(member.receive_event()),
+                call_count, send_message, lambda: events.append(member.receive_event())
             ):
                 break
 
-            outcomes.append((ids[1].sequence, events[0].sequences, member.get_pending_ids()))
-        self.assertEqual(outcomes[:-1], [(2, range(1, 3), [])] * (call_count - 1))
+            outcomes.append((ids[1:], events[0].sequences, member.get_pending_ids()))
+        self.assertEqual(outcomes[:-1], [([(7, 2)], range(1, 3), [])] * (call_count - 1))
         # The last handler ran when receive_event had returned.
-        self.assertEqual(outcomes[-1], (1, range(1, 2), [(7, 1)]))
+        self.assertEqual(outcomes[-1], ([], range(1, 2), []))
         self.assertGreater(call_count, 20)
 
-    @unittest.expectedFailure  # W18: the next sends reuse the refused sequences.
-    def test_refusal_lists_no_send_of_a_handler_at_its_return(self):
+    def receive_refusal(self, member, daemon, first_sequence):
+        daemon.sendall(encode_frame(FrameType.REFUSED, struct.pack(">QI", first_sequence, 0)))
+        return member.receive_event()
+
+    def test_only_its_repetition_takes_the_id_of_a_refused_send(self):
+        member, daemon = self.connect_member()
+        ids = [member.send_message(b"a"), member.send_message(b"b")]
+        self.receive_refusal(member, daemon, 1)
+        self.assertIsNone(member.receive_event(0))
+
+        for payload, expected_id in zip([b"a", b"b"], ids):
+            self.assertRaises(baton.UnhandledRefusalError, member.send_message, b"c")
+            self.assertEqual(member.send_message(payload), expected_id)
+        self.assertEqual(member.send_message(b"c"), (7, 3))
+        member.close()
+        self.assertEqual(b"".join(body[8:] for _, body in read_frames(daemon)), b"ababc")
+
+    def test_discarding_a_refusal_frees_its_ids_but_not_those_of_a_later_one(self):
         member, daemon = self.connect_member()
         member.send_message(b"a")
-        daemon.sendall(encode_frame(FrameType.REFUSED, struct.pack(">QI", 1, 0)))
+        member.send_message(b"b")
+        first_refusal = self.receive_refusal(member, daemon, 1)
+        member.send_message(b"a")
+        second_refusal = self.receive_refusal(member, daemon, 1)
 
-        refusal = member.receive_event()
-        handler_id = member.send_message(b"b")
+        member.discard_refused(first_refusal)
+        self.assertRaises(baton.UnhandledRefusalError, member.send_message, b"c")
+        member.discard_refused(second_refusal)
+        self.assertEqual([member.send_message(b"c"), member.send_message(b"d")], [(7, 1), (7, 2)])
 
-        self.assertNotIn(handler_id.sequence, refusal.sequences)
+    def test_index_of_a_message_is_its_delivery_index(self):
+        member, daemon = self.connect_member()
+        daemon.sendall(encode_frame(FrameType.MESSAGE, struct.pack(">QQQ", 42, 7, 1)))
+
+        self.assertEqual(member.receive_event().index, 42)
 
     def test_default_timeout_does_not_apply(self):
         self.addCleanup(socket.setdefaulttimeout, None)

@@ -13,3 +13,21 @@ An application that repeats what was refused would double it.
 tell that from the application's own repetition. `test_refusal_lists_no_send_of_a_handler_at_its_return` is the expected failure. Rewinding only at the next `receive_event` was rejected: every immediate repetition would be refused for ever.
 
 **Test.** `test_refusal_covers_a_signal_handlers_send_before_its_return` replaces that test, allows the outcome only after the return, and fails without the fix.
+
+## The second fix: a refused id stays reserved
+
+**The remainder was wider than listed.** It needs no signal handler. A program that collects events, sends B, and then handles A's refusal had `B, B` delivered, and lost A.
+"The library cannot tell" was true only of that API.
+
+| Option | Verdict |
+| --- | --- |
+| Never reuse a sequence: void runs advance the delivery filter | Every receiver sees gaps in `Message.sequence`, and `resolve` calls a void sequence delivered unless the group's state lists the gaps |
+| The client maps unique ids to the wire's sequences | Its ids no longer match `Message.sequence` on other members, or `resolve` after a crash |
+| The client refuses locally, with ids of a separate range, and the daemon never refuses | Sound, and no program changes. But a client that has not read its events lately gets no refusal without a majority, which weakens a promise, and it needs a new protocol version |
+| Free the ids when the program reads `event.sequences`, drops the event, or resumes `for event in member` | Old programs run unchanged. Each is silently wrong for a program that copies the sequences into a retry list |
+| Give a send before the handling a fresh id, and refuse it too | A program that collects, sends and then discards is refused for ever, one event behind |
+| **Reserve the ids until they are repeated or discarded** | Chosen. A program that repeats its refused sends runs unchanged. One that gives them up needs one call, and gets an exception that names it |
+
+A send with the very bytes of the first refused send counts as its repetition, so the client keeps each payload until its result. The send buffer bounds that.
+
+**Tests.** `test_only_its_repetition_takes_the_id_of_a_refused_send` replaces the expected failure. The test of a handler's send at each call now demands the exception at the last one.
