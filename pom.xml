@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>baton-testing</module>
     <module>baton-api</module>
     <module>baton-spi</module>
     <module>baton-protocols</module>
@@ -92,6 +93,12 @@
         <groupId>org.baton</groupId>
         <artifactId>baton-checker</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.baton</groupId>
+        <artifactId>baton-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.baton</groupId>
@@ -186,13 +193,6 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <!-- @ExpectedToFail marks the test of a known issue. It runs, and fails the build if it passes. -->
-    <dependency>
-      <groupId>org.junit-pioneer</groupId>
-      <artifactId>junit-pioneer</artifactId>
-      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

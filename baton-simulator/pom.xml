@@ -29,6 +29,10 @@
       <groupId>org.baton</groupId>
       <artifactId>baton-checker</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.baton</groupId>
+      <artifactId>baton-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -15,7 +15,7 @@ import org.baton.api.View;
 import org.baton.checker.fixture.ScriptedGroup.Sent;
 import org.baton.checker.fixture.ScriptedMember;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Tests the invariants about views, swaps, majorities, removals and joins. */
 class MembershipCheckTest extends CheckerTestBase {
@@ -325,9 +325,9 @@ class MembershipCheckTest extends CheckerTestBase {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O10: a history shows when a view was announced, not when it was committed",
-      withExceptions = AssertionError.class)
+      failure = "Expecting any elements of: \\[\\] to match .*")
   void minorityMustNotRemoveMembersThatCrashedBeforeItsOutage() {
     announceRemovalAfterThirdCrash(2500);
     group.installView(group.active);

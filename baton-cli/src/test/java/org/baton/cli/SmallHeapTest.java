@@ -18,7 +18,7 @@ import org.baton.runtime.admin.AdminClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 @Timeout(120)
 class SmallHeapTest {
@@ -51,9 +51,9 @@ class SmallHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H12: a load keeps several copies of the jar on the heap",
-      withExceptions = AssertionError.class)
+      failure = ".*the member's heap has no room for a request of 65 MiB.*")
   void memberReadsAFileOfTheMaximumJarSize(@TempDir Path directory) throws Exception {
     Process member = startMember(directory);
     try {

@@ -26,7 +26,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** An abandoned directory of release 0.2.0 whose members no view record lists any more. */
 final class ExpiredDepartureTest {
@@ -66,9 +66,9 @@ final class ExpiredDepartureTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "L6: the files equal the group's own history from before those departures",
-      withExceptions = AssertionError.class)
+      failure = "Expecting code to raise a throwable.")
   void abandonedFilesThatTheOldReleaseAdmittedAreNotRead() throws IOException {
     assertIsNotRead(createDirectoryWithUnrelatedRecord(false));
   }

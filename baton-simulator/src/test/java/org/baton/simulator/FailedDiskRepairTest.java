@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Joiners repair a running group whose voters have too few working disks. */
 final class FailedDiskRepairTest {
@@ -144,9 +144,9 @@ final class FailedDiskRepairTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H3: hung disks cannot record that the group has continued without them",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: entry of the joiner")
   void newMembersReplaceAMajorityOfHungDisks() {
     runScript(
         3,
@@ -156,7 +156,7 @@ final class FailedDiskRepairTest {
               .forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
           cluster.getFaults().join();
 
-          awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+          awaitCondition(cluster, "entry of the joiner", cluster.getFaults().join()::isActive, TIMEOUT);
         });
   }
 

@@ -21,7 +21,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** One faulty member does not block the restart of the others. */
 final class FaultyMemberRestartTest {
@@ -151,9 +151,9 @@ final class FaultyMemberRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H5: a restart needs a record on a majority of the last view's disks",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: an accepted send")
   void groupOfTwoRestartsWithOneUnwritableDiskAndANewMember() {
     runScript(
         ClusterSettings.of(2).withArchive(new ClusterSettings.Archive(2, 1 << 20)),
@@ -254,9 +254,9 @@ final class FaultyMemberRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H77: a restart keeps a source or a candidate for as long as it makes progress",
-      withExceptions = AssertionError.class)
+      failure = "timeout of PT12S for: an accepted send")
   void restartBypassesASlowDiskWhoseEntriesAnotherArchiveHas() {
     assertRestartWithCandidateDisk(Duration.ofSeconds(4));
   }
@@ -347,7 +347,7 @@ final class FaultyMemberRestartTest {
 
   private static void awaitAcceptedSend(Cluster cluster, Duration timeout) {
     awaitCondition(
-        cluster,
+        cluster, "an accepted send",
         () -> cluster.listActive().stream().anyMatch(it -> it.getAcceptedSequence() > 0),
         timeout);
   }

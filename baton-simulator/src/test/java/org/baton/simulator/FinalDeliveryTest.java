@@ -12,7 +12,7 @@ import org.baton.simulator.cluster.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 final class FinalDeliveryTest {
   @Test
@@ -48,9 +48,9 @@ final class FinalDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O22: an evicted member does not fetch the backlog that it has dropped",
-      withExceptions = AssertionError.class)
+      failure = "expected: \\d{4}L but was: \\dL")
   void evictedMemberDeliversTheBacklogThatItLeftToTheArchives() {
     assertDeliversBacklog(RestartScripts.createSettings(3), 2, "it lags by");
   }

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** A forced member loads the active jar more slowly than the other survivor. */
 final class ForcedRestartLoadTest {
@@ -60,25 +60,25 @@ final class ForcedRestartLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H69: the first view waits only 20 s for the forced member's load",
-      withExceptions = AssertionError.class)
+      failure = "Expecting actual: \\[m1#\\w+\\] .* could not find .*: \\[m0#\\w+\\]")
   void survivorOutlastsALoadThatFailsAfter25Seconds() {
     assertSurvivorOutlastsRollback(3, 25);
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H75: the fallback has no recorded failure while the forced member loads it",
-      withExceptions = AssertionError.class)
+      failure = "Expecting actual: \\[m1#\\w+\\] .* could not find .*: \\[m0#\\w+\\]")
   void survivorOutlastsAFallbackThatLoadsNowhere() {
     assertSurvivorOutlastsTwoRollbacks(3);
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H75: the fallback has no recorded failure while the forced member loads it",
-      withExceptions = AssertionError.class)
+      failure = "Expecting actual: \\[m1#\\w+\\] .* could not find .*: \\[m0#\\w+\\]")
   void survivorOnTheSameHostOutlastsAFallbackThatLoadsNowhere() {
     assertSurvivorOutlastsTwoRollbacks(1);
   }
@@ -177,9 +177,9 @@ final class ForcedRestartLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O38: one node without the module leaves half of a small grid to the repair",
-      withExceptions = AssertionError.class)
+      failure = ".*host-shared.* to contain: \\[grid@.*")
   void gridThatFailsOnOneOfThreeHostsIsNotRolledBack() {
     RestartScripts.runScript(
         RestartScripts.createSettings(3).withHostCount(3),

@@ -17,7 +17,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 class FullNodeDurabilityTest {
   /**
@@ -56,9 +56,9 @@ class FullNodeDurabilityTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H78: the sync reports for a full node's undurable slots do not fit in its log",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: delivery after the burst")
   void majorityDeliversAfterUndurableSlotsFillANode() {
     assertDeliveryAfterBurstAndCrash(false);
   }
@@ -93,7 +93,7 @@ class FullNodeDurabilityTest {
           node.setFull(!freesSpace);
 
           Scripts.awaitCondition(
-              cluster,
+              cluster, "delivery after the burst",
               () -> holders.stream().allMatch(it -> it.getAcceptedSequence() == 1),
               Duration.ofSeconds(15));
         });

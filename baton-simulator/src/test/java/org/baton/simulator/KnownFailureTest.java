@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Kinds of failure that users of other group communication systems have reported. */
 @Tag("search")
@@ -74,10 +74,10 @@ final class KnownFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value =
           "O3: a killed member that is alone on its host is removed after 1.5 s, because a firewall's resets look the same",
-      withExceptions = AssertionError.class)
+      failure = "Expecting actual: 1\\.\\d+S to be less than or equal to: 1S")
   void pausedMemberResumesIntoTheRemovalOfAMemberThatHasJustDied() {
     assertThat(measureRemovalAfterAPause(ClusterSettings.of(5)))
         .isLessThanOrEqualTo(Duration.ofSeconds(1));

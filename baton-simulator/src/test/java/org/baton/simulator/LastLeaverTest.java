@@ -18,7 +18,7 @@ import org.baton.simulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Restarts after an orderly shutdown, whose last view has one member. */
 final class LastLeaverTest {
@@ -72,9 +72,9 @@ final class LastLeaverTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "L13: the copy equals the directory of a view of one that admitted nobody",
-      withExceptions = AssertionError.class)
+      failure = "Expecting no elements of: .* but this element did: m0#\\w+")
   void copyOfARunningSoleVoterDoesNotRestartWithoutItsLaterMembers() {
     runScript(
         3,
@@ -109,9 +109,9 @@ final class LastLeaverTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H5: only the second-last leaver's record exposes a backup of the last one",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: restart of the last leaver")
   void groupRestartsAlthoughTheSecondLastLeaverCannotWrite() {
     runScript(
         3,
@@ -122,7 +122,7 @@ final class LastLeaverTest {
 
           List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
 
-          awaitCondition(cluster, members.getFirst()::isActive, TIMEOUT);
+          awaitCondition(cluster, "restart of the last leaver", members.getFirst()::isActive, TIMEOUT);
           files.failAfter(Long.MAX_VALUE);
         });
   }

@@ -11,7 +11,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** The removal deadline and the tolerated pause, when a view change takes seconds. */
 final class LongRoundTripTest {
@@ -29,17 +29,17 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O1: an election and the view change take a second and nine round trips",
-      withExceptions = AssertionError.class)
+      failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashedLeaderWithin5SecondsAtALongerRoundTrip() {
     runScript(600, cluster -> assertRemovedInTime(cluster, Scripts.getLeader(cluster)));
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O1: a removal takes 1.5 s and five round trips",
-      withExceptions = AssertionError.class)
+      failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashWithin5SecondsAtTheLongestRoundTrip() {
     removesACrashWithin5Seconds(740);
   }
@@ -68,9 +68,9 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O1: the first removal waits for the silence of the second member",
-      withExceptions = AssertionError.class)
+      failure = "\\[violations with seed 1\\] Expecting empty but was: " + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesTwoSuccessiveCrashesWithin5SecondsAtALongerRoundTrip() {
     runScript(
         600,
@@ -80,9 +80,9 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O1: an election interrupts the removal, and takes a second and three round trips",
-      withExceptions = AssertionError.class)
+      failure = "\\[violations with seed 1\\] Expecting empty but was: " + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
     runScript(
         300,
@@ -90,10 +90,10 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value =
           "O1: each pause of another member changes the prepared view, which takes two round trips",
-      withExceptions = AssertionError.class)
+      failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashWithin5SecondsWhileAnotherMemberPauses() {
     runScript(
         560,
@@ -126,9 +126,9 @@ final class LongRoundTripTest {
 
   /** TCP retransmits after 0.7 s, and then after another 1.4 s. */
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O3: the retransmission follows the eviction silence, which the deadline limits",
-      withExceptions = AssertionError.class)
+      failure = "\\[the member is in the view\\] .*")
   void packetLossOfOneSecondEvictsNobody() {
     runScript(
         500,
@@ -142,9 +142,9 @@ final class LongRoundTripTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O1: each step of a removal waits for the CPU, as it does for a long round trip",
-      withExceptions = AssertionError.class)
+      failure = "timeout of PT5S for: removal of the crashed member")
   void removesACrashedLeaderWithin5SecondsOnSaturatedCpus() {
     runScript(
         2,
@@ -177,7 +177,7 @@ final class LongRoundTripTest {
   private static void assertRemovedInTime(Cluster cluster, SimulatedMember member) {
     cluster.getFaults().crash(member, true);
     Scripts.awaitCondition(
-        cluster, () -> Scripts.isRemoved(cluster, member), Duration.ofSeconds(5));
+        cluster, "removal of the crashed member", () -> Scripts.isRemoved(cluster, member), Duration.ofSeconds(5));
   }
 
   /** The checker applies the deadline to the first crash. */

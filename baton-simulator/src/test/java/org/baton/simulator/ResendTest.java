@@ -26,7 +26,7 @@ import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 final class ResendTest {
   private static final int PAYLOAD_BYTES = 30_000;
@@ -163,9 +163,9 @@ final class ResendTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H15: the runs for a writer that becomes a leaf go to another one without a probe",
-      withExceptions = AssertionError.class)
+      failure = "expected: 0L but was: \\dL")
   void queuedRunsAreNotRepeatedForANewLeaf() {
     Scripts.assertPasses(
         1,

@@ -15,7 +15,7 @@ import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** What a group stores while a disk is faulty does not block a restart after the repair. */
 final class RestartAfterDiskFaultTest {
@@ -46,9 +46,9 @@ final class RestartAfterDiskFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H52: the directory may be a copy of the one that archives under its first identity",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: restart of all members")
   void recordThatListsOneDirectoryAsTwoArchivesRestarts() {
     runScript(
         3,

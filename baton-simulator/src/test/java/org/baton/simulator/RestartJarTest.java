@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** A restart keeps the jars that the group retains, and needs no others. */
 final class RestartJarTest {
@@ -251,9 +251,9 @@ final class RestartJarTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H64: a disk without space for the jar beside a dropped one copies the entries first",
-      withExceptions = AssertionError.class)
+      failure = "Expecting actual: \\[.jar_\\w+.\\] to contain exactly .*")
   void diskWithADroppedJarCopiesAnActiveJarBeforeTheEntriesThatNeedIt() {
     assertJarPrecedesEntries(true);
   }

@@ -85,7 +85,14 @@ public final class Scripts {
   }
 
   public static void awaitCondition(Cluster cluster, BooleanSupplier condition, Duration timeout) {
-    assertThat(cluster.runUntil(condition, timeout)).as("condition within %s", timeout).isTrue();
+    awaitCondition(cluster, "condition", condition, timeout);
+  }
+
+  public static void awaitCondition(
+      Cluster cluster, String description, BooleanSupplier condition, Duration timeout) {
+    if (!cluster.runUntil(condition, timeout)) {
+      throw new AssertionError("timeout of %s for: %s".formatted(timeout, description));
+    }
   }
 
   /** Gives every link this round trip, without jitter. */

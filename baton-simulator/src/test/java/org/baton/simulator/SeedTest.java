@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 @Tag("search")
 final class SeedTest {
@@ -48,17 +48,17 @@ final class SeedTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O1: the removal is 31 ms late while pauses keep changing the leader",
-      withExceptions = AssertionError.class)
+      failure = "Expecting empty but was: " + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void crashIsRemovedInTimeWhileTheLeaderKeepsChanging() {
     assertThat(RandomRun.run(3_010_106, 0, null).violations()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O3: a firewall's resets between the nodes of one host evict running members",
-      withExceptions = AssertionError.class)
+      failure = "Expecting empty but was: " + "\\[((crash_removal_within_5_s: [^,]* after a pause of at most 1 s|" + "no_false_eviction: [^,]*, [^,]*, [^,]*EVICTED, " + "detail=its address refuses connections, [^,]*)(, )?)+\\]")
   void resetsWithinOneHostEvictNobody() {
     assertThat(RandomRun.run(3_013_056, 0, null).violations()).isEmpty();
   }

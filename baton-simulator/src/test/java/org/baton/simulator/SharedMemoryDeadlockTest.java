@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Shared memory runs out on the first of three hosts, which has three of the five members. */
 class SharedMemoryDeadlockTest {
@@ -309,9 +309,9 @@ class SharedMemoryDeadlockTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H4: the leader orders nothing for a full node until it has evicted the holder",
-      withExceptions = AssertionError.class)
+      failure = "Expecting actual: (\\d+)L to be greater than: \\1L")
   void pausedFollowerOfAFullMinorityNodeDelaysNoOtherHost() {
     runWithFullMinorityNode(
         cluster -> {

@@ -20,7 +20,7 @@ import org.baton.simulator.cost.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /**
  * All three applications of a host consume 30% of the load for a while. The load is 6 MB/s after
@@ -64,9 +64,9 @@ class SlowConsumerHostTest {
 
   /** Every link carries 2.7 MB/s, of which the load and one fetched copy leave 0.2. */
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O10: the blocks that are rerouted around leaves take most of the spare bandwidth",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: catch-up of the laggards")
   void membersAtDifferentPositionsCatchUpOnNearlyFullLinks() {
     for (long seed = 1; seed <= 4; seed++) {
       assertPasses(
@@ -96,7 +96,7 @@ class SlowConsumerHostTest {
     cluster.getFaults().pause(laggards.getFirst(), Duration.ofMillis(800));
 
     Scripts.awaitCondition(
-        cluster,
+        cluster, "catch-up of the laggards",
         () -> countMissingMessages(cluster, laggards.subList(1, 3)) < 100,
         Duration.ofSeconds(30));
   }

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** A view of one member depends on one data directory. */
 final class SoleVoterTest {
@@ -118,9 +118,9 @@ final class SoleVoterTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "L13: a view of one has no second copy, so it refuses sends",
-      withExceptions = AssertionError.class)
+      failure = "Expecting actual: -3L to be greater than: 0L")
   void lastMemberOfAShrunkGroupAcceptsSends() {
     runScript(
         3,
@@ -133,9 +133,9 @@ final class SoleVoterTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "L13: without the second-last leaver, the directory may be a backup",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: restart of the last leaver")
   void lastLeaverRestartsAlone() {
     runScript(
         3,
@@ -144,7 +144,7 @@ final class SoleVoterTest {
           leave(cluster, last);
 
           awaitCondition(
-              cluster, cluster.getFaults().restartAsFounder(last, List.of())::isActive, TIMEOUT);
+              cluster, "restart of the last leaver", cluster.getFaults().restartAsFounder(last, List.of())::isActive, TIMEOUT);
         });
   }
 
@@ -241,22 +241,22 @@ final class SoleVoterTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "L13: the emptied directory may have known of later members",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: restart of any member")
   void groupRestartsByItselfWithoutTheLastLeaversDirectory() {
     runScript(
         3,
         cluster -> {
           restartWithEmptiedLastLeaver(cluster);
-          awaitCondition(cluster, () -> !cluster.listActive().isEmpty(), TIMEOUT);
+          awaitCondition(cluster, "restart of any member", () -> !cluster.listActive().isEmpty(), TIMEOUT);
         });
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "L14: the copy equals the directory of a group that never grew",
-      withExceptions = AssertionError.class)
+      failure = "Expecting no elements of: .* but this element did: m0#\\w+")
   void unreachableOldCopyOfAFounderWithoutSeedsFormsNoSecondGroup() {
     Scripts.assertPasses(
         1,
@@ -272,9 +272,9 @@ final class SoleVoterTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "L13: the copy equals the directory after an earlier power loss",
-      withExceptions = AssertionError.class)
+      failure = "Expecting no elements of: .* but this element did: m0#\\w+")
   void restartWaitsIfTheOnlyArchiveIsAnOldCopy() {
     Scripts.assertPasses(
         1,

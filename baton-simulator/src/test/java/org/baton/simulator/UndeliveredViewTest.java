@@ -10,21 +10,21 @@ import org.baton.api.Refusal;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** A minority of the delivered view crashes, and is half of the committed one. */
 final class UndeliveredViewTest {
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O10: the survivors cannot tell whether a crashed member delivered the view",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: removal of the crashed members")
   void majorityOfTheDeliveredViewContinues() {
     Scripts.assertPasses(
         3,
         cluster -> {
           SimulatedMember crashed = crashBeforeViewOfFour(cluster).getFirst();
 
-          awaitCondition(cluster, () -> Scripts.isRemoved(cluster, crashed), TIMEOUT);
+          awaitCondition(cluster, "removal of the crashed members", () -> Scripts.isRemoved(cluster, crashed), TIMEOUT);
         });
   }
 

@@ -12,7 +12,7 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /**
  * The second of three hosts receives no blocks. The third host's node retains them for it, and
@@ -27,9 +27,9 @@ class UnloadedBlocksJoinerTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H41: a member that joins a full node has no copies of the blocks unloaded before",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: catch-up of the lagging node")
   void laggingNodeCatchesUpFromASuccessorThatJoinedAfterTheUnloading() {
     assertLaggingNodeCatchesUp(true);
   }
@@ -81,7 +81,7 @@ class UnloadedBlocksJoinerTest {
 
           laggards.forEach(it -> it.send(new byte[8]));
           Scripts.awaitCondition(
-              cluster,
+              cluster, "catch-up of the lagging node",
               () -> laggards.stream().allMatch(it -> it.getAcceptedSequence() == 1),
               TIMEOUT);
         });

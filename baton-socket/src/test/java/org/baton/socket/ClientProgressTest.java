@@ -15,7 +15,7 @@ import org.baton.api.Message;
 import org.baton.api.Snapshot;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** The group judges a client by what it consumes, not by what the daemon has queued for it. */
 class ClientProgressTest extends SocketTestBase {
@@ -87,9 +87,9 @@ class ClientProgressTest extends SocketTestBase {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H47: a client before version 3 reports no consumption, so a hung joiner is promoted",
-      withExceptions = AssertionError.class)
+      failure = "Expected size: 1 but was: 0 in: \\[\\]")
   void hungJoinerOfVersion1IsEvictedWithoutEnteringTheView() throws Exception {
     protocolVersion = 1;
     assertHungJoinerIsEvicted();
@@ -116,9 +116,9 @@ class ClientProgressTest extends SocketTestBase {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O26: a client before version 3 shows progress only in steps of the socket's buffer",
-      withExceptions = AssertionError.class)
+      failure = "Expecting empty but was: \\[Departure\\[.*reason=it lags by.*")
   void verySlowClientOfVersion2IsNotEvicted() throws Exception {
     protocolVersion = 2;
     joinAsThirdMember();

@@ -18,7 +18,7 @@ import org.baton.api.Message;
 import org.baton.api.Snapshot;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** A client that has shut down its sending side reports no consumption, and reads 4 kB/s. */
 class LeavingClientTest extends SocketTestBase {
@@ -66,9 +66,9 @@ class LeavingClientTest extends SocketTestBase {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O26: a leaver stays in the view while it needs the archives, and cannot report",
-      withExceptions = AssertionError.class)
+      failure = "Expecting all elements of: \\[Departure\\[.*reason=it lags by.*")
   void slowLeaverWithABacklogInTheArchivesIsNotEvicted() throws Exception {
     sendBacklog(RETENTION_BYTES);
 

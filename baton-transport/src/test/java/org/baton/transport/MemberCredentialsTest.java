@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 class MemberCredentialsTest {
   @TempDir private Path directory;
@@ -93,9 +93,9 @@ class MemberCredentialsTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H22: BoringSSL's default signature algorithms exclude P-521",
-      withExceptions = AssertionError.class)
+      failure = ".*NO_COMMON_SIGNATURE_ALGORITHMS.*")
   void certificateWithAP521KeyIsLoaded() throws Exception {
     Credentials files = createCredentials("secp521r1");
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Faults count against an installation, and only those of several hosts roll it back. */
 final class FaultAccountingTest {
@@ -158,9 +158,9 @@ final class FaultAccountingTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O4: while a link of the routes is cut, the repair is not held against the module",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: rollback of the module")
   void multicastModuleThatDropsBlocksIsRolledBackBesideACutLink() {
     assertDroppingModuleRolledBack(Duration.ofMinutes(1));
   }
@@ -184,7 +184,7 @@ final class FaultAccountingTest {
               .breakLink(coordinators.get(1), coordinators.get(2), false, cutDuration);
 
           Scripts.awaitCondition(
-              cluster, () -> getModules(cluster).equals(correct), ROLLBACK_TIMEOUT);
+              cluster, "rollback of the module", () -> getModules(cluster).equals(correct), ROLLBACK_TIMEOUT);
         });
   }
 

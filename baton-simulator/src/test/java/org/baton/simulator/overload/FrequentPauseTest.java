@@ -11,7 +11,7 @@ import org.baton.simulator.platform.SeededRandom;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Every member is paused for half of the time, as under a busy hypervisor. */
 @Tag("search")
@@ -45,9 +45,9 @@ final class FrequentPauseTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O10: pauses that exceed the target delay shrink the window",
-      withExceptions = AssertionError.class)
+      failure = "Expecting empty but was: \\[(\"(quiet_sender_latency|goodput)\"(, )?)+\\]")
   void meetsTheSpeedTargets() {
     assertThat(failedChecks).isEmpty();
   }

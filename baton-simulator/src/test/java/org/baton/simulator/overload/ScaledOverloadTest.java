@@ -11,7 +11,7 @@ import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.cost.Host;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Overload runs with a tenth of the usual bandwidth and load, which makes them short. */
 final class ScaledOverloadTest {
@@ -82,10 +82,10 @@ final class ScaledOverloadTest {
 
   @Test
   @Tag("search")
-  @ExpectedToFail(
+  @KnownIssue(
       value =
           "O10: some seeds fall below 70% while the host catches up, or exceed a quiet p99 of 200 ms",
-      withExceptions = AssertionError.class)
+      failure = "Expecting empty but was: " + "\\[((quiet_sender_latency: [^,]*|" + "goodput: with a backlog, [^,]*)(, )?)+\\]")
   void burstBesideASlowHostMeetsItsSpeedTargets() {
     assertThat(listSlowHostViolations()).isEmpty();
   }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** Eight hosts carry 100,000 messages/s, a third of their links. Host 0 has the leader. */
 final class SlowHostTest {
@@ -26,9 +26,9 @@ final class SlowHostTest {
 
   @Test
   @Tag("search")
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O10: the leader is replaced too late for a quiet p99 of 200 ms",
-      withExceptions = AssertionError.class)
+      failure = "Expecting empty but was: \\[(quiet_sender_latency: [^,]*(, )?)+\\]")
   void othersKeepTheirRateBesideALeaderWithACappedLink() {
     assertThat(listCappedLeaderViolations()).isEmpty();
     othersKeepTheirRateAndLittleIsRepaired(0, Incident.Resource.LINK, 0.2);
@@ -48,9 +48,9 @@ final class SlowHostTest {
 
   @Test
   @Tag("search")
-  @ExpectedToFail(
+  @KnownIssue(
       value = "O10: this seed misses its goodput",
-      withExceptions = AssertionError.class)
+      failure = "Expecting empty but was: \\[(goodput: with a backlog, [^,]*(, )?)+\\]")
   void overloadSeed120Passes() {
     assertThat(listSeed120Violations()).isEmpty();
   }

@@ -25,7 +25,7 @@ import org.baton.core.state.Command.Credit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 /** One of two senders, without credit, in a group whose applications consume nothing. */
 class StalledSendQueueTest {
@@ -153,9 +153,9 @@ class StalledSendQueueTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H13: a second queue leaves after 10 s, because a callback may wait for its results",
-      withExceptions = AssertionError.class)
+      failure = "expected: 65L but was: 129L")
   void hungCallbackStopsASenderAfterOneQueue() {
     assertSecondQueueStaysPending();
   }
@@ -220,9 +220,9 @@ class StalledSendQueueTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H13: beyond the exemptions, a send that a callback waits for is refused",
-      withExceptions = AssertionError.class)
+      failure = "expected: 0L but was: \\d+L")
   void everySendThatACallbackWaitsForIsAccepted() {
     assertThat(sendForSlowCallbacks()).isEqualTo(queue.peekLastSequence());
     assertThat(queue.getRefusalCount(Refusal.BACKPRESSURE)).isZero();
@@ -300,9 +300,9 @@ class StalledSendQueueTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H13: a wait on a latch never ends if the queue before it exceeds the group's memory",
-      withExceptions = AssertionError.class)
+      failure = "Expecting <GuardedFuture\\[Incomplete\\]> to be done.*")
   void sendBehindAQueueThatExceedsTheMemoryGetsAResult() {
     backlogUsage = 0.75;
     CompletableFuture<SendResult> result = sendBehindOversizedQueue();

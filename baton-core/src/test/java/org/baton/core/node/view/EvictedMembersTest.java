@@ -12,7 +12,7 @@ import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.core.state.Membership;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.baton.testing.KnownIssue;
 
 final class EvictedMembersTest {
   private static final int MAX_COUNT = 4;
@@ -44,9 +44,9 @@ final class EvictedMembersTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H74: more than 40 refusing addresses take turns for over 10 s",
-      withExceptions = AssertionError.class)
+      failure = "Expecting ArrayList: \\[m.*\\] to contain: .* could not find .*")
   void everyRefusingAddressIsPolledWithinTenSeconds() {
     List<Peer> evicted = evictAndPoll(41);
 
