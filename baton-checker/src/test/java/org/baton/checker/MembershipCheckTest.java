@@ -14,8 +14,8 @@ import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.checker.fixture.ScriptedGroup.Sent;
 import org.baton.checker.fixture.ScriptedMember;
-import org.junit.jupiter.api.Test;
 import org.baton.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** Tests the invariants about views, swaps, majorities, removals and joins. */
 class MembershipCheckTest extends CheckerTestBase {

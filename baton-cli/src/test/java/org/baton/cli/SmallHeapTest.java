@@ -15,10 +15,10 @@ import org.baton.api.ModuleKind;
 import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.runtime.admin.AdminClient;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.baton.testing.KnownIssue;
 
 @Timeout(120)
 class SmallHeapTest {

@@ -23,10 +23,10 @@ import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** An abandoned directory of release 0.2.0 whose members no view record lists any more. */
 final class ExpiredDepartureTest {

@@ -15,11 +15,11 @@ import java.util.stream.Stream;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** Joiners repair a running group whose voters have too few working disks. */
 final class FailedDiskRepairTest {
@@ -156,7 +156,8 @@ final class FailedDiskRepairTest {
               .forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
           cluster.getFaults().join();
 
-          awaitCondition(cluster, "entry of the joiner", cluster.getFaults().join()::isActive, TIMEOUT);
+          awaitCondition(
+              cluster, "entry of the joiner", cluster.getFaults().join()::isActive, TIMEOUT);
         });
   }
 

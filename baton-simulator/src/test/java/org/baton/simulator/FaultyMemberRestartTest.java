@@ -18,10 +18,10 @@ import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** One faulty member does not block the restart of the others. */
 final class FaultyMemberRestartTest {
@@ -347,7 +347,8 @@ final class FaultyMemberRestartTest {
 
   private static void awaitAcceptedSend(Cluster cluster, Duration timeout) {
     awaitCondition(
-        cluster, "an accepted send",
+        cluster,
+        "an accepted send",
         () -> cluster.listActive().stream().anyMatch(it -> it.getAcceptedSequence() > 0),
         timeout);
   }

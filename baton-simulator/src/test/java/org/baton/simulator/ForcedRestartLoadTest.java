@@ -21,12 +21,12 @@ import org.baton.simulator.cluster.Simulation;
 import org.baton.simulator.platform.ModuleCatalog;
 import org.baton.simulator.platform.SimulatedProcess;
 import org.baton.spi.ModuleFactory;
+import org.baton.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** A forced member loads the active jar more slowly than the other survivor. */
 final class ForcedRestartLoadTest {

@@ -16,8 +16,8 @@ import org.baton.core.memory.InProcessNode;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.junit.jupiter.api.Test;
 import org.baton.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 class FullNodeDurabilityTest {
   /**
@@ -93,7 +93,8 @@ class FullNodeDurabilityTest {
           node.setFull(!freesSpace);
 
           Scripts.awaitCondition(
-              cluster, "delivery after the burst",
+              cluster,
+              "delivery after the burst",
               () -> holders.stream().allMatch(it -> it.getAcceptedSequence() == 1),
               Duration.ofSeconds(15));
         });

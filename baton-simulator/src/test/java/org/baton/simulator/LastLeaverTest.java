@@ -15,10 +15,10 @@ import java.util.List;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** Restarts after an orderly shutdown, whose last view has one member. */
 final class LastLeaverTest {
@@ -122,7 +122,8 @@ final class LastLeaverTest {
 
           List<SimulatedMember> members = restart(cluster, List.copyOf(cluster.getMembers()));
 
-          awaitCondition(cluster, "restart of the last leaver", members.getFirst()::isActive, TIMEOUT);
+          awaitCondition(
+              cluster, "restart of the last leaver", members.getFirst()::isActive, TIMEOUT);
           files.failAfter(Long.MAX_VALUE);
         });
   }

@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** The removal deadline and the tolerated pause, when a view change takes seconds. */
 final class LongRoundTripTest {
@@ -70,7 +70,9 @@ final class LongRoundTripTest {
   @Test
   @KnownIssue(
       value = "O1: the first removal waits for the silence of the second member",
-      failure = "\\[violations with seed 1\\] Expecting empty but was: " + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
+      failure =
+          "\\[violations with seed 1\\] Expecting empty but was: "
+              + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesTwoSuccessiveCrashesWithin5SecondsAtALongerRoundTrip() {
     runScript(
         600,
@@ -82,7 +84,9 @@ final class LongRoundTripTest {
   @Test
   @KnownIssue(
       value = "O1: an election interrupts the removal, and takes a second and three round trips",
-      failure = "\\[violations with seed 1\\] Expecting empty but was: " + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
+      failure =
+          "\\[violations with seed 1\\] Expecting empty but was: "
+              + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void removesACrashWithin5SecondsIfTheLeaderCrashesMeanwhile() {
     runScript(
         300,
@@ -177,7 +181,10 @@ final class LongRoundTripTest {
   private static void assertRemovedInTime(Cluster cluster, SimulatedMember member) {
     cluster.getFaults().crash(member, true);
     Scripts.awaitCondition(
-        cluster, "removal of the crashed member", () -> Scripts.isRemoved(cluster, member), Duration.ofSeconds(5));
+        cluster,
+        "removal of the crashed member",
+        () -> Scripts.isRemoved(cluster, member),
+        Duration.ofSeconds(5));
   }
 
   /** The checker applies the deadline to the first crash. */

@@ -23,10 +23,10 @@ import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.platform.Frame;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SimulatedNetwork;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 final class ResendTest {
   private static final int PAYLOAD_BYTES = 30_000;

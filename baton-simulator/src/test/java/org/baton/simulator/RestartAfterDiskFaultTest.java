@@ -12,10 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import org.baton.api.Peer;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** What a group stores while a disk is faulty does not block a restart after the repair. */
 final class RestartAfterDiskFaultTest {

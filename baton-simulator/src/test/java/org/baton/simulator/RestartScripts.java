@@ -101,7 +101,11 @@ final class RestartScripts {
   static void restartAll(Cluster cluster) {
     losePower(cluster, cluster.listRunning());
     restart(cluster, List.copyOf(cluster.getMembers()));
-    awaitCondition(cluster, "restart of all members", () -> cluster.listActive().equals(cluster.getMembers()), TIMEOUT);
+    awaitCondition(
+        cluster,
+        "restart of all members",
+        () -> cluster.listActive().equals(cluster.getMembers()),
+        TIMEOUT);
     awaitFullArchive(cluster);
   }
 

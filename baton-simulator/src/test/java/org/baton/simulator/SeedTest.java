@@ -18,13 +18,13 @@ import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.schedule.Profile;
 import org.baton.simulator.schedule.RandomRun;
 import org.baton.simulator.schedule.RunSettings;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 @Tag("search")
 final class SeedTest {
@@ -50,7 +50,9 @@ final class SeedTest {
   @Test
   @KnownIssue(
       value = "O1: the removal is 31 ms late while pauses keep changing the leader",
-      failure = "Expecting empty but was: " + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
+      failure =
+          "Expecting empty but was: "
+              + "\\[(crash_removal_within_5_s: [^,]* installed a view without it: [\\d.]+ s(, )?)+\\]")
   void crashIsRemovedInTimeWhileTheLeaderKeepsChanging() {
     assertThat(RandomRun.run(3_010_106, 0, null).violations()).isEmpty();
   }
@@ -58,7 +60,11 @@ final class SeedTest {
   @Test
   @KnownIssue(
       value = "O3: a firewall's resets between the nodes of one host evict running members",
-      failure = "Expecting empty but was: " + "\\[((crash_removal_within_5_s: [^,]* after a pause of at most 1 s|" + "no_false_eviction: [^,]*, [^,]*, [^,]*EVICTED, " + "detail=its address refuses connections, [^,]*)(, )?)+\\]")
+      failure =
+          "Expecting empty but was: "
+              + "\\[((crash_removal_within_5_s: [^,]* after a pause of at most 1 s|"
+              + "no_false_eviction: [^,]*, [^,]*, [^,]*EVICTED, "
+              + "detail=its address refuses connections, [^,]*)(, )?)+\\]")
   void resetsWithinOneHostEvictNobody() {
     assertThat(RandomRun.run(3_013_056, 0, null).violations()).isEmpty();
   }

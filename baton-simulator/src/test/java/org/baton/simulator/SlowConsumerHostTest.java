@@ -17,10 +17,10 @@ import org.baton.simulator.cluster.Workload;
 import org.baton.simulator.cost.CostModel;
 import org.baton.simulator.cost.Hardware;
 import org.baton.simulator.cost.Host;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /**
  * All three applications of a host consume 30% of the load for a while. The load is 6 MB/s after
@@ -96,7 +96,8 @@ class SlowConsumerHostTest {
     cluster.getFaults().pause(laggards.getFirst(), Duration.ofMillis(800));
 
     Scripts.awaitCondition(
-        cluster, "catch-up of the laggards",
+        cluster,
+        "catch-up of the laggards",
         () -> countMissingMessages(cluster, laggards.subList(1, 3)) < 100,
         Duration.ofSeconds(30));
   }

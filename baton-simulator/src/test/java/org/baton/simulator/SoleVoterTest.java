@@ -23,11 +23,11 @@ import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.schedule.RandomRun;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** A view of one member depends on one data directory. */
 final class SoleVoterTest {
@@ -144,7 +144,10 @@ final class SoleVoterTest {
           leave(cluster, last);
 
           awaitCondition(
-              cluster, "restart of the last leaver", cluster.getFaults().restartAsFounder(last, List.of())::isActive, TIMEOUT);
+              cluster,
+              "restart of the last leaver",
+              cluster.getFaults().restartAsFounder(last, List.of())::isActive,
+              TIMEOUT);
         });
   }
 
@@ -249,7 +252,8 @@ final class SoleVoterTest {
         3,
         cluster -> {
           restartWithEmptiedLastLeaver(cluster);
-          awaitCondition(cluster, "restart of any member", () -> !cluster.listActive().isEmpty(), TIMEOUT);
+          awaitCondition(
+              cluster, "restart of any member", () -> !cluster.listActive().isEmpty(), TIMEOUT);
         });
   }
 

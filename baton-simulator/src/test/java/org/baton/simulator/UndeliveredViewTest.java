@@ -9,8 +9,8 @@ import java.util.List;
 import org.baton.api.Refusal;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.junit.jupiter.api.Test;
 import org.baton.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** A minority of the delivered view crashes, and is half of the committed one. */
 final class UndeliveredViewTest {
@@ -24,7 +24,11 @@ final class UndeliveredViewTest {
         cluster -> {
           SimulatedMember crashed = crashBeforeViewOfFour(cluster).getFirst();
 
-          awaitCondition(cluster, "removal of the crashed members", () -> Scripts.isRemoved(cluster, crashed), TIMEOUT);
+          awaitCondition(
+              cluster,
+              "removal of the crashed members",
+              () -> Scripts.isRemoved(cluster, crashed),
+              TIMEOUT);
         });
   }
 

@@ -11,8 +11,8 @@ import org.baton.core.platform.Network;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
-import org.junit.jupiter.api.Test;
 import org.baton.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /**
  * The second of three hosts receives no blocks. The third host's node retains them for it, and
@@ -81,7 +81,8 @@ class UnloadedBlocksJoinerTest {
 
           laggards.forEach(it -> it.send(new byte[8]));
           Scripts.awaitCondition(
-              cluster, "catch-up of the lagging node",
+              cluster,
+              "catch-up of the lagging node",
               () -> laggards.stream().allMatch(it -> it.getAcceptedSequence() == 1),
               TIMEOUT);
         });

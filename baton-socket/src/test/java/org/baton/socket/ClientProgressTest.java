@@ -13,9 +13,9 @@ import org.baton.api.Application;
 import org.baton.api.Member;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.baton.testing.KnownIssue;
 
 /** The group judges a client by what it consumes, not by what the daemon has queued for it. */
 class ClientProgressTest extends SocketTestBase {

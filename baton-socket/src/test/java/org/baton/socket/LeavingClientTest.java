@@ -16,9 +16,9 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.baton.testing.KnownIssue;
 
 /** A client that has shut down its sending side reports no consumption, and reads 4 kB/s. */
 class LeavingClientTest extends SocketTestBase {

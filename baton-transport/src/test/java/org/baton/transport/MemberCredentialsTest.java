@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.baton.api.Credentials;
+import org.baton.testing.KnownIssue;
 import org.baton.transport.security.CredentialGenerator;
 import org.baton.transport.security.LoadedCredentials;
 import org.baton.transport.security.ReloadingCredentials;
@@ -34,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 class MemberCredentialsTest {
   @TempDir private Path directory;

@@ -16,12 +16,12 @@ import org.baton.simulator.Scripts;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.baton.testing.KnownIssue;
 
 /** Faults count against an installation, and only those of several hosts roll it back. */
 final class FaultAccountingTest {
@@ -184,7 +184,10 @@ final class FaultAccountingTest {
               .breakLink(coordinators.get(1), coordinators.get(2), false, cutDuration);
 
           Scripts.awaitCondition(
-              cluster, "rollback of the module", () -> getModules(cluster).equals(correct), ROLLBACK_TIMEOUT);
+              cluster,
+              "rollback of the module",
+              () -> getModules(cluster).equals(correct),
+              ROLLBACK_TIMEOUT);
         });
   }
 

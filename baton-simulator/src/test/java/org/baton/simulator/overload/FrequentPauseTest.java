@@ -8,10 +8,10 @@ import java.util.List;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.cost.Host;
 import org.baton.simulator.platform.SeededRandom;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.baton.testing.KnownIssue;
 
 /** Every member is paused for half of the time, as under a busy hypervisor. */
 @Tag("search")

@@ -9,9 +9,9 @@ import org.baton.api.ModuleKind;
 import org.baton.api.ModuleSpec;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.cost.Host;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.baton.testing.KnownIssue;
 
 /** Overload runs with a tenth of the usual bandwidth and load, which makes them short. */
 final class ScaledOverloadTest {
@@ -85,7 +85,10 @@ final class ScaledOverloadTest {
   @KnownIssue(
       value =
           "O10: some seeds fall below 70% while the host catches up, or exceed a quiet p99 of 200 ms",
-      failure = "Expecting empty but was: " + "\\[((quiet_sender_latency: [^,]*|" + "goodput: with a backlog, [^,]*)(, )?)+\\]")
+      failure =
+          "Expecting empty but was: "
+              + "\\[((quiet_sender_latency: [^,]*|"
+              + "goodput: with a backlog, [^,]*)(, )?)+\\]")
   void burstBesideASlowHostMeetsItsSpeedTargets() {
     assertThat(listSlowHostViolations()).isEmpty();
   }

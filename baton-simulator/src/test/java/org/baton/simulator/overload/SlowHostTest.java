@@ -11,11 +11,11 @@ import java.util.stream.Stream;
 import org.baton.simulator.cluster.Outcome;
 import org.baton.simulator.cluster.Violation;
 import org.baton.simulator.cost.Host;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.baton.testing.KnownIssue;
 
 /** Eight hosts carry 100,000 messages/s, a third of their links. Host 0 has the leader. */
 final class SlowHostTest {

@@ -22,10 +22,10 @@ import org.baton.api.SendResult;
 import org.baton.core.block.SealedRun;
 import org.baton.core.platform.Platform.ThreadRole;
 import org.baton.core.state.Command.Credit;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.baton.testing.KnownIssue;
 
 /** One of two senders, without credit, in a group whose applications consume nothing. */
 class StalledSendQueueTest {

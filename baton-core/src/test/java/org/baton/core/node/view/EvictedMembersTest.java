@@ -11,8 +11,8 @@ import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Roles;
 import org.baton.core.state.Membership;
-import org.junit.jupiter.api.Test;
 import org.baton.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 final class EvictedMembersTest {
   private static final int MAX_COUNT = 4;
