@@ -31,6 +31,12 @@ public final class InProcessNode {
 
     /** Any thread of the member is about to write an entry, or is next to a compare-and-set. */
     default void onStep() {}
+
+    /** Any thread of the member has written an entry of {@code byteCount} bytes. */
+    default void onWritten(int byteCount) {}
+
+    /** Any thread of the member has backed {@code byteCount} more bytes with memory. */
+    default void onAllocated(long byteCount) {}
   }
 
   private record Entry(long header, ByteBuffer body) {}
@@ -218,6 +224,7 @@ public final class InProcessNode {
           return false;
         }
         allocatedChunks.or(chunks);
+        thread.onAllocated((long) chunks.cardinality() * chunkBytes);
         return true;
       }
     }
@@ -235,6 +242,7 @@ public final class InProcessNode {
       thread.onStep();
       ByteBuffer bytes = ByteBuffer.allocate(byteCount);
       body.accept(bytes.duplicate());
+      thread.onWritten(byteCount);
       Entry entry =
           new Entry(header, interner == null ? bytes : ByteBuffer.wrap(interner.apply(bytes)));
       synchronized (InProcessNode.this) {

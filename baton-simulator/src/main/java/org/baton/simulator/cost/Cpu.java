@@ -45,7 +45,7 @@ final class Cpu {
   }
 
   /** Returns when the host has run for {@code runNanos} since {@code startNanos}. */
-  private long addRunTime(long startNanos, long runNanos) {
+  long addRunTime(long startNanos, long runNanos) {
     long phaseNanos = startNanos % periodNanos;
     long totalNanos = Math.min(phaseNanos, runNanosPerPeriod) + runNanos;
     return startNanos

@@ -34,6 +34,7 @@ final class HostedProcess implements ProcessCosts {
   private final Cpu.Worker deliveryThread;
   private final Cpu.Worker handshakeThread;
   private final Map<Endpoint, Connection> connections = new HashMap<>();
+  private long garbageBytes;
   private long chargedDiskBytes;
   private long lastWriteEvent = -1;
   private long lastWriteEndNanos;
@@ -57,7 +58,24 @@ final class HostedProcess implements ProcessCosts {
   @Override
   public long chargeFrame(Frame frame, long startNanos) {
     long byteNanos = Math.round(model.byteNanos() * frame.getByteCount());
-    return protocolThread.chargeWork(model.frameNanos() + byteNanos, startNanos);
+    return addGarbage(
+        frame.getByteCount(), protocolThread.chargeWork(model.frameNanos() + byteNanos, startNanos));
+  }
+
+  @Override
+  public long chargeMemory(long writtenBytes, long allocatedBytes, long startNanos) {
+    long workNanos =
+        Math.round(
+            model.memory().writtenByteNanos() * (double) writtenBytes
+                + model.memory().allocatedByteNanos() * (double) allocatedBytes);
+    return workNanos == 0
+        ? startNanos
+        : addGarbage(writtenBytes, protocolThread.chargeWork(workNanos, startNanos));
+  }
+
+  @Override
+  public long findRunnableNanos(long startNanos) {
+    return host.cpu.addRunTime(startNanos, 0);
   }
 
   @Override
@@ -124,6 +142,19 @@ final class HostedProcess implements ProcessCosts {
 
   long countQueuedBytes() {
     return connections.values().stream().mapToLong(Connection::getQueuedBytes).sum();
+  }
+
+  /** Returns when the protocol thread continues. A collection is work, so starvation stretches it. */
+  private long addGarbage(long byteCount, long startNanos) {
+    garbageBytes += byteCount;
+    if (garbageBytes < model.memory().collectionIntervalBytes()) {
+      return startNanos;
+    }
+    garbageBytes = 0;
+    long endNanos = protocolThread.chargeWork(model.memory().collectionNanos(), startNanos);
+    hardware.world.getEvents().scheduleAt(startNanos, process::pause);
+    hardware.world.getEvents().scheduleAt(endNanos, process::resume);
+    return endNanos;
   }
 
   private @Nullable HostedProcess findListener(Peer peer) {

@@ -27,10 +27,6 @@ public final class OverloadRun {
   private static final NetworkConditions NETWORK =
       new NetworkConditions(800_000, 400_000, Long.MAX_VALUE, 0, 0, 0, true);
 
-  /** journal/decisions/simulator-costs.md derives these values. */
-  private static final CostModel COSTS =
-      new CostModel(20_000, 15_000, 1, 3_000_000, 200 * OpenLoopLoad.BATCH_SIZE);
-
   private final Cluster cluster;
   private final OverloadSettings settings;
   private final Hardware hardware;
@@ -51,15 +47,23 @@ public final class OverloadRun {
   /** {@code traceOutput} receives the lines of the trace, or is null. */
   public static Outcome runSeed(
       long seed, OverloadSettings settings, @Nullable Consumer<String> traceOutput) {
+    return runSeed(seed, settings, CostModel.Memory.FREE, traceOutput, _ -> {});
+  }
+
+  /** {@code onStart} gets the formed group, just before the load starts. */
+  static Outcome runSeed(
+      long seed, OverloadSettings settings, CostModel.Memory memoryCosts, @Nullable Consumer<String> traceOutput, Consumer<Cluster> onStart) {
+    // journal/decisions/simulator-costs.md derives these values.
+    var costs = new CostModel(20_000, 15_000, 1, 3_000_000, 200 * OpenLoopLoad.BATCH_SIZE, memoryCosts);
     var hardware = new CompletableFuture<Hardware>();
     return new Simulation(seed, settings.createClusterSettings(), traceOutput)
         .run(
             cluster -> {
               cluster.getWorld().getNetwork().setConditions(NETWORK);
-              hardware.complete(new Hardware(cluster.getWorld(), COSTS, settings.hosts()));
+              hardware.complete(new Hardware(cluster.getWorld(), costs, settings.hosts()));
               cluster.startInitialMembers();
             },
-            cluster -> new OverloadRun(cluster, settings, hardware.join()).runIncidents());
+            cluster -> {onStart.accept(cluster); new OverloadRun(cluster, settings, hardware.join()).runIncidents();});
   }
 
   private void runIncidents() {

@@ -20,6 +20,16 @@ public interface ProcessCosts {
     return startNanos;
   }
 
+  /** The protocol thread writes to its node's memory, or allocates more of it. */
+  default long chargeMemory(long writtenBytes, long allocatedBytes, long startNanos) {
+    return startNanos;
+  }
+
+  /** Returns the first time from {@code startNanos} at which the host runs. */
+  default long findRunnableNanos(long startNanos) {
+    return startNanos;
+  }
+
   /** The delivery thread passes one message to the application. */
   default long chargeDelivery(long startNanos) {
     return startNanos;

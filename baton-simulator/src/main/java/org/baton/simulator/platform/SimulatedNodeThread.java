@@ -10,13 +10,13 @@ final class SimulatedNodeThread implements InProcessNode.NodeThread {
 
   private final EventQueue events;
   private final SerialExecutor thread;
-  private final Runnable stepListener;
+  private final SimulatedProcess process;
   private @Nullable LongSupplier task;
   private boolean isWoken;
   private long runCount;
 
-  SimulatedNodeThread(EventQueue events, SerialExecutor thread, Runnable stepListener) {
-    this.stepListener = stepListener;
+  SimulatedNodeThread(EventQueue events, SerialExecutor thread, SimulatedProcess process) {
+    this.process = process;
     this.events = events;
     this.thread = thread;
   }
@@ -42,7 +42,17 @@ final class SimulatedNodeThread implements InProcessNode.NodeThread {
 
   @Override
   public void onStep() {
-    stepListener.run();
+    process.countStep();
+  }
+
+  @Override
+  public void onWritten(int byteCount) {
+    process.chargeMemory(byteCount, 0);
+  }
+
+  @Override
+  public void onAllocated(long byteCount) {
+    process.chargeMemory(0, byteCount);
   }
 
   private void runTask() {

@@ -79,6 +79,7 @@ public final class SimulatedProcess implements Platform, Network {
   private int pauseCount;
   private boolean isTemporaryDirectoryFull;
   private long maxHeapBytes = 1L << 30;
+  private boolean isInTurn;
   private boolean crashed;
   private boolean silent;
   private boolean shutDown;
@@ -101,7 +102,7 @@ public final class SimulatedProcess implements Platform, Network {
     nodeThread =
         new SerialExecutor(
             events,
-            () -> random.nextLong(world.getMaxTaskDelayNanos() + maxStallNanos),
+            () -> addStarvation(random.nextLong(world.getMaxTaskDelayNanos() + maxStallNanos)),
             this::runTask);
     backgroundThread = new SerialExecutor(events, () -> 0, this::runTask);
   }
@@ -149,7 +150,7 @@ public final class SimulatedProcess implements Platform, Network {
     interruption = action;
   }
 
-  private void countStep() {
+  void countStep() {
     Runnable action = interruption;
     if (action != null && isListening() && remainingStepCount-- == 0) {
       interruption = null;
@@ -183,6 +184,18 @@ public final class SimulatedProcess implements Platform, Network {
   /** Charges the cost of one message to the delivery thread. */
   public void chargeDelivery() {
     deliveryThread.occupyUntil(costs.chargeDelivery(events.getNanos()));
+  }
+
+  /** Charges work on the node's memory, if the protocol thread does it. */
+  void chargeMemory(long writtenBytes, long allocatedBytes) {
+    if (isInTurn) {
+      advanceThreadTo(costs.chargeMemory(writtenBytes, allocatedBytes, getThreadNanos()));
+    }
+  }
+
+  /** Extends {@code delayNanos} until the host runs. */
+  private long addStarvation(long delayNanos) {
+    return costs.findRunnableNanos(events.getNanos() + delayNanos) - events.getNanos();
   }
 
   /** Returns the bytes that were ever appended to the files of its disk. */
@@ -331,6 +344,7 @@ public final class SimulatedProcess implements Platform, Network {
     world.setActiveGuard(running.getGuard());
     world.getTrace().setActiveMember(crashed ? null : name);
     advanceThreadTo(costs.chargeWakeUp(getThreadNanos()));
+    isInTurn = true;
     try {
       for (int count = inbox.size(); count > 0 && !shutDown; count--) {
         inbox.remove().run();
@@ -344,6 +358,8 @@ public final class SimulatedProcess implements Platform, Network {
       Thread.interrupted();
       busyUntilNanos = getThreadNanos() + WATCHDOG_TIMEOUT_NANOS;
       wakeAfter(0);
+    } finally {
+      isInTurn = false;
     }
   }
 
@@ -509,7 +525,7 @@ public final class SimulatedProcess implements Platform, Network {
   private NodeMemory attachTo(InProcessNode node, long nodeId) {
     nodeMemories.add(
         node.attach(
-            nodeId, self.id(), new SimulatedNodeThread(events, nodeThread, this::countStep)));
+            nodeId, self.id(), new SimulatedNodeThread(events, nodeThread, this)));
     return nodeMemories.getLast();
   }
 

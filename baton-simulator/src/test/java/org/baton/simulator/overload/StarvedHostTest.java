@@ -1,0 +1,41 @@
+package org.baton.simulator.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.baton.testing.KnownIssue;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** One host of six has 12% of its CPU time. */
+final class StarvedHostTest {
+  private static StarvedHostRun run;
+
+  @BeforeAll
+  static void runGroup() {
+    run = StarvedHostRun.starveHosts(0.12, 5);
+  }
+
+  @Test
+  void keepsEveryInvariant() {
+    assertThat(run.violations()).allMatch(OverloadResults::isSpeedMiss);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "H79: the starved host is evicted",
+      failure = "Expecting empty but was: .*reason=silent to .*")
+  void evictsNobody() {
+    assertThat(run.departures()).isEmpty();
+  }
+
+  /** The starved host's senders offer 11% of the load. */
+  @Test
+  @KnownIssue(
+      value = "H79: the starved host slows the others",
+      failure = "\\[rates\\] Expecting all elements of: .*")
+  void healthyMembersKeepTheirRate() {
+    assertThat(run.starvedRates())
+        .as("rates")
+        .allMatch(rate -> rate > StarvedHostRun.MESSAGES_PER_SECOND * 8 / 10);
+  }
+}
