@@ -30,16 +30,18 @@
  * With SUBSTITUTES, a disk without an archive accepts a proposal at once, and may copy its history
  * later. A majority of the voters with that history replaces the majority of the archives.
  *
- * With LAST_LEAVER, the first view has only the faulty disk and orders nothing, and that disk answers
- * with a backup from then. Its restart needs the disk LAST_LEAVER, which then exposes the backup.
+ * With WITNESS, the group needs a second copy. A view of one orders nothing, and may be sealed when
+ * its member leaves. No view of that generation follows. A restart counts the disk WITNESS as a second
+ * voter of a sealed view, and waits if the highest record lists an unsealed view of one.
  *
  * With FOREIGN_FILES, the faulty disk may also have entries of another history with the same
  * generation number, which their founder's id tells apart.
  *
- * Each restart may find any of the disks in UNREADABLE hung. Such a disk answers without a promise or
- * files, and with or without its record. It keeps its state, and may write again at any time. So it may
- * also hang after it has answered, copied or stored a proposal. The next restart is then the new ballot
- * of the same candidate, or of another if the hung disk was the candidate's.
+ * Each restart may find any of the disks in UNREADABLE damaged by an I/O error. Such a disk answers
+ * without a promise or files, and with or without its record. It keeps its state, and may write again at
+ * any time. It counts as the one faulty disk, so the model loses messages if there is another.
+ *
+ * The disks in HUNG may make no progress. They are intact, and do not answer while they hang.
  *
  * With FORCED, the last disk forces that generation, and crashes after any of its writes before its
  * first view is delivered. Other restarts have lower and higher generations, so a proposal may be partly
@@ -51,7 +53,7 @@
 #define DISK_COUNT 4
 #define ALL_DISKS 15 /* A set has one bit per disk. */
 #ifndef FAULTY
-#define FAULTY 1 /* One disk, or the empty set. No view may consist of it. */
+#define FAULTY 1 /* One disk, or the empty set. Only with WITNESS may a view consist of it. */
 #endif
 #ifndef ALIASES
 #define ALIASES 0
@@ -65,8 +67,8 @@
 #ifndef SUBSTITUTES
 #define SUBSTITUTES 0
 #endif
-#ifndef LAST_LEAVER
-#define LAST_LEAVER 0 /* One disk, or the empty set. */
+#ifndef WITNESS
+#define WITNESS 0 /* One disk, or the empty set. */
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1
@@ -85,6 +87,9 @@
 #endif
 #ifndef UNREADABLE
 #define UNREADABLE 0
+#endif
+#ifndef HUNG
+#define HUNG 0
 #endif
 #ifndef CONTINUING
 #define CONTINUING 15 /* The set of generations that take steps after their replay. */
@@ -125,6 +130,7 @@ typedef View {
   unsigned generation : 2;
   unsigned minHistory : 3;  /* What was delivered when it was prepared. */
   unsigned baseViews : 6;   /* The views that may be in force until it is committed. */
+  unsigned isSealed : 1;
   unsigned markedDisks : 4;
   unsigned syncedDisks : 4  /* The disks that have its latest uncommitted record. */
 }
@@ -188,7 +194,7 @@ inline checkSafety() {
       :: (i != FORCED || generations[i].isLossless) && j != FORCED && generations[i].delivered != 0 ->
         holders = (disks[0].fence <= j) | (disks[1].fence <= j) << 1 | (disks[2].fence <= j) << 2 |
           (disks[3].fence <= j) << 3;
-        check(singleGroup, !isEstablished(i) || !isEstablished(j) || (LAST_LEAVER && j == 0) ||
+        check(singleGroup, !isEstablished(i) || !isEstablished(j) ||
           !isMajority(holders, views[generations[j].currentView].voters));
         check(deliveredSurvives, (generations[j].delivered & ~generations[i].delivered) == 0)
       :: else
@@ -248,15 +254,11 @@ inline issueRecord(view, stage) {
    countElements(getSilent(set)) + countFaults(set) < getMajority(set))
 #define readableDisks (selectedDisks & ~unreadableDisks)
 
-#ifdef BUG_ANY_SECOND_MEMBER
-#define hasLastLeaver(set) true
+#define lacksSecondCopy(view) (WITNESS && countElements(views[view].archivers) == 1)
+#ifdef BUG_RESTART_UNSEALED_VIEW
+#define needsForce(view) false
 #else
-#define hasLastLeaver(set) (!contains(viewSet, 0) || (LAST_LEAVER & ~(set)) == 0)
-#endif
-#ifdef BUG_IGNORE_MISSING_PROMISE
-#define isOutdated false
-#else
-#define isOutdated (getGeneration(faultyRecord) < getGeneration(highestRecord))
+#define needsForce(view) (lacksSecondCopy(view) && !views[view].isSealed)
 #endif
 
 /* Sets highestRecord, viewSet and source, and isEnabled if selectedDisks are a quorum. */
@@ -295,10 +297,9 @@ inline readRecords() {
 #else
     j = views[i].generation != source || hasAnswered(views[i].archivers);
 #endif
-    isQuorum = isQuorum && (!contains(viewSet, i) || (j && hasAnswered(views[i].voters)))
+    isQuorum = isQuorum && (!contains(viewSet, i) || (j && hasAnswered(views[i].voters) && !needsForce(i)))
   }
-  isEnabled = isEnabled && (isQuorum || _pid == FORCED) && hasLastLeaver(selectedDisks) &&
-    (!LAST_LEAVER || !contains(viewSet, 0) || !isOutdated)
+  isEnabled = isEnabled && (isQuorum || _pid == FORCED)
 }
 
 /* Sets history to the gapless prefix that readableDisks hold between them. */
@@ -422,7 +423,6 @@ inline replayHistory() {
   viewSet = listViews(self.record);
   requireRecord();
   findSource();
-  isEnabled = isEnabled && hasLastLeaver(holders);
   j = SUBSTITUTES && isEnabled;
   requireArchives();
 #ifndef BUG_COUNT_VOTER_WITHOUT_COPY
@@ -514,6 +514,27 @@ inline commitView() {
   checkSafety()
 }
 
+/* Cancels a prepared view. The only archive's end mark acts as minHistory. */
+#define canSeal \
+  (isEstablished(_pid) && isRunning && lacksSecondCopy(self.currentView) && viewChangeCount < VIEW_CHANGES)
+inline sealView() {
+  newView = GENERATION_COUNT + viewChangeCount;
+  viewChangeCount++;
+  views[newView].archivers = views[self.currentView].archivers;
+#ifdef BUG_SEAL_WITHOUT_WITNESS
+  views[newView].voters = views[self.currentView].voters;
+#else
+  views[newView].voters = views[self.currentView].voters | WITNESS;
+#endif
+  views[newView].generation = _pid;
+  views[newView].minHistory = self.delivered;
+  views[newView].isSealed = true;
+#ifndef BUG_CHANGE_VIEW_AFTER_SEAL
+  self.currentView = newView;
+#endif
+  issueRecord(newView, COMMITTED)
+}
+
 inline selectUpTo(parameter, maximum) {
   do
   :: parameter < maximum -> parameter++
@@ -547,7 +568,7 @@ active [GENERATION_COUNT] proctype runGeneration() {
       }
       prepareView();
       for (i : 0 .. DISK_COUNT - 1) {
-        disks[i].archives[0] = contains(views[0].archivers & ~FAULTY | LAST_LEAVER, i)
+        disks[i].archives[0] = contains(views[0].archivers & ~FAULTY | WITNESS, i)
       }
       self.currentView = 0;
       issueRecord(0, COMMITTED);
@@ -568,6 +589,7 @@ active [GENERATION_COUNT] proctype runGeneration() {
   :: d_step { canArchive(2) -> syncArchive(2) }
   :: d_step { canArchive(3) -> syncArchive(3) }
   :: d_step { isProposing -> replayHistory() }
+  :: d_step { canSeal -> sealView() }
   :: d_step { getStage(self.record) == PREPARED -> commitView() }
   :: d_step { isEstablished(_pid) && self.log != self.delivered -> deliverMessage() }
 
@@ -584,9 +606,17 @@ active [GENERATION_COUNT] proctype runGeneration() {
     selectSubset(unreadableDisks, selectedDisks & UNREADABLE & ~((_pid == FORCED) << FORCING_DISK));
     selectSubset(unreadRecords, unreadableDisks);
 #endif
+#if HUNG
+    selectSubset(unreadRecords, selectedDisks & HUNG);
+#ifdef BUG_HUNG_DISK_ANSWERS
+    unreadableDisks = unreadRecords;
+#else
+    selectedDisks = selectedDisks & ~unreadRecords;
+#endif
+#endif
     if
     :: selectedDisks & FAULTY ->
-      selectUpTo(faultyRecord, (LAST_LEAVER -> COMMITTED : 3 * VIEW_COUNT - 1));
+      selectUpTo(faultyRecord, 3 * VIEW_COUNT - 1);
 #ifdef FOREIGN_FILES
       selectUpTo(foreignEntries, (2 << MESSAGES) - 1);
 #endif
@@ -605,7 +635,8 @@ active [GENERATION_COUNT] proctype runGeneration() {
 
   :: atomic {
     isRunning && (getStage(self.record) == PROPOSED ||
-      (isEstablished(_pid) && _pid != FORCED && viewChangeCount < VIEW_CHANGES)) ->
+      (isEstablished(_pid) && _pid != FORCED && viewChangeCount < VIEW_CHANGES &&
+       !views[self.currentView].isSealed)) ->
     do
     :: _pid == FORCED -> selectedDisks = 1 << FORCING_DISK; break
     :: _pid != FORCED && VOTER_SETS >> selectedDisks > 1 -> selectedDisks++
@@ -617,7 +648,7 @@ active [GENERATION_COUNT] proctype runGeneration() {
 
   /* A message is ordered. This needs no quorum, because votes may precede the fences. */
   :: d_step {
-    isEstablished(_pid) && _pid != FORCED && messageCount < MESSAGES && (!LAST_LEAVER || _pid > 0) ->
+    isEstablished(_pid) && _pid != FORCED && messageCount < MESSAGES && !lacksSecondCopy(self.currentView) ->
     messageCount++;
     self.log = self.log | 1 << messageCount
   }

@@ -210,12 +210,12 @@ final class FaultyMemberRestartTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void longestArchiveWhoseDiskHangsAfterItsReadAnswersForItsMember(boolean recovers) {
+  void restartBypassesALongestArchiveWhoseDiskHangsAfterItsRead(boolean recovers) {
     runScript(
-        3,
+        RestartScripts.FIVE_ARCHIVES,
         cluster -> {
           List<SimulatedMember> members = cluster.listRunning();
-          List<SimulatedMember> shorter = members.subList(1, 3);
+          List<SimulatedMember> shorter = members.subList(1, 5);
           shorter.forEach(it -> cluster.getFaults().hangDisk(it, FOREVER));
           cluster.runFor(Duration.ofMillis(400));
           losePower(cluster, members);
@@ -285,15 +285,14 @@ final class FaultyMemberRestartTest {
   }
 
   @Test
-  void diskWhoseReadsHangAnswersForItsMember() {
+  void restartBypassesADiskWhoseReadsHang() {
     runScript(
-        3,
+        RestartScripts.FIVE_ARCHIVES,
         cluster -> {
           List<SimulatedMember> members = cluster.listRunning();
           losePower(cluster, members);
           SimulatedMember hung = restart(cluster, members).getLast();
           cluster.getFaults().hangDisk(hung, FOREVER);
-          RestartScripts.assertNoGroupForms(cluster, cluster.listRunning());
           awaitAcceptedSend(cluster, TIMEOUT);
 
           cluster.getFaults().liftAll();

@@ -138,7 +138,7 @@ final class ForcedRestartTest {
   /** The others' restart is interrupted, so their view still needs the founder's answer. */
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void diskThatHangsInTheDeletionOfAnUnusedGenerationAnswersForItsMember(
+  void diskThatHangsInTheDeletionOfAnUnusedGenerationCountsAsSilent(
       boolean recovers, boolean deliversView) {
     runScript(
         FIVE_ARCHIVES,
@@ -152,11 +152,17 @@ final class ForcedRestartTest {
           SimulatedMember first = restart(cluster, others.subList(0, 3)).getFirst();
 
           RestartScripts.assertNoGroupForms(cluster, cluster.listRunning());
+          if (!recovers) {
+            RestartScripts.assertNoGroupForms(cluster, cluster.listRunning());
+            cluster.getFaults().restart(others.getLast());
+          }
           awaitCondition(cluster, () -> cluster.listActive().size() >= 3, TIMEOUT);
           assertThat(cluster.getMembers().get(first.getIndex()).getStatus().archive().restart())
               .hasValueSatisfying(it -> assertThat(it.forced()).isFalse());
           cluster.getFaults().liftAll();
-          cluster.getFaults().restart(others.getLast());
+          if (recovers) {
+            cluster.getFaults().restart(others.getLast());
+          }
           awaitCondition(cluster, () -> cluster.listActive().size() == 5, TIMEOUT);
         });
   }

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 
 /**
  * Reads the data directory of a starting member. If its sync hangs, it is read without one, and
- * answers as damaged. Answering before the read would let a slow disk hide the only complete
- * archive, so a directory counts as unreadable only if the read makes no progress.
+ * answers as damaged. A directory does not answer before its read, however long that takes, because
+ * it may have the only complete archive.
  */
 final class DirectoryReader {
   private static final Logger LOG = PlainTextLogger.getLogger(DirectoryReader.class);
@@ -34,7 +34,6 @@ final class DirectoryReader {
   private final AtomicBoolean decided = new AtomicBoolean();
 
   private Consumer<DirectoryContents> onRead = _ -> {};
-  private Runnable onHung = () -> {};
   private Runnable onProgress = () -> {};
 
   DirectoryReader(ModuleContext context, LocalMember local, Executor protocolExecutor) {
@@ -43,14 +42,11 @@ final class DirectoryReader {
     this.syncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
     this.unsyncedQueue = new DiskQueue(local.platform(), clock, protocolExecutor);
     this.syncTimer = new Timer(context, this::readWithoutSync);
-    this.watchdog = new DiskWatchdog(context, this::reportHang);
+    this.watchdog = new DiskWatchdog(context, local, "reading it");
   }
 
-  /**
-   * Calls {@code onSuccess} or {@code onFailure} at most once. {@code onTimeout} may precede it.
-   */
-  void readContents(
-      Consumer<DirectoryContents> onSuccess, Consumer<Throwable> onFailure, Runnable onTimeout) {
+  /** Calls {@code onSuccess} or {@code onFailure} at most once. */
+  void readContents(Consumer<DirectoryContents> onSuccess, Consumer<Throwable> onFailure) {
     DiskWatchdog.Task task = watchdog.startTask();
     onProgress = task::recordProgress;
     onRead =
@@ -58,7 +54,6 @@ final class DirectoryReader {
           task.close();
           onSuccess.accept(contents);
         };
-    onHung = onTimeout;
     syncTimer.schedule(SECONDS.toNanos(SYNC_TIMEOUT_SECONDS));
     syncedQueue.run(
         this::syncAndRead,
@@ -70,14 +65,6 @@ final class DirectoryReader {
           task.close();
           onFailure.accept(cause);
         });
-  }
-
-  private void reportHang() {
-    LOG.error(
-        "{} answers a restart without its data directory, because reading it has made no progress for {} s",
-        local.self(),
-        DiskWatchdog.TIMEOUT_SECONDS);
-    onHung.run();
   }
 
   private DataDirectory openDirectory() {

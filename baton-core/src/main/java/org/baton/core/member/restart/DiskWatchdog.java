@@ -1,5 +1,9 @@
 package org.baton.core.member.restart;
 
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
+import org.baton.api.Peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.FilterOutputStream;
@@ -13,7 +17,8 @@ import org.baton.spi.service.Timer;
 
 /** Detects a task on the data directory that makes no progress, however many others do. */
 final class DiskWatchdog {
-  static final long TIMEOUT_SECONDS = 30;
+  private static final Logger LOG = PlainTextLogger.getLogger(DiskWatchdog.class);
+  private static final long TIMEOUT_SECONDS = 30;
 
   /** A queued or running task. Thread-safe. */
   static final class Task implements AutoCloseable {
@@ -43,13 +48,15 @@ final class DiskWatchdog {
 
   private final List<Task> tasks = new ArrayList<>();
   private final Timer timer;
-  private final Runnable onHung;
+  private final Peer self;
+  private final String activity;
   private boolean isHung;
 
-  /** {@code onHung} runs whenever {@link #isHung} becomes true. */
-  DiskWatchdog(ModuleContext context, Runnable onHung) {
+  /** {@code activity} names the tasks in the log. */
+  DiskWatchdog(ModuleContext context, LocalMember local, String activity) {
     this.timer = new Timer(context, this::checkProgress);
-    this.onHung = onHung;
+    this.self = local.self();
+    this.activity = activity;
   }
 
   Task startTask() {
@@ -79,7 +86,11 @@ final class DiskWatchdog {
     boolean wasHung = isHung;
     isHung = tasks.stream().anyMatch(task -> task.idleSeconds.get() >= TIMEOUT_SECONDS);
     if (isHung && !wasHung) {
-      onHung.run();
+      LOG.error(
+          "{} answers no restart while its data directory hangs: {} has made no progress for {} s; repair the disk, or start this member with an empty directory",
+          self,
+          activity,
+          TIMEOUT_SECONDS);
     }
   }
 }

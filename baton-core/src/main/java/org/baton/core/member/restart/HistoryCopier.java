@@ -50,7 +50,7 @@ final class HistoryCopier {
     this.local = local;
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
-    this.watchdog = new DiskWatchdog(context, this::reportHang);
+    this.watchdog = new DiskWatchdog(context, local, "copying a file");
     this.transfer =
         new FileTransfer<>(
             context,
@@ -76,13 +76,6 @@ final class HistoryCopier {
           }
         };
     return new MonitoredExport(writer, () -> watchdog.isProgressing(task));
-  }
-
-  private void reportHang() {
-    LOG.error(
-        "{} answers a restart without its data directory, because copying a file has made no progress for {} s",
-        local.self(),
-        DiskWatchdog.TIMEOUT_SECONDS);
   }
 
   /** Tells whether this member can neither serve nor store the files of its inventory. */

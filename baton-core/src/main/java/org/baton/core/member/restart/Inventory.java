@@ -96,11 +96,6 @@ record Inventory(List<Extent> extents, List<String> jarHashes, List<EndMark> end
     return new Inventory(extents, jarHashes.stream().filter(hashes::contains).toList(), endMarks);
   }
 
-  /** The end marks stay, because they show what a restart without these files would lose. */
-  Inventory removeFiles() {
-    return new Inventory(List.of(), List.of(), endMarks);
-  }
-
   Inventory merge(Inventory other) {
     return new Inventory(
         Stream.concat(extents.stream(), other.extents.stream()).toList(),

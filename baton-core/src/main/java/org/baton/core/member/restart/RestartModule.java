@@ -223,8 +223,6 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   private RestartStatus describeDirectory() {
-    boolean isHung = getPhase() == Phase.WAITING && copier.isDiskHung();
-    Inventory inventory = isHung ? copier.getInventory().removeFiles() : copier.getInventory();
     Optional<RestartStatusTable> soleVoterTable =
         Optional.ofNullable(statuses).filter(this::isSoleVoter);
     return new RestartStatus(
@@ -239,18 +237,23 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
                         it.findHasState(),
                         it.view().findCommittedHead())),
         findValidRecord()
-            .filter(_ -> !records.hasFailed() && !isHung)
+            .filter(_ -> !records.hasFailed())
             .map(
                 it ->
                     new RestartStatus.Recorded(it.memberIds(), it.promise(), it.view().version())),
-        entered ? Inventory.EMPTY : inventory,
-        copier.hasFailed() || isHung || startup.isReplayAbandoned(),
+        entered ? Inventory.EMPTY : copier.getInventory(),
+        copier.hasFailed() || startup.isReplayAbandoned(),
         entered ? Optional.empty() : candidate,
         candidacy.getUnmetRequirement(),
-        readFailed || isHung,
+        readFailed,
         resignationCount,
         soleVoterTable.isPresent(),
         soleVoterTable.map(contacts::listSilentSeeds).orElse(List.of()));
+  }
+
+  /** A hung disk may have the only copy of the last messages, so its member stays silent. */
+  private boolean isDiskHung() {
+    return getPhase() == Phase.WAITING && copier.isDiskHung();
   }
 
   private RestartQuorum createQuorum(RestartStatusTable table) {
@@ -268,6 +271,10 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
       return;
     }
     roundTimer.schedule(entered ? ENTERED_ROUND_NANOS : ROUND_NANOS);
+    if (isDiskHung()) {
+      withdraw("its data directory hangs");
+      return;
+    }
     RestartStatusTable table = updateStatuses();
     if (table == null) {
       reportToSeeds();
@@ -476,7 +483,7 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
 
   private void onMessage(Peer source, RestartMessage message) {
     RestartStatusTable table = updateStatuses();
-    if (!participating || (entered && table == null)) {
+    if (!participating || isDiskHung() || (entered && table == null)) {
       return;
     }
     switch (message) {

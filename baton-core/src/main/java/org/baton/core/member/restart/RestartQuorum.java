@@ -301,7 +301,8 @@ record RestartQuorum(
             : "; empty, outdated, damaged or unwritable: " + formatNames(tally.faulty()))
         + (withoutRecord.isEmpty()
             ? ""
-            : "; no intact view record on " + formatNames(withoutRecord));
+            : "; no intact view record on " + formatNames(withoutRecord))
+        + "; start or repair what is missing, or force the restart";
   }
 
   static String formatNames(List<?> items) {

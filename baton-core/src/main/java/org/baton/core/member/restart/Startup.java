@@ -77,14 +77,14 @@ public final class Startup {
     this.directoryReader = new DirectoryReader(context, local, protocolExecutor);
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
-    this.deletionWatchdog = new DiskWatchdog(context, this::reportHungDeletion);
+    this.deletionWatchdog = new DiskWatchdog(context, local, "deleting its unused forced generation");
     this.deletionRetryTimer = new Timer(context, () -> deleteGeneration.run());
     this.node = context.require(OwnNode.SERVICE);
   }
 
   /**
-   * With a used data directory, even a founder joins. {@code onUnusable} runs if a task hangs or a
-   * deletion fails while {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
+   * With a used data directory, even a founder joins. {@code onUnusable} runs if a deletion fails
+   * while {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
    */
   void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onUnusable) {
     if (local.platform().getDisk().isEmpty()) {
@@ -112,8 +112,7 @@ public final class Startup {
           } else {
             onDirectoryFailed(cause);
           }
-        },
-        onUnusable);
+        });
   }
 
   /**
@@ -245,14 +244,6 @@ public final class Startup {
       onDirectoryUnusable.run();
     }
     deletionRetryTimer.schedule(DELETION_RETRY_NANOS);
-  }
-
-  private void reportHungDeletion() {
-    LOG.error(
-        "{} answers a restart without its data directory, because deleting its unused forced generation has made no progress for {} s",
-        local.self(),
-        DiskWatchdog.TIMEOUT_SECONDS);
-    onDirectoryUnusable.run();
   }
 
   void terminateToRejoin(String detail) {
