@@ -1,9 +1,5 @@
 package org.baton.core.member.restart;
 
-import org.baton.core.system.LocalMember;
-import org.baton.core.text.PlainTextLogger;
-import org.slf4j.Logger;
-import org.baton.api.Peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.FilterOutputStream;
@@ -12,8 +8,12 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.baton.api.Peer;
+import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
 import org.baton.spi.ModuleContext;
 import org.baton.spi.service.Timer;
+import org.slf4j.Logger;
 
 /** Detects a task on the data directory that makes no progress, however many others do. */
 final class DiskWatchdog {

@@ -77,7 +77,8 @@ public final class Startup {
     this.directoryReader = new DirectoryReader(context, local, protocolExecutor);
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
-    this.deletionWatchdog = new DiskWatchdog(context, local, "deleting its unused forced generation");
+    this.deletionWatchdog =
+        new DiskWatchdog(context, local, "deleting its unused forced generation");
     this.deletionRetryTimer = new Timer(context, () -> deleteGeneration.run());
     this.node = context.require(OwnNode.SERVICE);
   }
