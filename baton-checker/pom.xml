@@ -20,10 +20,6 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.baton</groupId>
-      <artifactId>baton-testing</artifactId>
-    </dependency>
   </dependencies>
 
   <build>

@@ -107,3 +107,15 @@ The same audit compared the manual with that of ad1cc13.
 | Jars of up to 64 MiB; any EC key | Restated, with H12 and H22 and a new expected failure each |
 | What a restart needs, which now includes the jars | No system can run a module that no directory has. The restart rolls it back |
 | `archive read` selects any earlier generation | It selects 31. Older files can be read from a copy, so no issue is listed |
+
+## Checks that could miss a bug, at the start of 0.4.0
+
+| Check | Outcome |
+| --- | --- |
+| Every expected failure accepted any `AssertionError` | `@KnownIssue` demands a pattern for the whole message, so one more violation in a list fails the build. Seventeen tests failed with the same text, "condition within", which a failed set-up prints too. Their waits now have descriptions. Wrapping only the failing assertion would also run the checks behind it, but most of these tests share that assertion with a passing control |
+| `MajorityCheck`, a late view | [Strict again](../bugs/eviction/late-view-false-alarm.md) |
+| Regression rows "29 6777" and "42 93 4062 17028" | They claimed a bug that they no longer reached, and are now plain sample seeds. The scripts in `LaggingEpochTest` and `RestartTest` guard those fixes |
+| 174a3ded: `JoinTest`, a joiner that is cut off for 7 s | The expectation was reversed, because a node without voters may now be silent for 10 s. The old assertions run in a case of 12 s, and the 7 s case demands that the joiner enters. As strict |
+| 0003f4f8: `MembershipRegressionTest`, the leavers' log | The successor is cut off 200 ms later, and until then receives only probes, because a leave now waits for its answer. The assertions are unchanged |
+| 712256f7: `SwapTest`, a blocking module on one node | It expects two members with an abandoned thread instead of one, because a single node rolls back after the faults of two. The count is still exact |
+| `MutatedStack` ignores `no_false_eviction` and `resource_leak` | Stricter, not weaker: neither counts as the detection of a planted bug |

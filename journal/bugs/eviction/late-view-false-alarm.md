@@ -13,3 +13,6 @@ in two steps, is still reported: `MembershipCheckTest` has both sides.
 
 A second false alarm came from `--archive --members 3` seed 3. A group had shrunk to one member after an outage, and refused sends as
 [documented](../restart/L13-last-member.md), which the check of the resumption did not know. It now skips a view of one. The simulator still demands progress of a memory-only one.
+
+**The allowance is gone.** It also passed a minority that removes long-dead members. The simulator now samples every 100 ms which removals any member has
+executed, and the checker judges a view by that time. Runs on real processes have no commit times, and get the strict rule: a false alarm there is cheaper than a missed fault.

@@ -16,7 +16,7 @@ public final class Checker {
   }
 
   public static Map<Invariant, InvariantResult> check(Timeline timeline) {
-    return check(timeline, Map.of());
+    return check(timeline, Map.of(), Map.of());
   }
 
   /** Returns the evicted members that had no logged fault beyond a tolerated pause. */
@@ -27,9 +27,13 @@ public final class Checker {
         .toList();
   }
 
-  /** The keys of {@code finalViews} are member ids. */
+  /**
+   * Adds what only an observer inside the members knows. The keys of both maps are member ids.
+   *
+   * @param removalNanos a time by which the member's removal had been committed
+   */
   public static Map<Invariant, InvariantResult> check(
-      Timeline timeline, Map<Long, FinalViews> finalViews) {
+      Timeline timeline, Map<Long, FinalViews> finalViews, Map<Long, Long> removalNanos) {
     Map<Invariant, Findings> collected = new EnumMap<>(Invariant.class);
     Function<Invariant, Findings> findings =
         key -> collected.computeIfAbsent(key, _ -> new Findings());
@@ -40,7 +44,7 @@ public final class Checker {
     ReplicatedEventCheck.checkViews(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     LeaveCheck.checkLeavers(timeline, findings.apply(Invariant.VIRTUAL_SYNCHRONY));
     new SwapCheck(timeline, findings.apply(Invariant.SWAP_ATOMICITY)).run();
-    new MajorityCheck(timeline, findings.apply(Invariant.MAJORITY_REQUIRED)).run();
+    new MajorityCheck(timeline, removalNanos, findings.apply(Invariant.MAJORITY_REQUIRED)).run();
     new RestartCheck(timeline, finalViews, findings).run();
     new RemovalCheck(timeline, findings.apply(Invariant.CRASH_REMOVAL_WITHIN_5_S)).run();
     new RejoinCheck(timeline, findings.apply(Invariant.REJOIN_AS_NEW_MEMBER)).run();

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.baton.api.Refusal;
 import org.baton.api.SwapRecord;
@@ -28,9 +29,11 @@ final class MajorityCheck {
   private static final long MAX_BACKLOG_NANOS = 1500 * MILLISECOND;
 
   private final Timeline timeline;
+  private final Map<Long, Long> removalNanos;
   private final Findings findings;
 
-  MajorityCheck(Timeline timeline, Findings findings) {
+  MajorityCheck(Timeline timeline, Map<Long, Long> removalNanos, Findings findings) {
+    this.removalNanos = removalNanos;
     this.timeline = timeline;
     this.findings = findings;
   }
@@ -141,38 +144,24 @@ final class MajorityCheck {
   }
 
   private void checkView(GroupView previous, GroupView view) {
-    List<Incarnation> removed =
-        previous.memberIds().stream()
-            .filter(id -> !view.memberIds().contains(id))
-            .flatMap(id -> timeline.findMember(id).stream())
-            .toList();
-    if (mayBeAnnouncedByOwnMajority(previous, view, removed)) {
-      return;
-    }
+    List<Long> removedIds =
+        previous.memberIds().stream().filter(id -> !view.memberIds().contains(id)).toList();
     long causeNanos =
-        removed.stream()
+        removedIds.stream()
+.flatMap(id -> timeline.findMember(id).stream())
             .mapToLong(member -> findFirstFault(member, previous.timeNanos()))
             .filter(timeNanos -> timeNanos <= view.timeNanos())
             .max()
             .orElse(Long.MIN_VALUE);
-    checkCommit("view " + view.id(), view.installer(), previous, causeNanos, view.timeNanos());
-  }
-
-  /**
-   * Tells whether {@code previous} could commit the removal of these stopped members before its
-   * outage, and {@code view} still has a majority. Such a view is announced once it is durable,
-   * however long that takes.
-   */
-  private boolean mayBeAnnouncedByOwnMajority(
-      GroupView previous, GroupView view, List<Incarnation> removed) {
-    long outageNanos =
-        timeline
-            .findOutageStart(view.installer(), previous, view.timeNanos())
-            .orElse(Long.MIN_VALUE);
-    return !removed.isEmpty()
-        && removed.stream()
-            .allMatch(member -> member.getStopNanos() < outageNanos - MAX_BACKLOG_NANOS)
-        && timeline.findOutageStart(view.installer(), view, view.timeNanos()).isEmpty();
+    // A view is announced once it is durable, which can be long after its commit.
+    long commitNanos =
+        removedIds.stream()
+            .mapToLong(id -> removalNanos.getOrDefault(id, view.timeNanos()))
+            .max()
+            .orElse(view.timeNanos());
+    if (findOutageBeforeCommit(view.installer(), previous, causeNanos, commitNanos).isPresent()) {
+      checkCommit("view " + view.id(), view.installer(), previous, causeNanos, view.timeNanos());
+    }
   }
 
   /**
@@ -215,23 +204,12 @@ final class MajorityCheck {
                             first.getValue())));
   }
 
-  /**
-   * Reports a commit that {@code observer} saw first, without a majority of {@code view}, if it
-   * cannot predate the outage: either its cause came later, or the outage outlasted any backlog.
-   */
+  /** Reports a commit that {@code observer} saw first, at {@code timeNanos}, if it was too late. */
   private void checkCommit(
       String name, Incarnation observer, GroupView view, long causeNanos, long timeNanos) {
-    timeline
-        .findOutageStart(observer, view, timeNanos)
+    findOutageBeforeCommit(observer, view, causeNanos, timeNanos)
         .ifPresent(
-            outageNanos -> {
-              TimeSpan outage = new TimeSpan(outageNanos, timeNanos);
-              boolean mayBeDelayed =
-                  outage.getDurationNanos() <= MAX_BACKLOG_NANOS
-                      || timeline.getMembers().stream()
-                          .anyMatch(member -> outage.overlapsAny(member.getImpairments()));
-              // On a virtual clock, a commit and the fault that it triggers have the same time.
-              if ((causeNanos >= outageNanos && outageNanos < timeNanos) || !mayBeDelayed) {
+            outageNanos ->
                 findings.addViolation(
                     observer,
                     "committed",
@@ -241,8 +219,27 @@ final class MajorityCheck {
                     "without a majority of view",
                     view.id(),
                     "since",
-                    timeline.formatTime(outageNanos));
-              }
-            });
+                    timeline.formatTime(outageNanos)));
+  }
+
+  /**
+   * Returns since when {@code observer} has had no majority of {@code view}, if a commit that is
+   * seen at {@code timeNanos} cannot predate that: either its cause came later, or the outage
+   * outlasted any backlog.
+   */
+  private OptionalLong findOutageBeforeCommit(
+      Incarnation observer, GroupView view, long causeNanos, long timeNanos) {
+    return timeline.findOutageStart(observer, view, timeNanos).stream()
+        .filter(
+            outageNanos -> {
+              TimeSpan outage = new TimeSpan(outageNanos, timeNanos);
+              boolean mayBeDelayed =
+                  outage.getDurationNanos() <= MAX_BACKLOG_NANOS
+                      || timeline.getMembers().stream()
+                          .anyMatch(member -> outage.overlapsAny(member.getImpairments()));
+              // On a virtual clock, a commit and the fault that it triggers have the same time.
+              return (causeNanos >= outageNanos && outageNanos < timeNanos) || !mayBeDelayed;
+            })
+        .findAny();
   }
 }

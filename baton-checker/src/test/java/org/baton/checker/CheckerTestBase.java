@@ -16,6 +16,7 @@ abstract class CheckerTestBase {
   long clockErrorNanos;
   boolean allowsSeveralArchives;
   final Map<Long, FinalViews> finalViews = new HashMap<>();
+  final Map<Long, Long> removalNanos = new HashMap<>();
   private final List<MemoryHistorySink> sinks = new ArrayList<>();
   private Map<Invariant, InvariantResult> results;
 
@@ -46,7 +47,7 @@ abstract class CheckerTestBase {
                   faultLog,
                   clockErrorNanos,
                   allowsSeveralArchives),
-              finalViews);
+              finalViews, removalNanos);
     }
     return results;
   }

@@ -14,8 +14,9 @@ import org.baton.api.Termination;
 import org.baton.api.View;
 import org.baton.checker.fixture.ScriptedGroup.Sent;
 import org.baton.checker.fixture.ScriptedMember;
-import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 /** Tests the invariants about views, swaps, majorities, removals and joins. */
 class MembershipCheckTest extends CheckerTestBase {
@@ -319,16 +320,23 @@ class MembershipCheckTest extends CheckerTestBase {
 
   @Test
   void viewThatWasCommittedBeforeAnOutageMayBeAnnouncedLate() {
+    recordRemovalsAfter(2000);
     announceRemovalAfterThirdCrash(2500);
     group.installView(group.active);
     assertNoViolation();
   }
 
-  @Test
-  @KnownIssue(
-      value = "O10: a history shows when a view was announced, not when it was committed",
-      failure = "Expecting any elements of: \\[\\] to match .*")
-  void minorityMustNotRemoveMembersThatCrashedBeforeItsOutage() {
+  private void recordRemovalsAfter(int delayMillis) {
+    long commitNanos = group.nowNanos + delayMillis * TimeSpan.MILLISECOND;
+    group.select(3, 4).forEach(member -> removalNanos.put(member.getSelf().id(), commitNanos));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void minorityMustNotRemoveMembersThatCrashedBeforeItsOutage(boolean isCommitTimeKnown) {
+    if (isCommitTimeKnown) {
+      recordRemovalsAfter(4400);
+    }
     announceRemovalAfterThirdCrash(2500);
     group.installView(group.active);
     assertOnlyViolation(MAJORITY_REQUIRED, "committed view");

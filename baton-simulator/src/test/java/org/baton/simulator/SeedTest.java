@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +46,13 @@ final class SeedTest {
   @MethodSource("listSampleSeeds")
   void sampleSeedPasses(long seed) {
     assertThat(RandomRun.run(seed, 0, null).violations()).isEmpty();
+  }
+
+  /** LaggingEpochTest and RestartTest have scripts for the bugs that these seeds once found. */
+  @ParameterizedTest
+  @CsvSource({"6777, false", "42, true", "93, true", "4062, true", "17028, true"})
+  void furtherSampleSeedPasses(long seed, boolean hasArchive) {
+    assertSeedPasses(seed, 0, hasArchive);
   }
 
   @Test

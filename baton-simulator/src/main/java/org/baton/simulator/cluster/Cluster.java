@@ -52,6 +52,7 @@ public final class Cluster {
   private final StepFaults stepFaults = new StepFaults(this);
   private final List<SimulatedMember> members = new ArrayList<>();
   private final Map<Integer, String> inheritedNames = new HashMap<>();
+  private final RemovalTimes removalTimes = new RemovalTimes();
   private final List<SimulatedMember> incarnations = new ArrayList<>();
   private final Map<Integer, NodeDisk> disks = new HashMap<>();
   private final List<Violation> violations = new ArrayList<>();
@@ -202,10 +203,15 @@ public final class Cluster {
     EventQueue events = world.getEvents();
     long deadlineNanos = events.getNanos() + timeout.toNanos();
     for (long remaining = count; remaining > 0 && events.runNext(deadlineNanos); remaining--) {
+      removalTimes.sampleIfDue(events.getNanos(), incarnations);
       if (events.getExecutedCount() > MAX_EVENTS_PER_MEMBER * members.size()) {
         throw abort("livelock", "the run exceeded " + MAX_EVENTS_PER_MEMBER + " events per member");
       }
     }
+  }
+
+  RemovalTimes getRemovalTimes() {
+    return removalTimes;
   }
 
   /** Tests {@code condition} every 10 ms. Returns false if {@code timeout} elapses first. */

@@ -93,7 +93,7 @@ final class HistoryCheck {
     Map<Long, FinalViews> finalViews =
         cluster.getIncarnations().stream()
             .collect(Collectors.toMap(it -> it.getSelf().id(), SimulatedMember::getFinalViews));
-    return new EnumMap<>(Checker.check(timeline, finalViews));
+    return new EnumMap<>(Checker.check(timeline, finalViews, cluster.getRemovalTimes().getNanosByMemberId()));
   }
 
   private Timeline createTimeline(List<Fault> faults) {

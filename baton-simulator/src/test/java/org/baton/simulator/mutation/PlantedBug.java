@@ -7,90 +7,90 @@ import java.nio.file.Path;
 /** A protocol bug, as a replacement of one fragment of a source file of baton-core. */
 enum PlantedBug {
   MINORITY_DECIDES(
-      "log/VoteTally",
+      "node/log/VoteTally",
       "this.majority = votes.length / 2 + 1;",
       "this.majority = Math.max(votes.length / 2, 1);"),
-  MINORITY_ELECTS("log/PromiseTally", "2 * (promisedWeight +", "2 * (promisedWeight + 1 +"),
-  VOTE_AFTER_PROMISE("log/Election", "state.promise(prepare.round());", ""),
-  VOTE_WITHOUT_BLOCKS("log/Replica", "held = log.getHeld();", "held = log.getLast();"),
+  MINORITY_ELECTS("node/log/PromiseTally", "2 * (promisedWeight +", "2 * (promisedWeight + 1 +"),
+  VOTE_AFTER_PROMISE("node/log/Election", "state.promise(prepare.round());", ""),
+  VOTE_WITHOUT_BLOCKS("node/log/Replica", "held = log.getHeld();", "held = log.getLast();"),
   RECOVERY_IGNORES_HIGHEST_LOG(
-      "log/PromiseTally",
+      "node/log/PromiseTally",
       "isAfter(next.getValue()) ? best : next",
       "isAfter(next.getValue()) ? next : best"),
 
   NO_DUPLICATE_FILTER(
-      "delivery/DeliveryFilter",
+      "node/execution/DeliveryFilter",
       "if (sender == null || firstSequence <= sender.lastSequence) {",
       "if (sender != null && firstSequence <= sender.lastSequence) {"
           + " output.add(new ExecutedSlot.DeliveredRun(sender.peer, block, runIndex));"
           + " orderedIndex += block.getMessageCount(runIndex); }"
           + " if (sender == null || firstSequence <= sender.lastSequence) {"),
   EXECUTES_PAST_EPOCH_END(
-      "delivery/DeliveryModule",
+      "node/execution/DeliveryModule",
       "slot == null || slot.round().epoch() != current.state().getEpoch()",
       "slot == null"),
   BLOCKS_FREED_BEFORE_DELIVERY(
-      "delivery/DeliveryModule", "members.getReleasedSlot()", "stableSlot"),
+      "node/execution/DeliveryModule", "members.getReleasedSlot()", "stableSlot"),
   BLOCKS_FREED_BEFORE_STABLE(
-      "delivery/DeliveryModule", "Math.min(slotIndex, publishedSlot)", "members.getReleasedSlot()"),
+      "node/execution/DeliveryModule", "Math.min(slotIndex, publishedSlot)", "members.getReleasedSlot()"),
 
   SEND_BEFORE_COMMIT(
-      "member/Delegation",
+      "assembly/Delegation",
       "if (!log.commit()) {",
       "current.node().flushFrames(); if (!log.commit()) {"),
-  SUCCESSOR_REWRITES_LANE("block/LaneWriter", "writtenPosition = position;", ""),
+  SUCCESSOR_REWRITES_LANE("node/block/LaneWriter", "writtenPosition = position;", ""),
   COMMIT_IGNORES_TERM(
       "memory/Head",
       "return region.compareAndSetWord(Layout.HEAD, word, nextWord) ? next : null;",
       "if (!region.compareAndSetWord(Layout.HEAD, word, nextWord)) { region.setWord(Layout.HEAD, nextWord); } return next;"),
   SUCCESSOR_FORGETS_PROMISE(
-      "log/Replica",
+      "node/log/Replica",
       "promise(saved.promisedRound());",
       "promise(clampToEpoch(log.getLast().round()));"),
   SUCCESSOR_FORGETS_UNDECIDED_SLOTS(
-      "log/ReplicatedLog",
+      "node/log/ReplicatedLog",
       "replica.restore(saved, slots);",
       "replica.restore(saved, slots.stream().filter(it -> it.index() <= saved.decidedIndex()).toList());"),
   SUCCESSOR_FORGETS_SENDER_SEQUENCES(
-      "delivery/DeliveryFilter", "saved.lastSequences().get(rank)", "0"),
+      "node/execution/DeliveryFilter", "saved.lastSequences().get(rank)", "0"),
   SUCCESSOR_TAKES_SLOTS_AS_DURABLE(
-      "archive/DurabilityModule", "heldSlots.addAll(saved.heldSlots());", ""),
+      "node/durability/DurabilityModule", "heldSlots.addAll(saved.heldSlots());", ""),
   SUCCESSOR_REUSES_SEGMENT(
       "memory/LogWriter",
       "loadSegments(head);",
       "loadSegments(head); if (getEnd() > getStart()) { long usedBytes = SEGMENT_HEADER_BYTES + getEnd() - region.readHeader(segmentAddress); appendAddress = segmentAddress + usedBytes; remainingSegmentBytes = region.getChunkBytes() - usedBytes; }"),
   SUCCESSOR_RESUMES_INSTANCES(
-      "replacement/ReplacementModule",
+      "node/swap/ReplacementModule",
       "!members.isTermRecorded(requireNonNull(groupState).membership())",
       "false"),
-  SENDER_DOES_NOT_REPEAT_RUNS("member/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
+  SENDER_DOES_NOT_REPEAT_RUNS("assembly/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
   VOTE_WITHOUT_ACKNOWLEDGEMENT(
-      "node/AcknowledgementCounter", "position > request.logPosition", "position > 0"),
+      "node/stream/AcknowledgementCounter", "position > request.logPosition", "position > 0"),
 
   DELIVERY_BEFORE_DURABILITY(
-      "archive/DurabilityModule",
+      "node/durability/DurabilityModule",
       "heldSlots.element().position().slotIndex() <= syncedSlot",
       "syncedSlot > 0"),
   MINORITY_OF_ARCHIVES_SUFFICES(
-      "archive/SyncReports", "slots[(slots.length - 1) / 2]", "slots[slots.length - 1]"),
+      "node/durability/SyncReports", "slots[(slots.length - 1) / 2]", "slots[slots.length - 1]"),
   NEW_ARCHIVES_COUNT_BEFORE_RECORD(
-      "archive/SyncReports",
+      "node/durability/SyncReports",
       "view : durability.record().views()",
       "view : durability.getPreparedView().map(List::of).orElse(durability.getBaseViews())"),
   RESTART_MARGIN_WITHOUT_STALE_DIRECTORY(
-      "restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
+      "member/restart/Tally", "Math.max(faulty.size(), 1)", "faulty.size()"),
   DIRECTORY_ANSWERS_FOR_TWO_MEMBERS(
-      "restart/DirectoryMatching",
+      "member/restart/DirectoryMatching",
       "Set<Peer> matchedProcesses = new HashSet<>();",
       "Set<Peer> matchedProcesses = new HashSet<>(); entries.forEach(entry -> members.stream()"
           + ".filter(it -> entry.status().getMemberIds().contains(it.id()) || isSuccessor(entry.member(), it))"
           + ".forEach(it -> matches.putIfAbsent(it, entry)));"),
   DIRECTORY_ANSWERS_FOR_REUSED_NAME(
-      "restart/DirectoryMatching", "|| hasOtherDirectory(owner, entry)", "|| true"),
+      "member/restart/DirectoryMatching", "|| hasOtherDirectory(owner, entry)", "|| true"),
   TRUNCATED_FILE_COUNTS_AS_SYNCED(
-      "archive/storage/RecordWriter", "actualSize != appendedSize", "false"),
-  PROVISIONAL_STATE_IS_FINAL("archive/DurabilityGate", "!state.isProvisional()", "true"),
-  REPLAY_BEFORE_COPY("restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
+      "storage/segment/RecordWriter", "actualSize != appendedSize", "false"),
+  PROVISIONAL_STATE_IS_FINAL("member/service/DurabilityGate", "!state.isProvisional()", "true"),
+  REPLAY_BEFORE_COPY("member/restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
 
   private final String className;
   private final String original;
@@ -126,7 +126,7 @@ enum PlantedBug {
       case NEW_ARCHIVES_COUNT_BEFORE_RECORD -> Search.POWER_LOSS_IN_ARCHIVE_CHANGE;
       case RESTART_MARGIN_WITHOUT_STALE_DIRECTORY -> Search.RESTORED_DIRECTORY;
       case REPLAY_BEFORE_COPY -> Search.POWER_LOSS_IN_REPLAY;
-      default -> className.startsWith("log/") ? Search.LEADER_CHURN_SEEDS : Search.HARSH_SEEDS;
+      default -> className.startsWith("node/log/") ? Search.LEADER_CHURN_SEEDS : Search.HARSH_SEEDS;
     };
   }
 
