@@ -148,7 +148,7 @@ final class MajorityCheck {
         previous.memberIds().stream().filter(id -> !view.memberIds().contains(id)).toList();
     long causeNanos =
         removedIds.stream()
-.flatMap(id -> timeline.findMember(id).stream())
+            .flatMap(id -> timeline.findMember(id).stream())
             .mapToLong(member -> findFirstFault(member, previous.timeNanos()))
             .filter(timeNanos -> timeNanos <= view.timeNanos())
             .max()

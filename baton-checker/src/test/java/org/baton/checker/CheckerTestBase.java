@@ -47,7 +47,8 @@ abstract class CheckerTestBase {
                   faultLog,
                   clockErrorNanos,
                   allowsSeveralArchives),
-              finalViews, removalNanos);
+              finalViews,
+              removalNanos);
     }
     return results;
   }

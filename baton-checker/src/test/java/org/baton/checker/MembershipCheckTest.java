@@ -15,8 +15,8 @@ import org.baton.api.View;
 import org.baton.checker.fixture.ScriptedGroup.Sent;
 import org.baton.checker.fixture.ScriptedMember;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the invariants about views, swaps, majorities, removals and joins. */
 class MembershipCheckTest extends CheckerTestBase {

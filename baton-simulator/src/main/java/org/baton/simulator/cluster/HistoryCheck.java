@@ -93,7 +93,8 @@ final class HistoryCheck {
     Map<Long, FinalViews> finalViews =
         cluster.getIncarnations().stream()
             .collect(Collectors.toMap(it -> it.getSelf().id(), SimulatedMember::getFinalViews));
-    return new EnumMap<>(Checker.check(timeline, finalViews, cluster.getRemovalTimes().getNanosByMemberId()));
+    return new EnumMap<>(
+        Checker.check(timeline, finalViews, cluster.getRemovalTimes().getNanosByMemberId()));
   }
 
   private Timeline createTimeline(List<Fault> faults) {

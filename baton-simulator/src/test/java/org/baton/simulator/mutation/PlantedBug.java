@@ -32,7 +32,9 @@ enum PlantedBug {
   BLOCKS_FREED_BEFORE_DELIVERY(
       "node/execution/DeliveryModule", "members.getReleasedSlot()", "stableSlot"),
   BLOCKS_FREED_BEFORE_STABLE(
-      "node/execution/DeliveryModule", "Math.min(slotIndex, publishedSlot)", "members.getReleasedSlot()"),
+      "node/execution/DeliveryModule",
+      "Math.min(slotIndex, publishedSlot)",
+      "members.getReleasedSlot()"),
 
   SEND_BEFORE_COMMIT(
       "assembly/Delegation",
@@ -63,7 +65,8 @@ enum PlantedBug {
       "node/swap/ReplacementModule",
       "!members.isTermRecorded(requireNonNull(groupState).membership())",
       "false"),
-  SENDER_DOES_NOT_REPEAT_RUNS("assembly/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
+  SENDER_DOES_NOT_REPEAT_RUNS(
+      "assembly/Delegation", "port.sendQueue().repeatUnacceptedRuns();", ""),
   VOTE_WITHOUT_ACKNOWLEDGEMENT(
       "node/stream/AcknowledgementCounter", "position > request.logPosition", "position > 0"),
 
@@ -90,7 +93,8 @@ enum PlantedBug {
   TRUNCATED_FILE_COUNTS_AS_SYNCED(
       "storage/segment/RecordWriter", "actualSize != appendedSize", "false"),
   PROVISIONAL_STATE_IS_FINAL("member/service/DurabilityGate", "!state.isProvisional()", "true"),
-  REPLAY_BEFORE_COPY("member/restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
+  REPLAY_BEFORE_COPY(
+      "member/restart/Candidacy", "|| copier.copyTail(offered.history())", "|| true");
 
   private final String className;
   private final String original;
