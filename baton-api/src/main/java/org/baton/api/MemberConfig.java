@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotIntervalBytes the archived bytes after which an archive member takes a snapshot
  * @param historyBytes the limit on the archived messages that no restart needs, or {@link
  *     #AUTOMATIC_HISTORY_BYTES}
- * @param historyAge how long those messages are kept
+ * @param historyAge how long those messages are kept, counted while a member runs
  * @param compression how this member compresses the blocks that it writes
  * @param sharedMemoryDirectory where members of one host share blocks; empty if this one does not
  * @param batchInterval the least time between two slots that this member proposes, or two of its

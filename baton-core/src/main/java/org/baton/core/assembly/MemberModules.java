@@ -1,5 +1,6 @@
 package org.baton.core.assembly;
 
+import org.baton.core.storage.record.HistoryRetention;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -82,8 +83,8 @@ record MemberModules(
     SwapPreparer preparer =
         stack.install(
             FixedModule.PREPARATION, context -> new SwapPreparer(context, local, terminator));
-    ArchiveModule archive =
-        stack.install(
+    Optional<HistoryRetention> retention = local.platform().getDisk().map(disk -> new HistoryRetention(disk, local.config(), local.platform()::nanoTime));
+    ArchiveModule archive = stack.install(
             FixedModule.ARCHIVE,
             context ->
                 new ArchiveModule(
@@ -91,20 +92,13 @@ record MemberModules(
                     local,
                     protocolExecutor,
                     deliveryQueue,
-                    library,
-                    terminator,
-                    port.sendQueue()::isFullyAccepted));
-    Optional<HistoryModule> history =
-        local
-            .platform()
-            .getDisk()
-            .map(
-                _ ->
+                    library, retention, terminator, port.sendQueue()::isFullyAccepted));
+    Optional<HistoryModule> history = retention.map(it ->
                     stack.install(
                         FixedModule.HISTORY,
                         context ->
                             new HistoryModule(
-                                context, local, protocolExecutor, deliveryQueue.getBacklog())));
+                                context, local, protocolExecutor, deliveryQueue.getBacklog(), it)));
     RestartModule restart =
         stack.install(
             FixedModule.RESTART,

@@ -20,8 +20,12 @@ public interface Platform {
   /** Returns a monotonic time with an arbitrary origin. */
   long nanoTime();
 
-  /** Returns the wall clock, which is only for the timestamps of runs. */
+  /** Returns the wall clock, which is only for the timestamps of runs and the names of files. */
   long getEpochMicros();
+
+  default long getEpochSeconds() {
+    return getEpochMicros() / 1_000_000;
+  }
 
   /** Returns the generator for the protocol thread. */
   RandomGenerator getRandom();

@@ -1,5 +1,7 @@
 package org.baton.simulator.disk;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +28,8 @@ class HistoryRetentionTest {
           .dataDirectory(Path.of("unused"))
           .snapshotIntervalBytes(SEGMENT_BYTES)
           .disableSecurity();
+  private final Map<SimulatedDisk, HistoryRetention> retentions = new HashMap<>();
+  private long monotonicSeconds;
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
@@ -47,9 +51,7 @@ class HistoryRetentionTest {
       addSegment(disk, slot, slot * secondsPerSegment);
     }
 
-    assertThat(disk.listFiles())
-        .as(name)
-        .map(it -> HistoryFile.parseName(it).orElseThrow().start().slotIndex())
+    assertThat(listHistory(disk)).as(name).map(it -> it.start().slotIndex())
         .hasSize(expectedCount)
         .allMatch(slot -> slot >= 200 - expectedCount);
   }
@@ -92,9 +94,66 @@ class HistoryRetentionTest {
     assertThat(disk.listFiles()).filteredOn(it -> it.endsWith(HistoryFile.SUFFIX)).hasSize(25);
   }
 
+  /** Each start of the member has another origin of the monotonic clock. */
+  @Test
+  void ageAccumulatesAcrossStartsOfTheMember() throws IOException {
+    config.historyAge(Duration.ofSeconds(100));
+    SimulatedDisk disk = new SimulatedDisk();
+    addSegment(disk, 0, 0);
+    trimHistory(disk, 60);
+
+    retentions.clear();
+    trimHistory(disk, 1_000_000);
+    trimHistory(disk, 1_000_039);
+    assertThat(listHistory(disk)).hasSize(1);
+
+    trimHistory(disk, 1_000_040);
+    assertThat(listHistory(disk)).isEmpty();
+  }
+
+  @Test
+  void copyHasTheAgeOfItsOriginal() throws IOException {
+    config.historyAge(Duration.ofSeconds(100));
+    SimulatedDisk disk = new SimulatedDisk();
+    addSegment(disk, 0, 0);
+
+    retentions.get(disk).recordCopy(listHistory(disk).getFirst(), 90);
+    trimHistory(disk, 10);
+
+    assertThat(listHistory(disk)).isEmpty();
+  }
+
+  @Test
+  void corruptAgesStartAtZero() throws IOException {
+    config.historyAge(Duration.ofSeconds(100));
+    SimulatedDisk disk = new SimulatedDisk();
+    addSegment(disk, 0, 0);
+    trimHistory(disk, 60);
+    disk.setContent("ages", new byte[100]);
+
+    retentions.clear();
+    trimHistory(disk, 60);
+    trimHistory(disk, 159);
+
+    assertThat(listHistory(disk)).hasSize(1);
+  }
+
   private void addSegment(SimulatedDisk disk, long slot, long nowSeconds) throws IOException {
     var file = new HistoryFile("g000000000001_000000001", new ArchivePosition(slot, 0), nowSeconds);
+    // The ages are as large as five of these segments, and 0.0001 % of real ones.
+    disk.deleteFile("ages");
     disk.setContent(file.getName(), new byte[SEGMENT_BYTES]);
-    new HistoryRetention(disk, config.build(), () -> SECONDS.toMicros(nowSeconds)).trimHistory(0);
+    trimHistory(disk, nowSeconds);
+  }
+
+  private void trimHistory(SimulatedDisk disk, long nowSeconds) throws IOException {
+    monotonicSeconds = nowSeconds;
+    retentions
+        .computeIfAbsent(disk, _ -> new HistoryRetention(disk, config.build(), () -> SECONDS.toNanos(monotonicSeconds)))
+        .trimHistory(0);
+  }
+
+  private static List<HistoryFile> listHistory(SimulatedDisk disk) {
+    return disk.listFiles().stream().flatMap(it -> HistoryFile.parseName(it).stream()).toList();
   }
 }

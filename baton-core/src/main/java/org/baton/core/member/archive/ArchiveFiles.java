@@ -1,5 +1,6 @@
 package org.baton.core.member.archive;
 
+import org.baton.core.platform.Platform;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -58,6 +59,7 @@ final class ArchiveFiles {
 
   record PendingSnapshot(ArchivePosition position, SnapshotHeader header, Snapshot snapshot) {}
 
+  private final Platform platform;
   private final AuditedDisk disk;
   private final ArchiveCatalog catalog;
   private final HistoryRetention retention;
@@ -72,15 +74,16 @@ final class ArchiveFiles {
   private volatile boolean onlyArchive;
 
   /** Creates an empty archive that starts at {@code start}. */
-  ArchiveFiles(Disk directory, Durability durability, ArchivePosition start, LocalMember local)
+  ArchiveFiles(Disk directory, Durability durability, ArchivePosition start, LocalMember local, HistoryRetention retention)
       throws IOException {
     generation = durability.identifyGeneration();
     endMarks = new EndMark.Writer(directory);
     disk = new AuditedDisk(directory);
     catalog = new ArchiveCatalog(disk);
     archive = catalog.createArchive(generation, local);
-    retention = new HistoryRetention(local);
-    catalog.retireGenerations(durability::isSupersededAttempt, retention.getEpochSeconds());
+    this.retention = retention;
+ platform = local.platform();
+    catalog.retireGenerations(durability::isSupersededAttempt, platform.getEpochSeconds());
     retention.trimHistory(0);
     usableBytes = disk.getUsableBytes();
     writer =
@@ -185,9 +188,9 @@ final class ArchiveFiles {
 
   private synchronized void retireObsoleteFiles() throws IOException {
     if (supersedesOthers && !onlyArchive && !archive.listSnapshots().isEmpty()) {
-      onlyArchive = catalog.retireArchivesBefore(archive, retention.getEpochSeconds());
+      onlyArchive = catalog.retireArchivesBefore(archive, platform.getEpochSeconds());
     }
-    archive.retireObsoleteFiles(retention.getEpochSeconds());
+    archive.retireObsoleteFiles(platform.getEpochSeconds());
   }
 
   /** Gives up the oldest history first, and then the spare snapshots of all archives. */
@@ -204,7 +207,7 @@ final class ArchiveFiles {
       if (snapshots.size() > 1
           && (candidate.getName().equals(archive.getName())
               || candidate.inspect().snapshot().equals(Optional.of(snapshots.getLast())))) {
-        candidate.retireSpareFiles(retention.getEpochSeconds());
+        candidate.retireSpareFiles(platform.getEpochSeconds());
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.baton.core.member.archive;
 
+import org.baton.core.storage.record.HistoryRetention;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -59,7 +60,8 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       SnapshotPort application,
       JarLibrary library,
-      Consumer<Termination> terminator,
+ Optional<HistoryRetention> retention,
+ Consumer<Termination> terminator,
       BooleanSupplier areSendsAccepted) {
     this.local = local;
     this.node = context.require(OwnNode.SERVICE);
@@ -73,8 +75,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             context,
             local,
             protocolExecutor,
-            library,
-            snapshots,
+            library, retention, snapshots,
             reporter,
             this::reconcileArchiver);
     this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);

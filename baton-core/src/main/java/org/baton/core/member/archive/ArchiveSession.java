@@ -1,5 +1,6 @@
 package org.baton.core.member.archive;
 
+import org.baton.core.storage.record.HistoryRetention;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -96,10 +97,9 @@ final class ArchiveSession {
     this.nextAuditNanos = roomNanos + AuditedDisk.INTERVAL_NANOS;
   }
 
-  void open(Durability durability, ArchivePosition start) {
-    Disk disk = local.platform().getDisk().orElseThrow();
+  void open(Durability durability, ArchivePosition start, HistoryRetention retention) { Disk disk = local.platform().getDisk().orElseThrow();
     entryQueue.run(
-        () -> new ArchiveFiles(disk, durability, start, local),
+        () -> new ArchiveFiles(disk, durability, start, local, retention),
         created -> {
           files = created;
           syncedPosition = start;

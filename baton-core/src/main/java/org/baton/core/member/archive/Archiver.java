@@ -43,6 +43,7 @@ final class Archiver {
   private final LocalMember local;
   private final ArchiveQueues queues;
   private final JarLibrary library;
+ private final Optional<HistoryRetention> retention;
   private final SnapshotScheduler snapshots;
   private final SyncReporter reporter;
   private final Runnable onProgress;
@@ -69,12 +70,14 @@ final class Archiver {
       LocalMember local,
       Executor protocolExecutor,
       JarLibrary library,
-      SnapshotScheduler snapshots,
+ Optional<HistoryRetention> retention,
+ SnapshotScheduler snapshots,
       SyncReporter reporter,
       Runnable onProgress) {
     this.local = local;
 
     this.library = library;
+ this.retention = retention;
     this.snapshots = snapshots;
     this.reporter = reporter;
     this.onProgress = onProgress;
@@ -206,7 +209,7 @@ final class Archiver {
         .entries()
         .run(
             () -> {
-              catalog.retireGenerations(_ -> true, new HistoryRetention(local).getEpochSeconds());
+              catalog.retireGenerations(_ -> true, local.platform().getEpochSeconds());
               catalog.deleteJarsExcept(Set.of());
               return catalog;
             },
@@ -237,7 +240,7 @@ final class Archiver {
     LOG.info("{} starts to archive after {}", local.self(), gate.getArchivedPosition());
     lastOpenNanos = clock.getNanos();
     session = new ArchiveSession(local, clock, queues, reserve, counters, onProgress);
-    session.open(durability, gate.getArchivedPosition());
+    session.open(durability, gate.getArchivedPosition(), retention.orElseThrow());
     jars = new ArchivedJars(library, session, gate.getArchivedPosition(), gate.getState());
     gate.getEarlierEntries().forEach(session::append);
     gate.getHeldEntries().forEach(this::append);

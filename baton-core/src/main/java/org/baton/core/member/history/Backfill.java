@@ -160,7 +160,8 @@ final class Backfill {
     try (DataInputStream input = new DataInputStream(reply)) {
       if (retention.hasSpaceForSegment() && gap.archive().getStart().equals(gap.end())) {
         long retiredSeconds = input.readLong();
-        FileCopy.importHistory(input, gap.archive(), retiredSeconds);
+        long ageSeconds = input.readLong();
+ retention.recordCopy(FileCopy.importHistory(input, gap.archive(), retiredSeconds), ageSeconds);
       }
     }
     retention.trimHistory(0);

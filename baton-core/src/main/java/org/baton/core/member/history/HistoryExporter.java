@@ -1,5 +1,7 @@
 package org.baton.core.member.history;
 
+import java.util.function.ToLongFunction;
+import java.util.Optional;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,14 +32,16 @@ final class HistoryExporter {
   private final Disk disk;
   private final Compression compression;
   private final LongSupplier epochSeconds;
+ private final ToLongFunction<HistoryFile> ageSeconds;
 
   /** Where the latest batches started and ended, which is where their readers retry or continue. */
   private final Deque<ArchiveReader.Bookmark> bookmarks = new ConcurrentLinkedDeque<>();
 
-  HistoryExporter(Disk disk, Compression compression, LongSupplier epochSeconds) {
+  HistoryExporter(Disk disk, Compression compression, LongSupplier epochSeconds, ToLongFunction<HistoryFile> ageSeconds) {
     this.compression = compression;
     this.disk = disk;
     this.epochSeconds = epochSeconds;
+ this.ageSeconds = ageSeconds;
   }
 
   /**
@@ -135,11 +139,9 @@ final class HistoryExporter {
     if (archive != null) {
       ArchivePosition start =
           archive.listSegments().stream().filter(end::isAfter).toList().getLast();
-      output.writeLong(
-          archive
-              .findHistoryFile(start)
-              .map(HistoryFile::retiredSeconds)
-              .orElseGet(epochSeconds::getAsLong));
+      Optional<HistoryFile> file = archive.findHistoryFile(start);
+      output.writeLong(file.map(HistoryFile::retiredSeconds).orElseGet(epochSeconds::getAsLong));
+      output.writeLong(file.map(ageSeconds::applyAsLong).orElse(0L));
       FileCopy.exportSegment(archive, start, end, output);
     }
   }

@@ -69,17 +69,17 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private boolean isFetching;
 
   public HistoryModule(
-      ModuleContext context, LocalMember local, Executor protocolExecutor, CatchUpPort backlog) {
+      ModuleContext context, LocalMember local, Executor protocolExecutor, CatchUpPort backlog, HistoryRetention retention) {
     this.local = local;
     this.backlog = backlog;
     Clock clock = context.require(Clock.SERVICE);
     node = context.require(OwnNode.SERVICE);
-    retention = new HistoryRetention(local);
+    this.retention = retention;
     var exporter =
         new HistoryExporter(
             local.platform().getDisk().orElseThrow(),
             local.config().compression(),
-            retention::getEpochSeconds);
+            local.platform()::getEpochSeconds, retention::getAgeSeconds);
     transfer =
         new FileTransfer<>(
             context,

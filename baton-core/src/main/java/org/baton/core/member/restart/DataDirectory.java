@@ -226,7 +226,7 @@ final class DataDirectory {
 
   /** See {@link HistoryRetention#trimHistory}. */
   void trimHistory(LocalMember owner, long extraBytes) throws IOException {
-    new HistoryRetention(disk, owner.config(), owner.platform()::getEpochMicros)
+    new HistoryRetention(disk, owner.config(), owner.platform()::nanoTime)
         .trimHistory(extraBytes);
   }
 

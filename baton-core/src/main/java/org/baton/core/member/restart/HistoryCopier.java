@@ -11,7 +11,7 @@ import org.baton.api.Snapshot;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.MonitoredExport;
 import org.baton.core.platform.Disk;
-import org.baton.core.storage.record.HistoryRetention;
+
 import org.baton.core.storage.segment.DiskQueue;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -196,7 +196,7 @@ final class HistoryCopier {
     runDiskTask(
         task,
         () -> {
-          long epochSeconds = new HistoryRetention(local).getEpochSeconds();
+          long epochSeconds = local.platform().getEpochSeconds();
           directory.retireArchives(superseded, epochSeconds);
           directory.deleteSpareSnapshot(snapshot, epochSeconds);
           return snapshot;

@@ -1,6 +1,8 @@
 package org.baton.core.storage.record;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -17,8 +19,10 @@ import org.baton.core.storage.segment.HistoryFile;
 import org.baton.core.storage.segment.RecordFiles;
 import org.baton.core.system.LocalMember;
 
-/** Deletes the oldest history of a data directory. Thread-safe. */
+/** Deletes the oldest history of a data directory. No decision uses the wall clock. Thread-safe. */
 public final class HistoryRetention {
+  private static final Logger LOG = PlainTextLogger.getLogger(HistoryRetention.class);
+
   /** By default, history has a quarter of the space that is free, or holds history or jars. */
   private static final int SHARE_DIVISOR = 4;
 
@@ -39,23 +43,23 @@ public final class HistoryRetention {
 
   private final Disk disk;
   private final MemberConfig config;
-  private final LongSupplier epochMicros;
+  private final HistoryAges ages;
   private final Map<String, Entry> entriesByName = new HashMap<>();
 
-  public HistoryRetention(LocalMember local) {
-    this(
-        local.platform().getDisk().orElseThrow(), local.config(), local.platform()::getEpochMicros);
-  }
-
-  public HistoryRetention(Disk disk, MemberConfig config, LongSupplier epochMicros) {
+  public HistoryRetention(Disk disk, MemberConfig config, LongSupplier monotonicNanos) {
     this.disk = disk;
     this.config = config;
-    this.epochMicros = epochMicros;
+    ages = new HistoryAges(disk, config.historyAge(), () -> NANOSECONDS.toSeconds(monotonicNanos.getAsLong()));
   }
 
-  /** Returns the time for a segment that becomes history now. */
-  public long getEpochSeconds() {
-    return MICROSECONDS.toSeconds(epochMicros.getAsLong());
+  /** Returns 0 until {@link #trimHistory} has found {@code file}. */
+  public synchronized long getAgeSeconds(HistoryFile file) {
+    return ages.getAgeSeconds(file.getName());
+  }
+
+  /** Gives the copy {@code file} the age of its original. */
+  public synchronized void recordCopy(HistoryFile file, long ageSeconds) {
+    ages.raiseAge(file.getName(), ageSeconds);
   }
 
   /**
@@ -67,6 +71,7 @@ public final class HistoryRetention {
   public synchronized long trimHistory(long extraBytes) throws IOException {
     List<String> fileNames = disk.listFiles();
     updateEntries(fileNames);
+    ages.updateFiles(entriesByName.keySet());
     if (entriesByName.isEmpty()) {
       return 0;
     }
@@ -81,16 +86,25 @@ public final class HistoryRetention {
     }
     long missingFileCount = RESERVED_FILE_COUNT - disk.getUsableFileCount();
     for (Entry oldest : listInDeletionOrder()) {
-      if (missingFileCount <= 0
-          && historyBytes
-              <= Math.min(
-                  getLimitBytes(oldest, spaceBytes + jarBytes), spaceBytes - reserveBytes)) {
+      long ageSeconds = ages.getAgeSeconds(oldest.fileName());
+      double limitBytes =
+          Math.min(getLimitBytes(ageSeconds, spaceBytes + jarBytes), spaceBytes - reserveBytes);
+      String cause;
+      if (ageSeconds >= config.historyAge().toSeconds()) {
+        cause = "its age of " + ageSeconds + " s has reached historyAge";
+      } else if (historyBytes > limitBytes) {
+        cause = "the history has " + historyBytes + " bytes, and its limit is " + (long) Math.max(limitBytes, 0);
+      } else if (missingFileCount > 0) {
+        cause = "the file system has fewer than " + RESERVED_FILE_COUNT + " free inodes";
+      } else {
         break;
       }
       RecordFiles.delete(disk, oldest.fileName());
+      LOG.info("data directory {}: deleted {}, because {}", disk, oldest.fileName(), cause);
       historyBytes -= oldest.byteCount();
       missingFileCount = Math.max(missingFileCount - 1, 0);
     }
+    ages.saveIfDue();
     return historyBytes;
   }
 
@@ -133,12 +147,8 @@ public final class HistoryRetention {
     return reserveBytes;
   }
 
-  /** Returns how large the history may be if it starts with {@code oldest}. */
-  private double getLimitBytes(Entry oldest, double spaceBytes) {
-    long ageSeconds = Math.max(getEpochSeconds() - oldest.file().retiredSeconds(), 0);
-    if (ageSeconds >= config.historyAge().toSeconds()) {
-      return 0;
-    }
+  /** Returns how large the history may be if its oldest file has {@code ageSeconds}. */
+  private double getLimitBytes(long ageSeconds, double spaceBytes) {
     return config.historyBytes() == MemberConfig.AUTOMATIC_HISTORY_BYTES
         ? spaceBytes / (ageSeconds <= RECENT_SECONDS ? RECENT_SHARE_DIVISOR : SHARE_DIVISOR)
         : (double) config.historyBytes();

@@ -88,12 +88,10 @@ public final class FileCopy {
   }
 
   /** Stores the segment as history, which no restart sees. */
-  public static void importHistory(InputStream input, Archive archive, long retiredSeconds)
+  public static HistoryFile importHistory(InputStream input, Archive archive, long retiredSeconds)
       throws IOException {
-    copySegment(
-        input,
-        archive,
-        start -> new HistoryFile(archive.getName(), start, retiredSeconds).getName());
+    Function<ArchivePosition, HistoryFile> files = start -> new HistoryFile(archive.getName(), start, retiredSeconds);
+    return files.apply(copySegment(input, archive, files.andThen(HistoryFile::getName)));
   }
 
   /** Writes all of {@code entry} but its format version and the preceding position. */
@@ -117,7 +115,8 @@ public final class FileCopy {
     return new ArchiveReader.Entry(previous, position, formatVersion, blocks, readBytes(data));
   }
 
-  private static void copySegment(
+  /** Returns the segment's start. */
+ private static ArchivePosition copySegment(
       InputStream input, Archive archive, Function<ArchivePosition, String> fileNames)
       throws IOException {
     DataInputStream data = new DataInputStream(input);
@@ -138,8 +137,8 @@ public final class FileCopy {
       }
       // No reader sees the marker before the sync, because the file has no name until then.
       writer.appendRecord(RecordKind.SYNCED, position);
-      writer.publishAs(fileNames.apply(start));
-    }
+      writer.publishAs(fileNames.apply(start)); }
+ return start;
   }
 
   private static void writeBytes(DataOutputStream data, ByteBuffer bytes) throws IOException {
