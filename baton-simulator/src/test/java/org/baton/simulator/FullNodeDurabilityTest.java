@@ -16,8 +16,8 @@ import org.baton.core.memory.InProcessNode;
 import org.baton.simulator.cluster.Cluster;
 import org.baton.simulator.cluster.ClusterSettings;
 import org.baton.simulator.cluster.SimulatedMember;
+import org.baton.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullNodeDurabilityTest {
   /**
@@ -56,9 +56,9 @@ class FullNodeDurabilityTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "H78: the sync reports for a full node's undurable slots do not fit in its log",
-      withExceptions = AssertionError.class)
+      failure = "timeout of .* for: delivery after the burst")
   void majorityDeliversAfterUndurableSlotsFillANode() {
     assertDeliveryAfterBurstAndCrash(false);
   }
@@ -94,6 +94,7 @@ class FullNodeDurabilityTest {
 
           Scripts.awaitCondition(
               cluster,
+              "delivery after the burst",
               () -> holders.stream().allMatch(it -> it.getAcceptedSequence() == 1),
               Duration.ofSeconds(15));
         });
