@@ -156,14 +156,17 @@ class ArchiveCommandsTest {
   @Test
   void historyDoesNotAgeByTheWallClock() throws Exception {
     members.get("a").leave().get();
-    Path history = directory.resolve("a/g000000000000_000000001-%018d-%018d.0.history".formatted(0, 0));
+    Path history =
+        directory.resolve("a/g000000000000_000000001-%018d-%018d.0.history".formatted(0, 0));
     Files.write(history, new byte[100]);
     MemberConfig.Builder config = createConfig("a").historyAge(Duration.ofSeconds(30));
 
     List<String> seeds = List.of(members.get("b").getSelf().address());
     members.put("a", Baton.join(config.seeds(seeds).build(), _ -> {}));
 
-    await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(directory.resolve("a/ages")) || !Files.exists(history));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Files.exists(directory.resolve("a/ages")) || !Files.exists(history));
     assertThat(history).exists();
   }
 

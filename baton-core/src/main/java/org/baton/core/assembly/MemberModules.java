@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.storage.record.HistoryRetention;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +27,7 @@ import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.member.transfer.StateTransfer;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.ModuleBindings;
+import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.system.FixedModule;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ProtocolStack;
@@ -83,8 +83,13 @@ record MemberModules(
     SwapPreparer preparer =
         stack.install(
             FixedModule.PREPARATION, context -> new SwapPreparer(context, local, terminator));
-    Optional<HistoryRetention> retention = local.platform().getDisk().map(disk -> new HistoryRetention(disk, local.config(), local.platform()::nanoTime));
-    ArchiveModule archive = stack.install(
+    Optional<HistoryRetention> retention =
+        local
+            .platform()
+            .getDisk()
+            .map(disk -> new HistoryRetention(disk, local.config(), local.platform()::nanoTime));
+    ArchiveModule archive =
+        stack.install(
             FixedModule.ARCHIVE,
             context ->
                 new ArchiveModule(
@@ -92,13 +97,18 @@ record MemberModules(
                     local,
                     protocolExecutor,
                     deliveryQueue,
-                    library, retention, terminator, port.sendQueue()::isFullyAccepted));
-    Optional<HistoryModule> history = retention.map(it ->
-                    stack.install(
-                        FixedModule.HISTORY,
-                        context ->
-                            new HistoryModule(
-                                context, local, protocolExecutor, deliveryQueue.getBacklog(), it)));
+                    library,
+                    retention,
+                    terminator,
+                    port.sendQueue()::isFullyAccepted));
+    Optional<HistoryModule> history =
+        retention.map(
+            it ->
+                stack.install(
+                    FixedModule.HISTORY,
+                    context ->
+                        new HistoryModule(
+                            context, local, protocolExecutor, deliveryQueue.getBacklog(), it)));
     RestartModule restart =
         stack.install(
             FixedModule.RESTART,

@@ -1,14 +1,14 @@
 package org.baton.simulator.disk;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.baton.api.MemberConfig;
 import org.baton.core.state.ArchivePosition;
@@ -51,7 +51,9 @@ class HistoryRetentionTest {
       addSegment(disk, slot, slot * secondsPerSegment);
     }
 
-    assertThat(listHistory(disk)).as(name).map(it -> it.start().slotIndex())
+    assertThat(listHistory(disk))
+        .as(name)
+        .map(it -> it.start().slotIndex())
         .hasSize(expectedCount)
         .allMatch(slot -> slot >= 200 - expectedCount);
   }
@@ -149,7 +151,10 @@ class HistoryRetentionTest {
   private void trimHistory(SimulatedDisk disk, long nowSeconds) throws IOException {
     monotonicSeconds = nowSeconds;
     retentions
-        .computeIfAbsent(disk, _ -> new HistoryRetention(disk, config.build(), () -> SECONDS.toNanos(monotonicSeconds)))
+        .computeIfAbsent(
+            disk,
+            _ ->
+                new HistoryRetention(disk, config.build(), () -> SECONDS.toNanos(monotonicSeconds)))
         .trimHistory(0);
   }
 

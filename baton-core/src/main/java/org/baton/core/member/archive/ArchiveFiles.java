@@ -1,6 +1,5 @@
 package org.baton.core.member.archive;
 
-import org.baton.core.platform.Platform;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.baton.api.Artifact;
 import org.baton.api.Snapshot;
 import org.baton.core.block.CompressionPolicy;
 import org.baton.core.platform.Disk;
+import org.baton.core.platform.Platform;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Durability;
 import org.baton.core.state.Generation;
@@ -74,7 +74,12 @@ final class ArchiveFiles {
   private volatile boolean onlyArchive;
 
   /** Creates an empty archive that starts at {@code start}. */
-  ArchiveFiles(Disk directory, Durability durability, ArchivePosition start, LocalMember local, HistoryRetention retention)
+  ArchiveFiles(
+      Disk directory,
+      Durability durability,
+      ArchivePosition start,
+      LocalMember local,
+      HistoryRetention retention)
       throws IOException {
     generation = durability.identifyGeneration();
     endMarks = new EndMark.Writer(directory);
@@ -82,7 +87,7 @@ final class ArchiveFiles {
     catalog = new ArchiveCatalog(disk);
     archive = catalog.createArchive(generation, local);
     this.retention = retention;
- platform = local.platform();
+    platform = local.platform();
     catalog.retireGenerations(durability::isSupersededAttempt, platform.getEpochSeconds());
     retention.trimHistory(0);
     usableBytes = disk.getUsableBytes();

@@ -1,6 +1,5 @@
 package org.baton.core.member.archive;
 
-import org.baton.core.storage.record.HistoryRetention;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -22,6 +21,7 @@ import org.baton.core.service.SwapPreparation;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.core.system.LocalMember;
@@ -60,8 +60,8 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       SnapshotPort application,
       JarLibrary library,
- Optional<HistoryRetention> retention,
- Consumer<Termination> terminator,
+      Optional<HistoryRetention> retention,
+      Consumer<Termination> terminator,
       BooleanSupplier areSendsAccepted) {
     this.local = local;
     this.node = context.require(OwnNode.SERVICE);
@@ -75,7 +75,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             context,
             local,
             protocolExecutor,
-            library, retention, snapshots,
+            library,
+            retention,
+            snapshots,
             reporter,
             this::reconcileArchiver);
     this.heldEntries = new HeldEntryTransfer(context, local, protocolExecutor, () -> isArchiving);

@@ -1,6 +1,5 @@
 package org.baton.core.member.archive;
 
-import org.baton.core.storage.record.HistoryRetention;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.baton.core.platform.Disk;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Durability;
 import org.baton.core.storage.record.ArchivedSlot;
+import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.segment.DiskQueue;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -97,7 +97,8 @@ final class ArchiveSession {
     this.nextAuditNanos = roomNanos + AuditedDisk.INTERVAL_NANOS;
   }
 
-  void open(Durability durability, ArchivePosition start, HistoryRetention retention) { Disk disk = local.platform().getDisk().orElseThrow();
+  void open(Durability durability, ArchivePosition start, HistoryRetention retention) {
+    Disk disk = local.platform().getDisk().orElseThrow();
     entryQueue.run(
         () -> new ArchiveFiles(disk, durability, start, local, retention),
         created -> {

@@ -43,7 +43,7 @@ final class Archiver {
   private final LocalMember local;
   private final ArchiveQueues queues;
   private final JarLibrary library;
- private final Optional<HistoryRetention> retention;
+  private final Optional<HistoryRetention> retention;
   private final SnapshotScheduler snapshots;
   private final SyncReporter reporter;
   private final Runnable onProgress;
@@ -70,14 +70,14 @@ final class Archiver {
       LocalMember local,
       Executor protocolExecutor,
       JarLibrary library,
- Optional<HistoryRetention> retention,
- SnapshotScheduler snapshots,
+      Optional<HistoryRetention> retention,
+      SnapshotScheduler snapshots,
       SyncReporter reporter,
       Runnable onProgress) {
     this.local = local;
 
     this.library = library;
- this.retention = retention;
+    this.retention = retention;
     this.snapshots = snapshots;
     this.reporter = reporter;
     this.onProgress = onProgress;

@@ -161,7 +161,8 @@ final class Backfill {
       if (retention.hasSpaceForSegment() && gap.archive().getStart().equals(gap.end())) {
         long retiredSeconds = input.readLong();
         long ageSeconds = input.readLong();
- retention.recordCopy(FileCopy.importHistory(input, gap.archive(), retiredSeconds), ageSeconds);
+        retention.recordCopy(
+            FileCopy.importHistory(input, gap.archive(), retiredSeconds), ageSeconds);
       }
     }
     retention.trimHistory(0);

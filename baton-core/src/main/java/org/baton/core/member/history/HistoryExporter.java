@@ -1,16 +1,16 @@
 package org.baton.core.member.history;
 
-import java.util.function.ToLongFunction;
-import java.util.Optional;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.baton.api.Compression;
 import org.baton.api.Snapshot;
 import org.baton.core.block.CompressionPolicy;
@@ -32,16 +32,20 @@ final class HistoryExporter {
   private final Disk disk;
   private final Compression compression;
   private final LongSupplier epochSeconds;
- private final ToLongFunction<HistoryFile> ageSeconds;
+  private final ToLongFunction<HistoryFile> ageSeconds;
 
   /** Where the latest batches started and ended, which is where their readers retry or continue. */
   private final Deque<ArchiveReader.Bookmark> bookmarks = new ConcurrentLinkedDeque<>();
 
-  HistoryExporter(Disk disk, Compression compression, LongSupplier epochSeconds, ToLongFunction<HistoryFile> ageSeconds) {
+  HistoryExporter(
+      Disk disk,
+      Compression compression,
+      LongSupplier epochSeconds,
+      ToLongFunction<HistoryFile> ageSeconds) {
     this.compression = compression;
     this.disk = disk;
     this.epochSeconds = epochSeconds;
- this.ageSeconds = ageSeconds;
+    this.ageSeconds = ageSeconds;
   }
 
   /**

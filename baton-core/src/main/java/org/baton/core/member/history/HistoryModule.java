@@ -69,7 +69,11 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
   private boolean isFetching;
 
   public HistoryModule(
-      ModuleContext context, LocalMember local, Executor protocolExecutor, CatchUpPort backlog, HistoryRetention retention) {
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      CatchUpPort backlog,
+      HistoryRetention retention) {
     this.local = local;
     this.backlog = backlog;
     Clock clock = context.require(Clock.SERVICE);
@@ -79,7 +83,8 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
         new HistoryExporter(
             local.platform().getDisk().orElseThrow(),
             local.config().compression(),
-            local.platform()::getEpochSeconds, retention::getAgeSeconds);
+            local.platform()::getEpochSeconds,
+            retention::getAgeSeconds);
     transfer =
         new FileTransfer<>(
             context,

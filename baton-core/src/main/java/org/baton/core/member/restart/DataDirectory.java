@@ -226,8 +226,7 @@ final class DataDirectory {
 
   /** See {@link HistoryRetention#trimHistory}. */
   void trimHistory(LocalMember owner, long extraBytes) throws IOException {
-    new HistoryRetention(disk, owner.config(), owner.platform()::nanoTime)
-        .trimHistory(extraBytes);
+    new HistoryRetention(disk, owner.config(), owner.platform()::nanoTime).trimHistory(extraBytes);
   }
 
   private Inventory importArchive(StoredFile file, Archive archive, InputStream input)

@@ -11,7 +11,6 @@ import org.baton.api.Snapshot;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.MonitoredExport;
 import org.baton.core.platform.Disk;
-
 import org.baton.core.storage.segment.DiskQueue;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;

@@ -1,7 +1,5 @@
 package org.baton.core.storage.record;
 
-import org.baton.core.text.PlainTextLogger;
-import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -17,7 +15,8 @@ import org.baton.api.MemberConfig;
 import org.baton.core.platform.Disk;
 import org.baton.core.storage.segment.HistoryFile;
 import org.baton.core.storage.segment.RecordFiles;
-import org.baton.core.system.LocalMember;
+import org.baton.core.text.PlainTextLogger;
+import org.slf4j.Logger;
 
 /** Deletes the oldest history of a data directory. No decision uses the wall clock. Thread-safe. */
 public final class HistoryRetention {
@@ -49,7 +48,9 @@ public final class HistoryRetention {
   public HistoryRetention(Disk disk, MemberConfig config, LongSupplier monotonicNanos) {
     this.disk = disk;
     this.config = config;
-    ages = new HistoryAges(disk, config.historyAge(), () -> NANOSECONDS.toSeconds(monotonicNanos.getAsLong()));
+    ages =
+        new HistoryAges(
+            disk, config.historyAge(), () -> NANOSECONDS.toSeconds(monotonicNanos.getAsLong()));
   }
 
   /** Returns 0 until {@link #trimHistory} has found {@code file}. */
@@ -93,7 +94,11 @@ public final class HistoryRetention {
       if (ageSeconds >= config.historyAge().toSeconds()) {
         cause = "its age of " + ageSeconds + " s has reached historyAge";
       } else if (historyBytes > limitBytes) {
-        cause = "the history has " + historyBytes + " bytes, and its limit is " + (long) Math.max(limitBytes, 0);
+        cause =
+            "the history has "
+                + historyBytes
+                + " bytes, and its limit is "
+                + (long) Math.max(limitBytes, 0);
       } else if (missingFileCount > 0) {
         cause = "the file system has fewer than " + RESERVED_FILE_COUNT + " free inodes";
       } else {

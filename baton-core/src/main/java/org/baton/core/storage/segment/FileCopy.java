@@ -90,7 +90,8 @@ public final class FileCopy {
   /** Stores the segment as history, which no restart sees. */
   public static HistoryFile importHistory(InputStream input, Archive archive, long retiredSeconds)
       throws IOException {
-    Function<ArchivePosition, HistoryFile> files = start -> new HistoryFile(archive.getName(), start, retiredSeconds);
+    Function<ArchivePosition, HistoryFile> files =
+        start -> new HistoryFile(archive.getName(), start, retiredSeconds);
     return files.apply(copySegment(input, archive, files.andThen(HistoryFile::getName)));
   }
 
@@ -116,7 +117,7 @@ public final class FileCopy {
   }
 
   /** Returns the segment's start. */
- private static ArchivePosition copySegment(
+  private static ArchivePosition copySegment(
       InputStream input, Archive archive, Function<ArchivePosition, String> fileNames)
       throws IOException {
     DataInputStream data = new DataInputStream(input);
@@ -137,8 +138,9 @@ public final class FileCopy {
       }
       // No reader sees the marker before the sync, because the file has no name until then.
       writer.appendRecord(RecordKind.SYNCED, position);
-      writer.publishAs(fileNames.apply(start)); }
- return start;
+      writer.publishAs(fileNames.apply(start));
+    }
+    return start;
   }
 
   private static void writeBytes(DataOutputStream data, ByteBuffer bytes) throws IOException {

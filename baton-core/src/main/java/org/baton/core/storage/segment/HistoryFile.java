@@ -9,7 +9,8 @@ import org.baton.core.state.ArchivePosition;
  * A segment that no restart needs. Only its name has changed, so its checksums still cover the
  * segment's name.
  *
- * @param retiredSeconds when it became history, in seconds since 1970, for operators. That clock may have been wrong
+ * @param retiredSeconds when it became history, in seconds since 1970, for operators. That clock
+ *     may have been wrong
  */
 public record HistoryFile(String archiveName, ArchivePosition start, long retiredSeconds) {
   public static final String SUFFIX = ".history";

@@ -24,7 +24,8 @@ final class HistoryExporterTest {
   private static final Generation GENERATION = new Generation(1, 0);
 
   private final SimulatedDisk disk = new SimulatedDisk();
-  private final HistoryExporter exporter = new HistoryExporter(disk, Compression.NONE, () -> 0, _ -> 0);
+  private final HistoryExporter exporter =
+      new HistoryExporter(disk, Compression.NONE, () -> 0, _ -> 0);
 
   @BeforeEach
   void writeSegment() throws IOException {
