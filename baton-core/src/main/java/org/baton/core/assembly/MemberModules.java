@@ -27,6 +27,7 @@ import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.member.transfer.StateTransfer;
 import org.baton.core.stack.HandlerGuard;
 import org.baton.core.stack.ModuleBindings;
+import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.system.FixedModule;
 import org.baton.core.system.LocalMember;
 import org.baton.core.system.ProtocolStack;
@@ -82,6 +83,11 @@ record MemberModules(
     SwapPreparer preparer =
         stack.install(
             FixedModule.PREPARATION, context -> new SwapPreparer(context, local, terminator));
+    Optional<HistoryRetention> retention =
+        local
+            .platform()
+            .getDisk()
+            .map(disk -> new HistoryRetention(disk, local.config(), local.platform()::nanoTime));
     ArchiveModule archive =
         stack.install(
             FixedModule.ARCHIVE,
@@ -92,19 +98,17 @@ record MemberModules(
                     protocolExecutor,
                     deliveryQueue,
                     library,
+                    retention,
                     terminator,
                     port.sendQueue()::isFullyAccepted));
     Optional<HistoryModule> history =
-        local
-            .platform()
-            .getDisk()
-            .map(
-                _ ->
-                    stack.install(
-                        FixedModule.HISTORY,
-                        context ->
-                            new HistoryModule(
-                                context, local, protocolExecutor, deliveryQueue.getBacklog())));
+        retention.map(
+            it ->
+                stack.install(
+                    FixedModule.HISTORY,
+                    context ->
+                        new HistoryModule(
+                            context, local, protocolExecutor, deliveryQueue.getBacklog(), it)));
     RestartModule restart =
         stack.install(
             FixedModule.RESTART,

@@ -21,6 +21,7 @@ import org.baton.core.service.SwapPreparation;
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.record.LogEntry;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.core.system.LocalMember;
@@ -59,6 +60,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       SnapshotPort application,
       JarLibrary library,
+      Optional<HistoryRetention> retention,
       Consumer<Termination> terminator,
       BooleanSupplier areSendsAccepted) {
     this.local = local;
@@ -74,6 +76,7 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
             local,
             protocolExecutor,
             library,
+            retention,
             snapshots,
             reporter,
             this::reconcileArchiver);

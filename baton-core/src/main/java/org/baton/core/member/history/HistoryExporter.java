@@ -6,9 +6,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.baton.api.Compression;
 import org.baton.api.Snapshot;
 import org.baton.core.block.CompressionPolicy;
@@ -30,14 +32,20 @@ final class HistoryExporter {
   private final Disk disk;
   private final Compression compression;
   private final LongSupplier epochSeconds;
+  private final ToLongFunction<HistoryFile> ageSeconds;
 
   /** Where the latest batches started and ended, which is where their readers retry or continue. */
   private final Deque<ArchiveReader.Bookmark> bookmarks = new ConcurrentLinkedDeque<>();
 
-  HistoryExporter(Disk disk, Compression compression, LongSupplier epochSeconds) {
+  HistoryExporter(
+      Disk disk,
+      Compression compression,
+      LongSupplier epochSeconds,
+      ToLongFunction<HistoryFile> ageSeconds) {
     this.compression = compression;
     this.disk = disk;
     this.epochSeconds = epochSeconds;
+    this.ageSeconds = ageSeconds;
   }
 
   /**
@@ -135,11 +143,9 @@ final class HistoryExporter {
     if (archive != null) {
       ArchivePosition start =
           archive.listSegments().stream().filter(end::isAfter).toList().getLast();
-      output.writeLong(
-          archive
-              .findHistoryFile(start)
-              .map(HistoryFile::retiredSeconds)
-              .orElseGet(epochSeconds::getAsLong));
+      Optional<HistoryFile> file = archive.findHistoryFile(start);
+      output.writeLong(file.map(HistoryFile::retiredSeconds).orElseGet(epochSeconds::getAsLong));
+      output.writeLong(file.map(ageSeconds::applyAsLong).orElse(0L));
       FileCopy.exportSegment(archive, start, end, output);
     }
   }
