@@ -11,7 +11,6 @@ import org.baton.api.Snapshot;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.MonitoredExport;
 import org.baton.core.platform.Disk;
-import org.baton.core.storage.record.HistoryRetention;
 import org.baton.core.storage.segment.DiskQueue;
 import org.baton.core.system.LocalMember;
 import org.baton.core.text.PlainTextLogger;
@@ -50,7 +49,7 @@ final class HistoryCopier {
     this.local = local;
     this.diskQueue =
         new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);
-    this.watchdog = new DiskWatchdog(context, this::reportHang);
+    this.watchdog = new DiskWatchdog(context, local, "copying a file");
     this.transfer =
         new FileTransfer<>(
             context,
@@ -76,13 +75,6 @@ final class HistoryCopier {
           }
         };
     return new MonitoredExport(writer, () -> watchdog.isProgressing(task));
-  }
-
-  private void reportHang() {
-    LOG.error(
-        "{} answers a restart without its data directory, because copying a file has made no progress for {} s",
-        local.self(),
-        DiskWatchdog.TIMEOUT_SECONDS);
   }
 
   /** Tells whether this member can neither serve nor store the files of its inventory. */
@@ -196,7 +188,7 @@ final class HistoryCopier {
     runDiskTask(
         task,
         () -> {
-          long epochSeconds = new HistoryRetention(local).getEpochSeconds();
+          long epochSeconds = local.platform().getEpochSeconds();
           directory.retireArchives(superseded, epochSeconds);
           directory.deleteSpareSnapshot(snapshot, epochSeconds);
           return snapshot;
