@@ -10,7 +10,12 @@ package org.baton.simulator.cost;
  * @param deliveryNanos for passing one message to the application
  */
 public record CostModel(
-    long wakeUpNanos, long frameNanos, double byteNanos, long handshakeNanos, long deliveryNanos, Memory memory) {
+    long wakeUpNanos,
+    long frameNanos,
+    double byteNanos,
+    long handshakeNanos,
+    long deliveryNanos,
+    Memory memory) {
   /**
    * What memory costs the protocol thread.
    *
@@ -20,12 +25,19 @@ public record CostModel(
    * @param collectionNanos for a collection, which pauses the whole process
    */
   public record Memory(
-      double writtenByteNanos, double allocatedByteNanos, long collectionIntervalBytes, long collectionNanos) {
+      double writtenByteNanos,
+      double allocatedByteNanos,
+      long collectionIntervalBytes,
+      long collectionNanos) {
     public static final Memory FREE = new Memory(0, 0, Long.MAX_VALUE, 0);
   }
 
   public CostModel(
-      long wakeUpNanos, long frameNanos, double byteNanos, long handshakeNanos, long deliveryNanos) {
+      long wakeUpNanos,
+      long frameNanos,
+      double byteNanos,
+      long handshakeNanos,
+      long deliveryNanos) {
     this(wakeUpNanos, frameNanos, byteNanos, handshakeNanos, deliveryNanos, Memory.FREE);
   }
 }

@@ -59,7 +59,8 @@ final class HostedProcess implements ProcessCosts {
   public long chargeFrame(Frame frame, long startNanos) {
     long byteNanos = Math.round(model.byteNanos() * frame.getByteCount());
     return addGarbage(
-        frame.getByteCount(), protocolThread.chargeWork(model.frameNanos() + byteNanos, startNanos));
+        frame.getByteCount(),
+        protocolThread.chargeWork(model.frameNanos() + byteNanos, startNanos));
   }
 
   @Override
@@ -144,7 +145,9 @@ final class HostedProcess implements ProcessCosts {
     return connections.values().stream().mapToLong(Connection::getQueuedBytes).sum();
   }
 
-  /** Returns when the protocol thread continues. A collection is work, so starvation stretches it. */
+  /**
+   * Returns when the protocol thread continues. A collection is work, so starvation stretches it.
+   */
   private long addGarbage(long byteCount, long startNanos) {
     garbageBytes += byteCount;
     if (garbageBytes < model.memory().collectionIntervalBytes()) {

@@ -52,9 +52,14 @@ public final class OverloadRun {
 
   /** {@code onStart} gets the formed group, just before the load starts. */
   static Outcome runSeed(
-      long seed, OverloadSettings settings, CostModel.Memory memoryCosts, @Nullable Consumer<String> traceOutput, Consumer<Cluster> onStart) {
+      long seed,
+      OverloadSettings settings,
+      CostModel.Memory memoryCosts,
+      @Nullable Consumer<String> traceOutput,
+      Consumer<Cluster> onStart) {
     // journal/decisions/simulator-costs.md derives these values.
-    var costs = new CostModel(20_000, 15_000, 1, 3_000_000, 200 * OpenLoopLoad.BATCH_SIZE, memoryCosts);
+    var costs =
+        new CostModel(20_000, 15_000, 1, 3_000_000, 200 * OpenLoopLoad.BATCH_SIZE, memoryCosts);
     var hardware = new CompletableFuture<Hardware>();
     return new Simulation(seed, settings.createClusterSettings(), traceOutput)
         .run(
@@ -63,7 +68,10 @@ public final class OverloadRun {
               hardware.complete(new Hardware(cluster.getWorld(), costs, settings.hosts()));
               cluster.startInitialMembers();
             },
-            cluster -> {onStart.accept(cluster); new OverloadRun(cluster, settings, hardware.join()).runIncidents();});
+            cluster -> {
+              onStart.accept(cluster);
+              new OverloadRun(cluster, settings, hardware.join()).runIncidents();
+            });
   }
 
   private void runIncidents() {

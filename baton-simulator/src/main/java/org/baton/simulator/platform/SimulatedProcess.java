@@ -524,8 +524,7 @@ public final class SimulatedProcess implements Platform, Network {
 
   private NodeMemory attachTo(InProcessNode node, long nodeId) {
     nodeMemories.add(
-        node.attach(
-            nodeId, self.id(), new SimulatedNodeThread(events, nodeThread, this)));
+        node.attach(nodeId, self.id(), new SimulatedNodeThread(events, nodeThread, this)));
     return nodeMemories.getLast();
   }
 
