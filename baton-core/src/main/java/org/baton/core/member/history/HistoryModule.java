@@ -12,7 +12,7 @@ import org.baton.api.Termination;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
-import org.baton.core.platform.Disk;
+
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
@@ -54,6 +54,7 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
       Executor protocolExecutor,
       CatchUpPort backlog,
       MemoryHistory memoryHistory,
+      Optional<HistoryRetention> retention,
       Consumer<Termination> terminator) {
     this.local = local;
     this.backlog = backlog;
@@ -78,16 +79,15 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     fetcher =
         new GapFetcher(
             context, local, backlog, new HistoryReader(catchUpClient), proxyClient, this::findProxy, terminator);
-    diskParts = local.platform().getDisk().map(disk -> createDiskParts(context, protocolExecutor, disk));
+    diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
     backlog.limitMemory(
         this::getMaxBacklogBytes, () -> protocolExecutor.execute(fetcher::fetchNextBatch));
     context.subscribe(OwnNode.SERVICE, this);
   }
 
-  private DiskParts createDiskParts(ModuleContext context, Executor protocolExecutor, Disk disk) {
-    var retention = new HistoryRetention(local);
+  private DiskParts createDiskParts(ModuleContext context, Executor protocolExecutor, HistoryRetention retention) {
     return new DiskParts(
-        new HistoryExporter(disk, local.config().compression(), retention::getEpochSeconds),
+        new HistoryExporter(local.platform().getDisk().orElseThrow(), local.config().compression(), local.platform()::getEpochSeconds, retention::getAgeSeconds),
         new Backfill(context, local, protocolExecutor, retention, backfillClient, this::isSynced),
         new HistoryTrimmer(context, local, protocolExecutor, retention));
   }
