@@ -89,8 +89,8 @@ final class FlowControlTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 20, 2", "9, 3, 1"})
-  void slowTenthOrOneSlowHostDelaysNobody(int memberCount, int hostCount, int slowHostCount) {
+  @CsvSource({"20, 20, 2", "9, 3, 1", "21, 21, 7", "20, 10, 3", "14, 6, 2"})
+  void slowThirdOfTheHostsDelaysNobody(int memberCount, int hostCount, int slowHostCount) {
     Scripts.assertPasses(
         1,
         createSettings(memberCount).withHostCount(hostCount),

@@ -155,7 +155,7 @@ final class LagPolicy {
   }
 
   /**
-   * In a lasting overload the slowest tenth always falls behind, and evicting it would only shrink
+   * In a lasting overload the slowest third always falls behind, and evicting it would only shrink
    * the group. So senders then wait for a laggard that has at least half of the others' rate.
    */
   Assessment assessVoters(boolean isOverloaded, long nowNanos) {

@@ -1,6 +1,10 @@
 package org.baton.core.node.flow;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,20 +16,21 @@ import org.baton.core.timing.TimingConfig;
 
 /**
  * The index that the group has consumed: the lowest among the voters, without those that consume
- * nothing and without the slowest tenth. At least half of the voters have reached it, or are taking
+ * nothing and without the slowest third. At least half of the voters have reached it, or are taking
  * a snapshot.
  */
 final class Pace {
   /** A voter is skipped when it has reported no progress for this long. */
   static final long INACTIVITY_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
 
-  private static final int VOTERS_PER_SKIPPED_VOTER = 10;
+  /** One voter in this many is skipped, or one host in this many if that is more. */
+  private static final int SKIP_DIVISOR = 3;
 
   /** A voter that is behind the pace spends one in this many messages on catching up. */
   private static final int CATCH_UP_DIVISOR = 8;
 
   private static final class Voter {
-    int hostVoterCount;
+    String host = "";
     long consumedIndex;
     long progressNanos = Long.MIN_VALUE / 2;
     boolean isAwaited;
@@ -43,6 +48,7 @@ final class Pace {
   }
 
   private Map<Long, Voter> voters = Map.of();
+  private final Map<String, Integer> voterCountsByHost = new HashMap<>();
   private long index;
   private long inactivityNanos = INACTIVITY_NANOS;
 
@@ -52,13 +58,13 @@ final class Pace {
   }
 
   void setVoters(List<Peer> members) {
-    Map<String, Integer> countsByHost = new HashMap<>();
-    members.forEach(member -> countsByHost.merge(member.host(), 1, Integer::sum));
+    voterCountsByHost.clear();
+    members.forEach(member -> voterCountsByHost.merge(member.host(), 1, Integer::sum));
     Map<Long, Voter> previous = voters;
     voters = new LinkedHashMap<>();
     for (Peer member : members) {
       Voter voter = previous.getOrDefault(member.id(), new Voter());
-      voter.hostVoterCount = countsByHost.getOrDefault(member.host(), 1);
+      voter.host = member.host();
       voters.put(member.id(), voter);
     }
   }
@@ -97,32 +103,38 @@ final class Pace {
   /** Advances the pace as far as the reports allow. */
   void updateIndex(long nowNanos) {
     long[] positions = new long[voters.size()];
-    long[] activePositions = new long[voters.size()];
+    List<Voter> activeVoters = new ArrayList<>(voters.size());
     long limit = Long.MAX_VALUE;
-    long slowestPosition = Long.MAX_VALUE;
     long highestPosition = 0;
-    int slowestHostCount = 0;
     int count = 0;
     for (Voter voter : voters.values()) {
       boolean isActive = nowNanos - voter.progressNanos < inactivityNanos;
-      positions[count] = voter.isTakingSnapshot && !isActive ? Long.MAX_VALUE : voter.getPosition();
+      positions[count++] =
+          voter.isTakingSnapshot && !isActive ? Long.MAX_VALUE : voter.getPosition();
       highestPosition = Math.max(highestPosition, voter.getPosition());
-      activePositions[count] = isActive ? voter.getPosition() : Long.MAX_VALUE;
-      if (activePositions[count++] < slowestPosition) {
-        slowestPosition = voter.getPosition();
-        slowestHostCount = voter.hostVoterCount;
-      }
       limit = voter.isAwaited ? Math.min(limit, voter.getPosition()) : limit;
+      if (isActive) {
+        activeVoters.add(voter);
+      }
     }
-    limit = Math.min(limit, highestPosition);
     Arrays.sort(positions);
-    Arrays.sort(activePositions);
-    int minorityCount = (count - 1) / 2;
-    int skippedCount =
-        Math.clamp(
-            Math.ceilDiv(count, VOTERS_PER_SKIPPED_VOTER),
-            slowestHostCount <= minorityCount ? slowestHostCount : 0,
-            minorityCount);
-    advanceTo(Math.min(limit, Math.min(activePositions[skippedCount], positions[count / 2])));
+    activeVoters.sort(Comparator.comparingLong(Voter::getPosition));
+    int skippedCount = countSkippedVoters(activeVoters);
+    if (skippedCount < activeVoters.size()) {
+      limit = Math.min(limit, activeVoters.get(skippedCount).getPosition());
+    }
+    advanceTo(Math.min(limit, Math.min(highestPosition, positions[count / 2])));
+  }
+
+  /** Hosts count whole, as long as a majority of the voters remains. */
+  private int countSkippedVoters(List<Voter> slowestFirst) {
+    int maxHostCount = Math.max(voterCountsByHost.size() / SKIP_DIVISOR, 1);
+    int count = 0;
+    for (String host :
+        slowestFirst.stream().map(it -> it.host).distinct().limit(maxHostCount).toList()) {
+      int newCount = count + requireNonNull(voterCountsByHost.get(host));
+      count = 2 * newCount < voters.size() ? newCount : count;
+    }
+    return Math.max(count, voters.size() / SKIP_DIVISOR);
   }
 }
