@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.timing.Crowding;
+import org.baton.core.timing.TimingConfig;
 
 /** The threads, time, network and storage of one member. */
 public interface Platform {
@@ -20,14 +21,23 @@ public interface Platform {
   /** Returns a monotonic time with an arbitrary origin. */
   long nanoTime();
 
-  /** Returns the wall clock, which is only for the timestamps of runs. */
+  /** Returns the wall clock, which is only for the timestamps of runs and the names of files. */
   long getEpochMicros();
+
+  default long getEpochSeconds() {
+    return getEpochMicros() / 1_000_000;
+  }
 
   /** Returns the generator for the protocol thread. */
   RandomGenerator getRandom();
 
   default Crowding getCrowding() {
     return Crowding.NONE;
+  }
+
+  /** Returns the time after which the loops of one turn of the protocol thread stop. */
+  default long getTurnBudgetNanos() {
+    return TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
   }
 
   /** Returns the limit of the JVM's heap. */
