@@ -1,5 +1,9 @@
 package org.baton.core.member.delivery;
 
+import java.nio.ByteBuffer;
+import org.baton.core.state.ArchivePosition;
+import org.baton.core.member.history.CatchUpPort;
+import org.baton.core.member.history.MemoryHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -31,6 +35,57 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
 
   private final DeliveryQueue queue =
       new DeliveryQueue(SELF, _ -> {}, Runnable::run, new SnapshotDelay(() -> 0), this);
+
+  private final SendQueue sends =
+      new SendQueue(
+          SELF.id(), 1000, () -> 0, Runnable::run, () -> Platform.ThreadRole.OTHER, () -> {});
+
+  @Test
+  void sendsInAGapAreAcceptedOnlyOnceTheGapIsDurable() {
+    StreamConsumer consumer = createEnteredConsumer(_ -> {});
+    sends.open();
+    for (int count = 0; count < 2; count++) {
+      sends.offer(ByteBuffer.allocate(1));
+      sends.pollRun();
+    }
+
+    consumer.accept(createGap(9), 0);
+    consumer.accept(new StreamRecord.Durable(8, 0), 0);
+    consumer.endBatch();
+    assertThat(consumer.getExecutedPosition().slotIndex()).isEqualTo(9);
+    assertThat(sends.getAcceptedSequence()).isZero();
+    assertThat(queue.getBacklog().findGap()).isEmpty();
+
+    consumer.accept(new StreamRecord.Durable(9, 0), 0);
+    consumer.endBatch();
+    assertThat(sends.getAcceptedSequence()).isOne();
+    assertThat(queue.getBacklog().findGap())
+        .contains(new CatchUpPort.Gap(ArchivePosition.ORIGIN, 7));
+  }
+
+  @Test
+  void gapThatTheMemberHasExecutedIsIgnored() {
+    StreamConsumer consumer = createEnteredConsumer(_ -> {});
+    acceptDurableSlot(consumer, Optional.empty());
+
+    consumer.accept(createGap(1), 0);
+    consumer.accept(new StreamRecord.Durable(1, 0), 0);
+    consumer.endBatch();
+
+    assertThat(queue.getConsumedSlot()).isOne();
+    assertThat(queue.getBacklog().hasGap()).isFalse();
+  }
+
+  /** The gap has five messages, of which one is this member's. */
+  private static StreamRecord createGap(long lastSlot) {
+    return new StreamRecord.Skipped(
+        new ArchivePosition(lastSlot, 5),
+        Math.min(lastSlot, 7),
+        START,
+        START.state(),
+        Map.of(SELF.id(), 1L),
+        Optional.empty());
+  }
 
   /** On a follower, the protocol thread can terminate before the node thread ends its batch. */
   @Test
@@ -99,13 +154,11 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
 
   private StreamConsumer createEnteredConsumer(Consumer<Termination> terminator) {
     queue.skipRestore();
-    var sends =
-        new SendQueue(
-            SELF.id(), 1000, () -> 0, Runnable::run, () -> Platform.ThreadRole.OTHER, () -> {});
+    var local = new LocalMember(SELF, CONFIG, false, createClockStub(), new Counters());
     var consumer =
         new StreamConsumer(
-            new LocalMember(SELF, CONFIG, false, createClockStub(), new Counters()),
-            new DurableOutput(() -> 0, sends, queue, new StatusPublisher()),
+            local,
+ new DurableOutput(() -> 0, sends, queue, new StatusPublisher(), new MemoryHistory(local, () -> false)),
             _ -> {},
             terminator,
             _ -> {});
