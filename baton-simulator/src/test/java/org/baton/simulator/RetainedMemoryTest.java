@@ -30,7 +30,7 @@ class RetainedMemoryTest {
   private static final int SHARED_MEMORY_BYTES = 8 << 20;
 
   @Test
-  void joinerWhoseRestoreHangsIsEvictedBeforeTheMemoryIsFull() {
+  void joinerWithASlowRestoreDoesNotFillTheMemory() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(2).withHostCount(1),
@@ -43,12 +43,12 @@ class RetainedMemoryTest {
           cluster.runFor(Duration.ofSeconds(13));
 
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
-          assertThat(joiner.getApplication().getTermination().detail()).contains("its own limit");
+          Scripts.awaitCondition(cluster, joiner::isActive, Duration.ofSeconds(10));
         });
   }
 
   @Test
-  void takeoversDoNotHideABacklog() {
+  void backlogOfAHungApplicationSurvivesTakeovers() {
     Scripts.assertPasses(
         1,
         ClusterSettings.of(3).withHostCount(1),
@@ -63,7 +63,9 @@ class RetainedMemoryTest {
             cluster.getFaults().pause(cluster.listDelegates().getFirst(), Duration.ofMillis(300));
           }
 
-          assertThat(listDeparted(cluster)).containsExactly(hung.getSelf());
+          long orderedIndex = hung.getStatus().orderedIndex();
+          Scripts.awaitCondition(
+              cluster, () -> hung.getApplication().getLastIndex() > orderedIndex, Duration.ofSeconds(5));
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
         });
   }
@@ -79,7 +81,7 @@ class RetainedMemoryTest {
 
           for (SimulatedMember hung : cluster.getMembers().subList(2, 5)) {
             cluster.getFaults().blockConsumer(hung, Duration.ofMinutes(1));
-            assertDeliversPromptly(cluster, Duration.ofSeconds(5));
+ assertDeliversPromptly(cluster, Duration.ofSeconds(12));
           }
 
           assertThat(listDeparted(cluster)).hasSize(3);

@@ -108,6 +108,7 @@ public final class Follower {
 
   /** Runs on the node thread, and returns the time until it must run again. */
   public long poll() {
+    port.backlog().dropSlots(pins.findLastExcessSlot(memory.getLogCapacityBytes() / 8));
     long term = memory.getState().term();
     long previousNanos = fetchedNanos;
     long previousEnd = readPosition;
@@ -330,7 +331,7 @@ public final class Follower {
 
   /** Also releases the records that the application has consumed or dropped. */
   private void publishReport() {
-    port.backlog().dropSlots(pins.findLastExcessSlot(memory.getLogCapacityBytes() / 8));
+    
     MemberReport report = port.report().get();
     pins.releaseRecords(report.releasedSlot());
     memory.publishReport(reportCodec.encode(report));

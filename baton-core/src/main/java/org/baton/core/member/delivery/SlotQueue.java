@@ -25,7 +25,7 @@ final class SlotQueue {
       long blockBytes = slot.estimateSize().storedBytes();
       var sized =
           new SizedSlot(
-              slot, blockBytes, slot.estimateHeapBytes() + (slot.isInNodeLog() ? 0 : blockBytes));
+              slot, blockBytes, Math.max(slot.estimateHeapBytes(), slot.isInNodeLog() ? 0 : blockBytes));
       olderSlots.add(sized);
       storedBytes += sized.storedBytes();
       privateBytes += sized.privateBytes();
@@ -55,7 +55,7 @@ final class SlotQueue {
     return storedBytes;
   }
 
-  /** Returns what the slots take of the process's own memory, without the last addition. */
+  /** Returns what the slots take of the heap or of direct memory, without the last addition. */
   long getPrivateBytes() {
     return privateBytes;
   }

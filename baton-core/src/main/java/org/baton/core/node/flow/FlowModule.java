@@ -60,7 +60,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   private final LateSenders lateSenders;
   private final Timer timer;
   private final TargetDelay targetDelay;
-  private final LagPolicy lagPolicy = new LagPolicy();
+  private final LagPolicy lagPolicy;
   private final CreditController controller = new CreditController();
 
   private Peer leader;
@@ -78,6 +78,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   /** {@code lastCredit} is that of the delegate's member, so that a takeover keeps the window. */
   public FlowModule(ModuleContext context, LocalMember local, Credit lastCredit) {
     this.self = local.self();
+    this.lagPolicy = new LagPolicy(local.config().retentionBytes());
     this.delegate = local.member();
     this.leader = self;
     this.slotSource = self;

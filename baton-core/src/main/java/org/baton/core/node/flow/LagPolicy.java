@@ -73,6 +73,10 @@ final class LagPolicy {
   private final Map<Long, Progress> voters = new LinkedHashMap<>();
   private int voterCount;
   private boolean hasArchives;
+
+  /** What the keepers of a memory-only group retain, if their setting is this member's. */
+  private final long historyBytes;
+
   private long retentionBytes = Long.MAX_VALUE;
 
   /** When the log was last stalled, or most voters lagged. Lag until then evicts nobody. */
@@ -80,6 +84,10 @@ final class LagPolicy {
 
   /** The nodes that retain enough for a lagging one to matter, as of the last assessment. */
   private List<Retention> retentions = List.of();
+
+  LagPolicy(long historyBytes) {
+    this.historyBytes = historyBytes;
+  }
 
   void setGroup(List<Peer> members, boolean isDurable) {
     hasArchives = isDurable;
@@ -183,11 +191,11 @@ final class LagPolicy {
       }
       long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
       double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
-      double historyUsage = hasArchives ? 0 : (double) lag.byteCount() / retentionBytes;
-      boolean isRecent = lagNanos <= MIN_EVICTION_LAG_NANOS;
+      double historyUsage = hasArchives ? 0 : (double) lag.byteCount() / historyBytes;
+      
       if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
           || (!hasArchives && timeFraction > 1)
-          || (historyUsage > EVICTION_USAGE && !isRecent)) {
+          || (historyUsage > EVICTION_USAGE && lagNanos > MIN_EVICTION_LAG_NANOS)) {
         String reason =
             "it lags by %d ms and %d bytes"
                 .formatted(NANOSECONDS.toMillis(lag.nanos()), lag.byteCount());
@@ -196,11 +204,12 @@ final class LagPolicy {
         findExcessRetention(report.executedSlot(), voter.reportNanos)
             .ifPresent(reason -> removals.add(new Removal(entry.getKey(), false, reason)));
       }
-      double usage = Math.max(historyUsage, computeNodeUsage(report.executedSlot()));
+      double nodeUsage = computeNodeUsage(report.executedSlot());
+ double usage = Math.max(historyUsage, nodeUsage);
       boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
       // A tolerated pause must not outlast a small history.
-      if (usage > 1
-          || (historyUsage > 0.5 && isRecent)
+      if (nodeUsage > 1
+ || (historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
           || (isOverloaded
               && hasHalfRate
               && Math.max(timeFraction, usage / EVICTION_USAGE) > 0.5)) {

@@ -28,10 +28,10 @@ class LagPolicyTest {
 
   private static final int VOTER_COUNT = 10;
 
-  private final LagPolicy policy = new LagPolicy();
+  
   private final Laggard laggard;
   private long lastVoterRetentionBytes = Long.MAX_VALUE;
-  private long firstVoterRetentionBytes = Long.MAX_VALUE;
+  private long historyBytes = Long.MAX_VALUE;
   private boolean isOverloaded;
 
   LagPolicyTest(Laggard laggard) {
@@ -80,21 +80,22 @@ class LagPolicyTest {
   }
 
   @Test
-  void retentionOfAnotherVoterLimitsTheHistoryOfEveryLaggard() {
+  void retentionOfAnotherVoterLimitsOnlyALaggingNode() {
     lastVoterRetentionBytes = 5000;
 
-    assertThat(assessAfter(1, 50, 20).removals()).hasSize(1);
+    assertThat(assessAfter(1, 50, 20).removals()).hasSize(laggard == Laggard.NODE ? 1 : 0);
   }
 
   private void limitRetentionForLaggard(long byteCount) {
     switch (laggard) {
       case NODE -> lastVoterRetentionBytes = byteCount;
-      case APPLICATION -> firstVoterRetentionBytes = byteCount;
+      case APPLICATION -> historyBytes = byteCount;
     }
   }
 
   private LagPolicy.Assessment assessAfter(int slowCount, int ratePercent, int seconds) {
-    policy.setGroup(
+    var policy = new LagPolicy(historyBytes);
+ policy.setGroup(
         LongStream.rangeClosed(1, VOTER_COUNT)
             .mapToObj(id -> new Peer(id, "m", "h", "h:" + id))
             .toList(),
@@ -118,9 +119,7 @@ class LagPolicyTest {
     long executedSlot = laggard == Laggard.NODE ? consumedSlot : slot;
     long stableSlot = laggard == Laggard.NODE ? slot * ratePercent / 100 : slot;
     long limitBytes =
-        id == 1
-            ? firstVoterRetentionBytes
-            : id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
+        id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
     
     return new VoterProgress(
         consumedSlot,
