@@ -1,6 +1,9 @@
 /*
- * Founding a group (Founder, FoundingRecord): concurrent founders, crashes, joins and one emptied
- * directory.
+ * Founding a group (FoundingAuthorization, Founder, FoundingRecord): concurrent founders, crashes,
+ * joins and one emptied directory.
+ *
+ * An operator authorizes member 0 once, and a supervisor repeats every founder's command for ever.
+ * With MEMORY_ONLY, a crash erases everything but an authorization that is not yet consumed.
  *
  * A founder's participants are its seeds and itself. A request and its reply are one step, and the
  * founder acts on the reply arbitrarily late. A silent seed is one that is not scheduled. A history
@@ -8,7 +11,8 @@
  *
  * Properties:
  * - singleGroup: no group starts while a directory holds the history of another.
- * - foundingSucceeds: until a directory is emptied or has a history, some founder can still finish.
+ * - foundingSucceeds: until a directory is emptied or has a history, no seed's record stops every
+ *   founder.
  */
 
 #ifndef MEMBER_COUNT
@@ -34,9 +38,10 @@
 /* On disk, per member. 0 means none. A founder's first incarnation is named by its first ballot. */
 byte histories[MEMBER_COUNT], promises[MEMBER_COUNT], recordedFounders[MEMBER_COUNT];
 bool isOwn[MEMBER_COUNT];
+bool hasAuthorizationFile = true;
 /* In memory, per founder. */
 byte ballots[MEMBER_COUNT], confirmations[MEMBER_COUNT];
-bool isRecording[MEMBER_COUNT];
+bool isRecording[MEMBER_COUNT], isAuthorized[MEMBER_COUNT];
 byte usedBallots, faultCount;
 
 /* The arguments of one step. They are 0 between steps. */
@@ -55,10 +60,27 @@ hidden byte i, j, canFinish, singleGroup, foundingSucceeds;
 #define isAsked (ballots[founder] != 0 && hasBit(getParticipants(founder), member) && \
   (member == founder || hasBit(confirmations[founder], founder)))
 
+#if defined(BUG_FOUND_WITHOUT_AUTHORIZATION)
+#define canSeedsAuthorize true
+#elif defined(MEMORY_ONLY) && !defined(BUG_SEEDS_AUTHORIZE_MEMORY_ONLY)
+#define canSeedsAuthorize false
+#else
+#define canSeedsAuthorize (getParticipants(founder) != 1 << founder)
+#endif
+
 inline endAttempt(index) {
   ballots[index] = 0;
   confirmations[index] = 0;
   isRecording[index] = false
+}
+
+inline eraseMember() {
+  histories[member] = 0;
+  promises[member] = 0;
+  recordedFounders[member] = 0;
+  isOwn[member] = false;
+  isAuthorized[member] = false;
+  endAttempt(member)
 }
 
 inline answerFounder() {
@@ -102,6 +124,11 @@ active proctype runSystem() {
       endAttempt(founder);
       usedBallots = usedBallots | 1 << member;
       ballots[founder] = member + 1
+    :: hasAuthorizationFile ->
+#ifndef BUG_KEEP_AUTHORIZATION
+      hasAuthorizationFile = false;
+#endif
+      isAuthorized[0] = true
     :: isAsked && histories[member] == 0 &&
 #ifndef BUG_IGNORE_BALLOTS
        promises[member] <= ballots[founder] &&
@@ -114,7 +141,7 @@ active proctype runSystem() {
 #ifdef BUG_START_AFTER_PROMISES
     :: isPhaseComplete && histories[founder] == 0 -> d_step { startGroup() }
 #else
-    :: isPhaseComplete && !isRecording[founder] ->
+    :: isPhaseComplete && !isRecording[founder] && (isAuthorized[founder] || canSeedsAuthorize) ->
       isRecording[founder] = true;
       confirmations[founder] = 0
     :: isPhaseComplete && isRecording[founder] && histories[founder] == 0 -> d_step { startGroup() }
@@ -122,17 +149,20 @@ active proctype runSystem() {
     :: histories[member] == 0 && histories[founder] != 0 -> /* A join. */
       histories[member] = histories[founder];
       endAttempt(member)
-    :: endAttempt(member) /* A crash. */
+#ifdef MEMORY_ONLY
+    :: faultCount = 1; /* A crash. */
+      eraseMember()
+#else
+    :: endAttempt(member); /* A crash. */
+      isAuthorized[member] = false
 #ifdef BUG_PROMISE_IN_MEMORY
       promises[member] = 0
 #endif
     :: faultCount < FAULTS ->
       faultCount++;
-      histories[member] = 0;
-      promises[member] = 0;
-      recordedFounders[member] = 0;
-      isOwn[member] = false;
-      endAttempt(member)
+      hasAuthorizationFile = hasAuthorizationFile && member != 0;
+      eraseMember()
+#endif
     fi;
     d_step {
       checkProgress();

@@ -17,7 +17,8 @@ with Member(path, group) as member:
                 total = int(snapshot)
             case SnapshotRequest(request_id):
                 member.send_snapshot(request_id, b"%d" % total)
-            case View() if member.has_joined and not has_sent:
+            # A founder refuses sends until a second member has a copy.
+            case View(members=[_, _, *_]) if member.has_joined and not has_sent:
                 member.send_message(b"%d" % number)
                 has_sent = True
             case Message(payload=payload):

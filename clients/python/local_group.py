@@ -49,6 +49,9 @@ class LocalGroup(ExitStack):
             f"--data-directory={self._directory / name}",
             *([f"--socket={path}"] if has_socket else []),
         ]
+        if "--found" in options:
+            authorization = ["authorize-founding", str(self._directory / name)]
+            subprocess.run([*self._command, *authorization], stdout=subprocess.DEVNULL, check=True)
         daemon = subprocess.Popen([*self._command, *arguments, *options], stdout=subprocess.DEVNULL)
         self._daemons[name] = daemon
         self.callback(daemon.wait)

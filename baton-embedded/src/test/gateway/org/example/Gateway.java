@@ -22,6 +22,7 @@ public final class Gateway {
   public static void main(String[] arguments) throws Exception {
     Path directory = Path.of(arguments[0]);
     Baton.createCredentials(directory, "orders");
+    Baton.authorizeFounding(directory.resolve("a"));
     try (Monitor monitor = Monitor.start(MonitorConfig.onLoopback(0));
         Member founder = Baton.found(createConfig(directory, "a"), _ -> {});
         Member joiner =

@@ -13,15 +13,41 @@ public final class Baton {
   private Baton() {}
 
   /**
-   * Starts the first member of a new group. Call this once in the life of a group; every other
-   * member calls {@link #join}. With a data directory that has been used, it is the same as {@code
-   * join}, and never founds a second group. Give it the other members as seeds: it then waits until
-   * all of them run, and joins instead if one of them knows the group.
+   * Authorizes the next member that starts with {@code directory} to found a group. That start
+   * consumes the authorization. Call this once in the life of a group, as a step of its
+   * installation: a program that calls it at every start founds a second group when it loses its
+   * disk.
+   *
+   * @param directory the founder's data directory, or any directory for a memory-only group. It is
+   *     created if it does not exist
+   * @throws java.io.UncheckedIOException if {@code directory} holds the history of a group, is in
+   *     use, or cannot be written
+   */
+  public static void authorizeFounding(Path directory) {
+    loadImplementation().authorizeFounding(directory);
+  }
+
+  /**
+   * Starts the first member of a new group, and is the same as {@link #join} if its data directory
+   * or a seed knows of one. It waits until every seed runs.
+   *
+   * <p>It needs {@link #authorizeFounding}, unless it has a data directory and a seed other than
+   * itself. Otherwise the member terminates as {@link Termination.Cause#FAILED}.
    *
    * @throws java.io.UncheckedIOException if the bind address or the data directory is unavailable
    */
   public static Member found(MemberConfig config, Application application) {
     return loadImplementation().found(config, application);
+  }
+
+  /**
+   * Like {@link #found(MemberConfig, Application)}, for a memory-only group.
+   *
+   * @param foundingDirectory the argument of {@link #authorizeFounding}
+   * @throws IllegalArgumentException if {@code config} has a data directory
+   */
+  public static Member found(MemberConfig config, Application application, Path foundingDirectory) {
+    return loadImplementation().found(config, application, foundingDirectory);
   }
 
   /**
@@ -80,7 +106,11 @@ public final class Baton {
 
   /** Implemented by baton-runtime. Applications do not use this interface. */
   public interface Implementation {
+    void authorizeFounding(Path directory);
+
     Member found(MemberConfig config, Application application);
+
+    Member found(MemberConfig config, Application application, Path foundingDirectory);
 
     Member join(MemberConfig config, Application application);
 

@@ -10,8 +10,9 @@ public enum Refusal {
   /** The payload exceeds {@link Member#MAX_MESSAGE_BYTES}. */
   TOO_LARGE(-2),
   /**
-   * The member cannot reach a majority of its view, or a group with several archives has shrunk to
-   * this member.
+   * The member cannot reach a majority of its view, or is the only member of a group whose messages
+   * need two disks. A founder is until another member joins, unless {@link
+   * MemberConfig#archiveMembers} is 1.
    */
   NO_MAJORITY(-3),
   /** The member has not finished joining. */

@@ -206,8 +206,7 @@ final class Client implements Callable<Integer> {
         (thread, failure) -> log.accept(new Anomaly(thread.getName() + " threw " + failure)));
     Incarnation incarnation =
         new Incarnation(new ReplicatedState((long) stateMebibytes << 20), consumerDelay, log);
-    Member member =
-        found ? Baton.found(createConfig(), incarnation) : Baton.join(createConfig(), incarnation);
+    Member member = found ? startFounder(incarnation) : Baton.join(createConfig(), incarnation);
     log.accept(new Started(index, member.getSelf()));
     Requests requests =
         new Requests(member, log, Credentials.inDirectory(credentialsDirectory, "operator"));
@@ -362,6 +361,18 @@ final class Client implements Callable<Integer> {
           }
         };
     Thread.ofPlatform().daemon().name(name).start(load);
+  }
+
+  /** The seeds' data directories replace an authorization. Only the first process gets one. */
+  private Member startFounder(Incarnation incarnation) {
+    if (dataDirectory != null) {
+      return Baton.found(createConfig(), incarnation);
+    }
+    Path foundingDirectory = outputDirectory.resolve("founding");
+    if (Files.notExists(foundingDirectory)) {
+      Baton.authorizeFounding(foundingDirectory);
+    }
+    return Baton.found(createConfig(), incarnation, foundingDirectory);
   }
 
   private MemberConfig createConfig() {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.baton.api.Baton;
 import org.baton.cli.operator.AdminCommand;
 import org.baton.cli.operator.ArchiveCommand;
+import org.baton.cli.operator.AuthorizeFoundingCommand;
 import org.baton.cli.operator.ClusterCommand;
 import org.baton.cli.operator.CredentialsCommand;
 import org.baton.cli.operator.EvictCommand;
@@ -64,6 +65,7 @@ public final class BatonCommand {
           EvictCommand.class,
           ArchiveCommand.class,
           CredentialsCommand.class,
+          AuthorizeFoundingCommand.class,
           MemberCommand.class,
           DemoCommand.class,
           ScenarioCommand.class,

@@ -10,6 +10,7 @@ import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
+import org.baton.runtime.BatonRuntime;
 
 /**
  * The training run for the launcher's ahead-of-time cache. It runs operator commands against a
@@ -32,7 +33,7 @@ public final class StartupTraining {
             .credentials(Credentials.inDirectory(directory, "member"))
             .memoryOnly()
             .build();
-    try (Member member = Baton.found(config, _ -> {})) {
+    try (Member member = BatonRuntime.foundTemporaryGroup(config, _ -> {})) {
       member.whenJoined().orTimeout(1, TimeUnit.MINUTES).join();
       for (String command : COMMANDS) {
         List<String> words = new ArrayList<>(List.of(command.split(" ")));

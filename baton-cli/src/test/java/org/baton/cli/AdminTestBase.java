@@ -17,6 +17,7 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.SwapRecord;
+import org.baton.runtime.BatonRuntime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -95,7 +96,9 @@ abstract class AdminTestBase {
           }
         };
     members.add(
-        members.isEmpty() ? Baton.found(config, application) : Baton.join(config, application));
+        members.isEmpty()
+            ? BatonRuntime.foundTemporaryGroup(config, application)
+            : Baton.join(config, application));
     members.getLast().whenJoined().get();
     return members.getLast();
   }

@@ -21,6 +21,7 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.SendResult;
+import org.baton.runtime.BatonRuntime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,7 @@ class ArchiveCommandsTest {
 
   @BeforeEach
   void archivePayloads() throws Exception {
-    members.put("a", Baton.found(createConfig("a").build(), _ -> {}));
+    members.put("a", BatonRuntime.foundTemporaryGroup(createConfig("a").build(), _ -> {}));
     for (String name : List.of("b", "c")) {
       joinMember(name, members.get("a").getSelf().address()).whenJoined().get();
     }

@@ -7,9 +7,9 @@ import java.io.File;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
+import org.baton.runtime.BatonRuntime;
 import org.baton.runtime.NettyLogging;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +27,7 @@ class LibraryVersionsTest {
       }
       MemberConfig config =
           MemberConfig.builder("orders", "127.0.0.1:0").memoryOnly().disableSecurity().build();
-      try (Member member = Baton.found(config, _ -> {})) {
+      try (Member member = BatonRuntime.foundTemporaryGroup(config, _ -> {})) {
         member.whenJoined().join();
         System.out.println(member.multicast(new byte[1]).join());
         InternalLoggerFactory.getInstance("io.netty.Example").warn("a line of {}", "Netty");

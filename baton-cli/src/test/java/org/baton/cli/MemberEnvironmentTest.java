@@ -10,10 +10,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.baton.api.Baton;
 import org.baton.api.Credentials;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
+import org.baton.runtime.BatonRuntime;
 import org.baton.transport.security.CredentialGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +29,9 @@ class MemberEnvironmentTest {
   void statusAndCheckWarnOfAnExpiringCertificate(int validDays, boolean expectsWarning) {
     CredentialGenerator.generateAll(directory, "orders", Duration.ofDays(validDays));
     Credentials credentials = Credentials.inDirectory(directory, "member");
-    try (Member member = Baton.found(configureMember().credentials(credentials).build(), _ -> {})) {
+    try (Member member =
+        BatonRuntime.foundTemporaryGroup(
+            configureMember().credentials(credentials).build(), _ -> {})) {
       member.whenJoined().join();
       for (String command :
           List.of(
@@ -71,7 +73,8 @@ class MemberEnvironmentTest {
   /** Beside a member, looks a name up before and after it is added to the hosts file. */
   static final class LookupProcess {
     static void main() throws IOException {
-      Baton.found(configureMember().disableSecurity().build(), _ -> {}).close();
+      BatonRuntime.foundTemporaryGroup(configureMember().disableSecurity().build(), _ -> {})
+          .close();
       try {
         var _ = InetAddress.getAllByName("late.test");
       } catch (UnknownHostException _) {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.baton.api.Application;
-import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
+import org.baton.runtime.BatonRuntime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +23,7 @@ class MemberOptionsTest {
               .dataDirectory(Path.of(arguments[0]))
               .disableSecurity()
               .build();
-      try (Member member = Baton.found(config, new OversizedFirstSnapshot())) {
+      try (Member member = BatonRuntime.foundTemporaryGroup(config, new OversizedFirstSnapshot())) {
         member.whenJoined().join();
       }
     }

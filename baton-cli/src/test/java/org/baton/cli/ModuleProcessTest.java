@@ -21,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.baton.api.Artifact;
+import org.baton.api.Baton;
 import org.baton.api.MemberStatus;
 import org.baton.api.ModuleKind;
 import org.baton.api.Peer;
@@ -63,6 +64,7 @@ final class ModuleProcessTest {
 
   @BeforeEach
   void startGroup() throws Exception {
+    Baton.authorizeFounding(getDataDirectory(0));
     startMember(0, "--found");
     for (int index = 1; index < MEMBER_COUNT; index++) {
       startMember(index, "--seed=" + addresses.getFirst());

@@ -66,9 +66,9 @@ class SmallHeapTest {
   }
 
   private static Process startMember(Path directory) throws Exception {
-    ProcessBuilder builder =
-        CommandProcess.createFounder(directory, "--data-directory=" + directory.resolve("data"));
+    ProcessBuilder builder = CommandProcess.createFounder(directory, "--archive-members=1");
     builder.command().remove("--memory-only");
+    builder.command().replaceAll(it -> it.replace("--founding-directory", "--data-directory"));
     builder
         .command()
         .addAll(

@@ -16,6 +16,7 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.monitor.Monitor;
 import org.baton.monitor.MonitorConfig;
+import org.baton.runtime.BatonRuntime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -28,7 +29,7 @@ class StalledGroupTest {
     var release = new CompletableFuture<Void>();
     Application blocked = _ -> release.join();
     var settings = MemberConfig.builder("orders", "127.0.0.1:0").memoryOnly().disableSecurity();
-    try (Member sender = Baton.found(settings.build(), blocked);
+    try (Member sender = BatonRuntime.foundTemporaryGroup(settings.build(), blocked);
         Member second =
             Baton.join(settings.seeds(List.of(sender.getSelf().address())).build(), blocked);
         Member observer = Baton.join(settings.build(), _ -> {});

@@ -75,6 +75,7 @@ class RollingUpgradeTest {
     setVersion(newBuild, NEW_VERSION);
     Baton.createCredentials(directory.resolve("credentials"), "orders");
     Files.writeString(directory.resolve("member.toml"), CONFIG);
+    Baton.authorizeFounding(directory.resolve("m1"));
     Daemon founder = startDaemon(oldBuild, "m1", "127.0.0.1:0", "--found");
     String seedOption = "--seed=" + founder.address();
     List<Daemon> daemons =

@@ -14,6 +14,7 @@ import org.baton.api.Credentials;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
+import org.baton.runtime.BatonRuntime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,7 +50,9 @@ abstract class MonitorTestBase {
             .seeds(members.stream().map(Member::getSelf).map(Peer::address).toList())
             .build();
     Member member =
-        members.isEmpty() ? Baton.found(config, application) : Baton.join(config, application);
+        members.isEmpty()
+            ? BatonRuntime.foundTemporaryGroup(config, application)
+            : Baton.join(config, application);
     members.add(member);
     member.whenJoined().join();
     return member;

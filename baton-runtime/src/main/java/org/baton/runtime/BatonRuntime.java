@@ -1,6 +1,7 @@
 package org.baton.runtime;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +17,10 @@ import org.baton.api.ModuleDescription;
 import org.baton.api.ModuleSpec;
 import org.baton.api.SwapRequest;
 import org.baton.core.assembly.StackMember;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.ModuleLoader;
+import org.baton.core.storage.record.FoundingAuthorization;
+import org.baton.runtime.disk.FileDisk;
 import org.baton.runtime.loader.DetachedInstance;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.baton.runtime.loader.SwapSigner;
@@ -44,14 +48,52 @@ public final class BatonRuntime implements Baton.Implementation {
   }
 
   @Override
-  public Member found(MemberConfig requested, Application application) {
+  public void authorizeFounding(Path directory) {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      FoundingAuthorization.write(disk);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot authorize a founding in " + directory + ": " + e, e);
+    }
+  }
+
+  @Override
+  public Member found(MemberConfig config, Application application) {
+    return startFounder(config, application, () -> StartMode.FOUND_IF_AUTHORIZED);
+  }
+
+  @Override
+  public Member found(MemberConfig config, Application application, Path foundingDirectory) {
+    if (config.dataDirectory().isPresent()) {
+      throw new IllegalArgumentException(
+          "foundingDirectory is for a memory-only group; authorize the founding in the data directory");
+    }
+    return startFounder(config, application, () -> consumeAuthorization(foundingDirectory));
+  }
+
+  /** Founds a group without an authorization. No supervisor may repeat the calling program. */
+  public static Member foundTemporaryGroup(MemberConfig config, Application application) {
+    return startFounder(config, application, () -> StartMode.FOUND);
+  }
+
+  private static StartMode consumeAuthorization(Path directory) {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      return FoundingAuthorization.consume(disk) ? StartMode.FOUND : StartMode.FOUND_IF_AUTHORIZED;
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot use the founding directory " + directory + ": " + e, e);
+    }
+  }
+
+  /** Calls {@code mode} last, so that invalid settings or a used port consume no authorization. */
+  private static Member startFounder(
+      MemberConfig requested, Application application, Supplier<StartMode> mode) {
     checkNettyVersion();
     MemberConfig config = DirectMemoryLimit.limitRetention(requested);
     config.modules().forEach(spec -> validateFoundingModule(config, spec));
     return RuntimeMember.start(
         config,
         JarModuleLoader::new,
-        (self, platform) -> StackMember.found(self, config, application, platform));
+        (self, platform) -> StackMember.start(self, config, application, platform, mode.get()));
   }
 
   @Override
@@ -64,7 +106,7 @@ public final class BatonRuntime implements Baton.Implementation {
     return RuntimeMember.start(
         config,
         JarModuleLoader::new,
-        (self, platform) -> StackMember.join(self, config, application, platform));
+        (self, platform) -> StackMember.start(self, config, application, platform, StartMode.JOIN));
   }
 
   @Override

@@ -145,7 +145,7 @@ final class WarmUpGroup implements AutoCloseable {
       builder.disableSecurity();
     }
     if (members.isEmpty()) {
-      members.add(Baton.found(builder.build(), applications.get()));
+      members.add(BatonRuntime.foundTemporaryGroup(builder.build(), applications.get()));
     } else {
       builder.seeds(List.of(members.getFirst().getSelf().address()));
       members.add(Baton.join(builder.build(), applications.get()));

@@ -58,7 +58,10 @@ class ApiGuideTest {
     Total founderTotal = new Total();
     Total joinerTotal = new Total();
 
+    // Once, when the group is installed:
     Baton.createCredentials(directory, "orders");
+    Baton.authorizeFounding(directory.resolve("first"));
+
     MemberConfig.Builder settings =
         MemberConfig.builder("orders", "127.0.0.1:0")
             .credentials(Credentials.inDirectory(directory, "member"));

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.core.assembly.StackMember;
+import org.baton.core.member.join.StartMode;
 import org.baton.runtime.loader.JarModuleLoader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +48,7 @@ class HungDiskTest {
             JarModuleLoader::new,
             (self, platform) -> {
               platform.getBackgroundExecutor().execute(channel::blockInWrite);
-              return StackMember.found(self, config, _ -> {}, platform);
+              return StackMember.start(self, config, _ -> {}, platform, StartMode.FOUND);
             })) {
       member.whenJoined().join();
       channel.writeStarted.join();

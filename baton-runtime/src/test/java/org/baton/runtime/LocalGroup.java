@@ -28,6 +28,7 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Refusal;
 import org.baton.core.assembly.StackMember;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.ModuleLoader;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.loader.JarModuleLoader;
@@ -117,7 +118,9 @@ final class LocalGroup implements AfterEachCallback {
   Member startMember(RecordingApplication application, String bindAddress) {
     MemberConfig config = createBuilder(bindAddress).build();
     Member member =
-        applications.isEmpty() ? Baton.found(config, application) : Baton.join(config, application);
+        applications.isEmpty()
+            ? BatonRuntime.foundTemporaryGroup(config, application)
+            : Baton.join(config, application);
     configs.put(application, config);
     return register(application, member);
   }
@@ -175,7 +178,7 @@ final class LocalGroup implements AfterEachCallback {
             loaderFactory,
             (self, platform) -> {
               platforms.put(self, platform);
-              return StackMember.join(self, config, application, platform);
+              return StackMember.start(self, config, application, platform, StartMode.JOIN);
             });
     register(application, member).whenJoined().join();
     return application;

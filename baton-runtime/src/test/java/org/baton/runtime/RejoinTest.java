@@ -20,7 +20,7 @@ class RejoinTest {
     MemberConfig.Builder builder =
         MemberConfig.builder(LocalGroup.NAME, "127.0.0.1:0").memoryOnly().disableSecurity();
     MemberConfig config = builder.build();
-    Member member = Baton.found(config, new Total());
+    Member member = BatonRuntime.foundTemporaryGroup(config, new Total());
     Peer founder = member.getSelf();
     builder.seeds(List.of(founder.address()));
     try (Member second = Baton.join(builder.build(), new Total());

@@ -24,6 +24,7 @@ import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.api.Termination;
 import org.baton.core.assembly.StackMember;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.ApiGuideTest.Total;
@@ -207,7 +208,7 @@ class RestartSetupTest {
   }
 
   private Member found(MemberConfig config, Application application) {
-    members.add(Baton.found(config, application));
+    members.add(BatonRuntime.foundTemporaryGroup(config, application));
     assertThat(members.getLast().whenJoined()).succeedsWithin(TIMEOUT);
     return members.getLast();
   }

@@ -55,6 +55,7 @@ class SeedsTest {
   @Test
   void founderWhoseOnlySeedResolvesToItsOwnAddressFoundsAlone() throws IOException {
     int port = findFreePort();
+    Baton.authorizeFounding(directory.resolve("a"));
     assertJoins(
         startMember(Baton::found, configureMember("a", "127.0.0.1:" + port, "localhost:" + port)),
         1);
@@ -76,8 +77,9 @@ class SeedsTest {
 
   @Test
   void seedOfAnotherGroupWithTheSameNameIsSkippedOrNamed() {
-    Member foreign = startMember(Baton::found, configureMember("foreign", ANY_PORT));
-    Member founder = startMember(Baton::found, configureMember("a", ANY_PORT));
+    Member foreign =
+        startMember(BatonRuntime::foundTemporaryGroup, configureMember("foreign", ANY_PORT));
+    Member founder = startMember(BatonRuntime::foundTemporaryGroup, configureMember("a", ANY_PORT));
     String foreignSeed = foreign.getSelf().address();
     String ownSeed = founder.getSelf().address();
     Member joiner = startMember(Baton::join, configureMember("b", ANY_PORT, ownSeed));
@@ -99,7 +101,7 @@ class SeedsTest {
 
   @Test
   void joinerThatAdvertisesTheAddressOfALiveMemberIsRefused() {
-    Member founder = startMember(Baton::found, configureMember("a", ANY_PORT));
+    Member founder = startMember(BatonRuntime::foundTemporaryGroup, configureMember("a", ANY_PORT));
     assertJoins(founder, 1);
     String address = founder.getSelf().address();
     String alias = address.replace("127.0.0.1", "localhost");

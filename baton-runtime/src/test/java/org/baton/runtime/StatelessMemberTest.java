@@ -73,7 +73,8 @@ class StatelessMemberTest {
 
   @Test
   void wrapperOfAStatelessApplicationDonatesNoSnapshot() {
-    Member founder = Baton.found(createBuilder().memoryOnly().build(), new Wrapper());
+    Member founder =
+        BatonRuntime.foundTemporaryGroup(createBuilder().memoryOnly().build(), new Wrapper());
     members.add(founder);
     List<String> seeds = List.of(founder.getSelf().address());
     members.add(Baton.join(createBuilder().memoryOnly().seeds(seeds).build(), new Total()));
@@ -122,7 +123,7 @@ class StatelessMemberTest {
 
   private Member found(Application application) {
     members.add(
-        Baton.found(
+        BatonRuntime.foundTemporaryGroup(
             createBuilder().dataDirectory(directory.resolve("founder")).build(), application));
     return members.getLast();
   }

@@ -16,6 +16,7 @@ import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.Snapshot;
+import org.baton.runtime.BatonRuntime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -44,7 +45,9 @@ class LeavingClientTest extends SocketTestBase {
   @BeforeEach
   void startGroup() throws IOException {
     protocolVersion = LocalSocketServer.PROTOCOL_VERSION;
-    founder = addResource(Baton.found(createArchiveConfig("founder"), new EmptyState()));
+    founder =
+        addResource(
+            BatonRuntime.foundTemporaryGroup(createArchiveConfig("founder"), new EmptyState()));
     founder.whenJoined().join();
     String seed = founder.getSelf().address();
     addResource(Baton.join(createArchiveConfig("second", seed), new EmptyState()))

@@ -10,6 +10,7 @@ import org.baton.api.Application;
 import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
+import org.baton.runtime.BatonRuntime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -37,7 +38,7 @@ abstract class SocketTestBase {
   }
 
   static Member foundGroup(Application application) {
-    return Baton.found(createConfig(), application);
+    return BatonRuntime.foundTemporaryGroup(createConfig(), application);
   }
 
   static Member joinGroup(Member seed, Application application) {

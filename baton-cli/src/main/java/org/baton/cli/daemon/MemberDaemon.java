@@ -32,6 +32,11 @@ public final class MemberDaemon implements AutoCloseable {
   private static final Duration REJOIN_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofMillis(100);
 
+  /** {@link Baton#found} or {@link Baton#join}. */
+  public interface Starter {
+    Member startMember(MemberConfig config, Application application);
+  }
+
   private final MemberConfig initialConfig;
   private final double rate;
   private final Duration leaveTimeout;
@@ -82,9 +87,9 @@ public final class MemberDaemon implements AutoCloseable {
   }
 
   /** Returns the cause of the failure, or empty after a requested stop. */
-  public Optional<String> run(boolean found) {
+  public Optional<String> run(Optional<Starter> founderStarter) {
     MemberConfig config = initialConfig;
-    boolean isFounder = found;
+    boolean isFounder = founderStarter.isPresent();
     boolean isRejoin = false;
     while (isFounder || !config.seeds().isEmpty() || config.dataDirectory().isPresent()) {
       CompletableFuture<Client> client = acceptClient();
@@ -93,10 +98,11 @@ public final class MemberDaemon implements AutoCloseable {
         return Optional.empty();
       }
       Application application = client.join().application();
+      Starter starter = isFounder ? founderStarter.orElseThrow() : Baton::join;
       Member member =
           isRejoin
-              ? restartMember(config, application, isFounder)
-              : startMember(config, application, isFounder);
+              ? restartMember(config, application, starter)
+              : starter.startMember(config, application);
       if (member == null) {
         return Optional.empty();
       }
@@ -137,22 +143,17 @@ public final class MemberDaemon implements AutoCloseable {
     services.reversed().forEach(DaemonService::close);
   }
 
-  private static Member startMember(
-      MemberConfig config, Application application, boolean isFounder) {
-    return isFounder ? Baton.found(config, application) : Baton.join(config, application);
-  }
-
   /**
    * Retries until the member starts, or returns null after a stop request. The settings have worked
    * before, so a failure can pass: a hung write keeps the data directory locked, or a renewal has
    * replaced only one of the credential files.
    */
   private @Nullable Member restartMember(
-      MemberConfig config, Application application, boolean isFounder) {
+      MemberConfig config, Application application, Starter starter) {
     String lastFailure = "";
     do {
       try {
-        return startMember(config, application, isFounder);
+        return starter.startMember(config, application);
       } catch (UncheckedIOException | IllegalArgumentException e) {
         String failure = String.valueOf(e.getMessage());
         if (!failure.equals(lastFailure)) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.baton.api.Baton;
 import org.baton.cli.daemon.SyntheticLoad;
 import org.baton.runtime.memory.NodeDirectory;
 import org.baton.scenario.run.MemberJvmOptions;
@@ -97,9 +98,17 @@ public final class ClusterCommand {
 
     private List<StartedMember> startMembers() throws IOException, InterruptedException {
       long deadlineNanos = System.nanoTime() + JOIN_TIMEOUT.toNanos();
-      String seed = awaitJoin(startMember("--found"), deadlineNanos).address();
+      Path foundingDirectory = directory.getDataDirectory("m1");
+      Baton.authorizeFounding(foundingDirectory);
+      List<String> founderOptions = new ArrayList<>(List.of("--found"));
+      if (memoryOnly) {
+        founderOptions.add("--founding-directory=" + foundingDirectory);
+      } else if (memberCount == 1) {
+        founderOptions.add("--archive-members=1");
+      }
+      String seed = awaitJoin(startMember(founderOptions), deadlineNanos).address();
       while (processes.size() < memberCount) {
-        startMember("--seed=" + seed);
+        startMember(List.of("--seed=" + seed));
       }
       List<StartedMember> members = new ArrayList<>();
       for (MemberProcess process : processes) {
@@ -108,18 +117,18 @@ public final class ClusterCommand {
       return members;
     }
 
-    private MemberProcess startMember(String joinOption) throws IOException {
+    private MemberProcess startMember(List<String> joinOptions) throws IOException {
       String name = "m" + (processes.size() + 1);
-      List<String> options =
+      List<String> options = new ArrayList<>(joinOptions);
+      options.addAll(
           List.of(
-              joinOption,
               memoryOnly ? "--memory-only" : "--data-directory=" + directory.getDataDirectory(name),
               "--bind=127.0.0.1:0",
               "--http-bind=0",
               "--group=" + ClusterDirectory.GROUP,
               "--credentials=" + directory.getCredentialsDirectory(),
               "--identity=" + Role.MEMBER,
-              "--rate=" + rate / memberCount);
+              "--rate=" + rate / memberCount));
       List<String> jvmOptions =
           MemberJvmOptions.listProductionOptions(memberCount, /* isLightLoad= */ true);
       processes.add(MemberProcess.start(name, jvmOptions, options, directory));

@@ -129,7 +129,7 @@ public final class MemberCommand implements Callable<Integer> {
       if (warmsUp) {
         daemon.warmUp();
       }
-      Optional<String> failure = daemon.run(options.isFounder());
+      Optional<String> failure = daemon.run(options.createFounderStarter());
       failure.ifPresent(console::printError);
       hasFailed = failure.isPresent();
     } finally {

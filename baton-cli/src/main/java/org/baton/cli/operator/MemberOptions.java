@@ -12,6 +12,7 @@ import org.baton.api.MemberConfig;
 import org.baton.api.ModuleSpec;
 import org.baton.cli.config.Units.DurationConverter;
 import org.baton.cli.config.Units.SizeConverter;
+import org.baton.cli.daemon.MemberDaemon;
 import org.baton.runtime.BatonRuntime;
 import org.baton.transport.MemberCredentials;
 import org.baton.transport.security.Role;
@@ -57,8 +58,15 @@ final class MemberOptions {
 
   @Option(
       names = "--found",
-      description = "Start a new group, unless the data directory or a seed knows one.")
+      description =
+          "Start a new group, unless the data directory or a seed knows one. It needs 'baton authorize-founding', or a data directory and another member as a seed.")
   private boolean found;
+
+  @Option(
+      names = "--founding-directory",
+      paramLabel = "DIRECTORY",
+      description = "With --found and --memory-only: the argument of 'baton authorize-founding'.")
+  private @Nullable Path foundingDirectory;
 
   @Option(
       names = "--data-directory",
@@ -155,8 +163,14 @@ final class MemberOptions {
 
   @Mixin private SecurityOptions security;
 
-  boolean isFounder() {
-    return found;
+  /** Returns the call that starts this member as a founder, or empty without {@code --found}. */
+  Optional<MemberDaemon.Starter> createFounderStarter() {
+    Path directory = foundingDirectory;
+    MemberDaemon.Starter starter =
+        directory == null
+            ? Baton::found
+            : (config, application) -> Baton.found(config, application, directory);
+    return found ? Optional.of(starter) : Optional.empty();
   }
 
   /** Returns a validated configuration. An error's message names the options that caused it. */
@@ -193,6 +207,10 @@ final class MemberOptions {
     if (!found && (!moduleNames.isEmpty() || archiveMembers != null)) {
       throw new IllegalArgumentException(
           "--module and --archive-members need --found; a joiner adopts the group's settings");
+    }
+    if (foundingDirectory != null && !(found && memoryOnly)) {
+      throw new IllegalArgumentException(
+          "--founding-directory needs --found and --memory-only; a data directory holds the authorization itself");
     }
     if (sendBufferBytes != null && sendBufferBytes > Integer.MAX_VALUE) {
       throw new IllegalArgumentException("--send-buffer " + sendBufferBytes + " is not below 2GiB");

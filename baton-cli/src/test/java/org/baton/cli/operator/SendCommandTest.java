@@ -7,11 +7,11 @@ import java.io.StringWriter;
 import java.util.List;
 import java.util.Optional;
 import org.baton.api.Application;
-import org.baton.api.Baton;
 import org.baton.api.Member;
 import org.baton.api.MemberConfig;
 import org.baton.api.Message;
 import org.baton.api.Peer;
+import org.baton.runtime.BatonRuntime;
 import org.baton.runtime.admin.AdminClient;
 import org.baton.runtime.admin.MemberReport;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,7 @@ class SendCommandTest implements Application {
   void namesTheIncarnationThatSentAfterARejoin() throws Exception {
     MemberConfig config =
         MemberConfig.builder("orders", "127.0.0.1:0").memoryOnly().disableSecurity().build();
-    try (Member member = Baton.found(config, this)) {
+    try (Member member = BatonRuntime.foundTemporaryGroup(config, this)) {
       member.whenJoined().join();
       Peer self = member.getSelf();
       var client = new AdminClient(List.of(self.address()), "orders", Optional.empty());

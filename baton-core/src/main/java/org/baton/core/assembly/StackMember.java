@@ -27,6 +27,7 @@ import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.diagnostics.Diagnostics;
 import org.baton.core.member.diagnostics.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.send.PipelinedSender;
 import org.baton.core.member.send.SendQueue;
@@ -89,26 +90,15 @@ public final class StackMember implements ManagedMember {
     modules = driver.getModules();
   }
 
-  /** Creates the first member of a new group. Its start is a task of the protocol executor. */
-  public static StackMember found(
-      Peer self, MemberConfig config, Application application, Platform platform) {
-    return start(self, config, application, platform, true);
-  }
-
-  /** Creates a member that joins its seeds. Its start is a task of the protocol executor. */
-  public static StackMember join(
-      Peer self, MemberConfig config, Application application, Platform platform) {
-    return start(self, config, application, platform, false);
-  }
-
-  private static StackMember start(
-      Peer self, MemberConfig config, Application application, Platform platform, boolean founder) {
+  /** Creates a member. Its start is a task of the protocol executor. */
+  public static StackMember start(
+      Peer self, MemberConfig config, Application application, Platform platform, StartMode mode) {
     var local = new LocalMember(self, config, application.hasState(), platform, new Counters());
     StackMember member = new StackMember(local, application);
     member.lifecycle.executeOnProtocolThread(
         () -> {
           member.modules.stack().getServices().start();
-          member.modules.restart().startMember(founder);
+          member.modules.restart().startMember(mode);
         });
     return member;
   }

@@ -32,7 +32,8 @@ public record Durability(
 
   public static Durability createProvisional(
       int archiveSize, Optional<Restart> restart, ViewRecord record) {
-    return new Durability(archiveSize, restart, false, record, false, List.of());
+    ViewRecord first = archiveSize == 1 ? record : record.requireSecondCopy();
+    return new Durability(archiveSize, restart, false, first, false, List.of());
   }
 
   public long getGeneration() {

@@ -9,21 +9,15 @@ import java.util.stream.Stream;
  * cannot tell whether it is an old copy.
  *
  * @param addresses where the voters of the first and of the latest such views ran
- * @param needsSecondCopy the group has had several archives since its founding or its last forced
- *     restart, so a sole voter takes no sends or swaps
+ * @param needsSecondCopy {@code archiveMembers} is not 1, so a sole voter takes no sends or swaps
  */
 public record SoleVoters(List<String> addresses, boolean needsSecondCopy) {
   public static final SoleVoters NONE = new SoleVoters(List.of(), false);
 
   public static final String SWAP_REFUSAL =
-      "a group that shrinks to one member has no second copy of a swap; repeat the request once a second member has joined";
+      "a group of one member has no second copy of a swap; repeat the request once a second member has joined";
 
   private static final int MAX_ADDRESS_COUNT = 32;
-
-  /** Returns the state after a forced restart, by which an operator accepts a single copy. */
-  public SoleVoters allowSingleCopy() {
-    return new SoleVoters(addresses, false);
-  }
 
   /** The first address never expires. A record of release 0.2.0 or earlier lacks it. */
   public SoleVoters withFounderAddress(String address) {
@@ -47,6 +41,6 @@ public record SoleVoters(List<String> addresses, boolean needsSecondCopy) {
     if (next.size() > MAX_ADDRESS_COUNT) {
       next.remove(1);
     }
-    return new SoleVoters(List.copyOf(next), needsSecondCopy || view.archiveMembers().size() > 1);
+    return new SoleVoters(List.copyOf(next), needsSecondCopy);
   }
 }

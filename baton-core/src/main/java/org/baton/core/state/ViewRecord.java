@@ -54,7 +54,7 @@ public record ViewRecord(
         .allMatch(view -> DurableView.hasMajority(view.archiveMembers(), memberIds));
   }
 
-  /** Tells whether the group has shrunk to one voter, or is about to, and so refuses sends. */
+  /** Tells whether the group has one voter, or is about to, and so refuses sends. */
   public boolean lacksSecondCopy() {
     return soleVoters.needsSecondCopy()
         && views.stream().anyMatch(view -> isOwnView(view) && view.voters().size() == 1);

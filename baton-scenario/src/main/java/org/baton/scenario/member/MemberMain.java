@@ -32,6 +32,7 @@ import org.baton.checker.history.FileHistorySink;
 import org.baton.checker.history.HistoryRecorder;
 import org.baton.monitor.Monitor;
 import org.baton.monitor.MonitorConfig;
+import org.baton.runtime.BatonRuntime;
 import org.baton.scenario.control.Command;
 import org.baton.scenario.control.LineCodec;
 import org.baton.scenario.control.MemberNames;
@@ -74,7 +75,7 @@ public final class MemberMain {
     MemberConfig config = configureMember(settings, scenario).seeds(seeds).build();
     member =
         seeds.isEmpty()
-            ? Baton.found(config, recorder.wrap(application))
+            ? BatonRuntime.foundTemporaryGroup(config, recorder.wrap(application))
             : Baton.join(config, recorder.wrap(application));
     recorder.attach(member);
     application.setSelf(member.getSelf());

@@ -22,6 +22,7 @@ import org.baton.api.SwapRecord;
 import org.baton.api.SwapRequest;
 import org.baton.api.Termination;
 import org.baton.checker.Invariant;
+import org.baton.core.member.join.StartMode;
 import org.baton.simulator.disk.SimulatedDisk;
 import org.baton.simulator.platform.EventQueue;
 import org.baton.simulator.platform.ModuleCatalog;
@@ -321,7 +322,12 @@ public final class Cluster {
     long sharedMemoryId = isInOwnContainer(nodeIndex) ? 0 : config.host().hashCode();
     String name = inheritedNames.getOrDefault(nodeIndex, config.name());
     Peer self = new Peer(id, name, config.host(), config.advertisedAddress(), sharedMemoryId);
-    SimulatedMember member = new SimulatedMember(this, nodeIndex, self, config, founder);
+    // An operator authorizes a node's first start, and only if its seeds cannot.
+    boolean isAuthorized =
+        nodeIndex == members.size() && (seeds.isEmpty() || findDisk(nodeIndex).isEmpty());
+    StartMode founderMode = isAuthorized ? StartMode.FOUND : StartMode.FOUND_IF_AUTHORIZED;
+    SimulatedMember member =
+        new SimulatedMember(this, nodeIndex, self, config, founder ? founderMode : StartMode.JOIN);
     print(member, "starts");
     incarnations.add(member);
     if (nodeIndex == members.size()) {

@@ -32,6 +32,7 @@ import org.baton.checker.history.HistoryRecorder;
 import org.baton.checker.history.MemoryHistorySink;
 import org.baton.core.assembly.StackMember;
 import org.baton.core.member.diagnostics.Diagnostics;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.DurableView;
 import org.baton.core.storage.record.MemberRecord;
@@ -56,7 +57,7 @@ public final class SimulatedMember {
   private long sentSequence;
   private boolean leaving;
 
-  SimulatedMember(Cluster cluster, int nodeIndex, Peer self, MemberConfig config, boolean founder) {
+  SimulatedMember(Cluster cluster, int nodeIndex, Peer self, MemberConfig config, StartMode mode) {
     seeds = config.seeds();
     startNanos = cluster.getWorld().getNanos();
     this.cluster = cluster;
@@ -70,10 +71,7 @@ public final class SimulatedMember {
     recorder = new HistoryRecorder(nodeIndex, sink, cluster.getWorld()::getNanos);
     application = new SimulatedApplication(cluster, this);
     Application callbacks = new CrashFilter(recorder.wrap(application));
-    member =
-        founder
-            ? StackMember.found(self, config, callbacks, process)
-            : StackMember.join(self, config, callbacks, process);
+    member = StackMember.start(self, config, callbacks, process, mode);
     recorder.attach(member);
     process.start(member);
   }

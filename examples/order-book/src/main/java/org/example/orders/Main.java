@@ -1,6 +1,5 @@
 package org.example.orders;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.baton.api.Baton;
@@ -16,27 +15,37 @@ final class Main {
 
   static void main(String[] arguments) throws InterruptedException {
     if (arguments.length < 2) {
-      System.err.println("usage: order-book DIRECTORY HOST:PORT [SEED_HOST:PORT ...]");
+      System.err.println("usage: order-book DIRECTORY HOST:PORT [--init | SEED_HOST:PORT ...]");
       System.exit(2);
     }
     List<String> seeds = List.of(arguments).subList(2, arguments.length);
     try {
-      runGateway(createConfig(Path.of(arguments[0]), arguments[1], seeds));
+      if (seeds.equals(List.of("--init"))) {
+        initializeGroup(Path.of(arguments[0]), arguments[1]);
+      } else {
+        runGateway(createConfig(Path.of(arguments[0]), arguments[1], seeds));
+      }
     } catch (RuntimeException e) {
       System.err.println("order-book: " + e.getMessage());
       System.exit(1);
     }
   }
 
+  /** A separate run, so that a gateway which has lost its disk never founds a second group. */
+  private static void initializeGroup(Path directory, String founderAddress) {
+    Baton.createCredentials(directory.resolve("credentials"), GROUP);
+    Baton.authorizeFounding(getDataDirectory(directory, founderAddress));
+  }
+
+  private static Path getDataDirectory(Path directory, String address) {
+    return directory.resolve(address.replace(':', '-'));
+  }
+
   private static MemberConfig createConfig(Path directory, String address, List<String> seeds) {
-    Path credentialsDirectory = directory.resolve("credentials");
-    if (seeds.isEmpty() && Files.notExists(credentialsDirectory)) {
-      Baton.createCredentials(credentialsDirectory, GROUP);
-    }
     return MemberConfig.builder(GROUP, address)
         .seeds(seeds)
-        .credentials(Credentials.inDirectory(credentialsDirectory, "member"))
-        .dataDirectory(directory.resolve(address.replace(':', '-')))
+        .credentials(Credentials.inDirectory(directory.resolve("credentials"), "member"))
+        .dataDirectory(getDataDirectory(directory, address))
         .build();
   }
 

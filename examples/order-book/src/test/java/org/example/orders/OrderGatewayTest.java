@@ -71,9 +71,14 @@ class OrderGatewayTest {
     List<Future<?>> traders = new ArrayList<>();
     for (int index = 0; index < GATEWAY_COUNT; index++) {
       configs.add(createConfig(index));
+      if (index == 0) {
+        Baton.authorizeFounding(configs.getFirst().dataDirectory().orElseThrow());
+      }
       gateways.add(new OrderGateway(configs.get(index), index == 0, this::recordExecution));
       traders.add(executor.submit(createTrader(index)));
-      waitForTrading();
+      if (index > 0) {
+        waitForTrading();
+      }
     }
 
     Future<SwapRecord> swap =

@@ -236,8 +236,10 @@ public final class StreamConsumer {
       roster = next.createMemberRoster(self);
       node = next.membership().findNode(nodeId).orElse(node);
     }
-    if (next.lacksSecondCopy() && state != null && !state.lacksSecondCopy()) {
-      LOG.warn("{} refuses sends until the group has a second member again", self);
+    if (next.lacksSecondCopy() && (state == null || !state.lacksSecondCopy())) {
+      LOG.warn(
+          "{} refuses sends until a second member joins, because a message needs two disks unless archiveMembers is 1",
+          self);
     }
     output.setLacksSecondCopy(next.lacksSecondCopy());
     state = next;

@@ -11,7 +11,7 @@ public record Stall(Cause cause, long durationMillis) {
     THROTTLING,
     /** The generation has no view yet. This counts at once, because every send is refused. */
     FIRST_VIEW,
-    /** The group has shrunk to one member. This counts at once too. */
+    /** The group has one member. This counts at once too. */
     SECOND_COPY
   }
 
@@ -24,8 +24,7 @@ public record Stall(Cause cause, long durationMillis) {
           case ORDER -> "messages are not being ordered";
           case DURABILITY -> "too few archive members sync";
           case THROTTLING -> "senders are throttled";
-          case SECOND_COPY ->
-              "it has shrunk to one member, and needs a second one for the second copy";
+          case SECOND_COPY -> "it has one member, and needs a second one for the second copy";
           case FIRST_VIEW ->
               "its restart or founding waits for the members and snapshots of the first view";
         };

@@ -18,16 +18,22 @@ import org.baton.spi.service.Channel;
  * that shares a seed with an earlier group is stopped. The ballots keep concurrent founders from
  * splitting the records between them. This member goes first in both phases, so that after a crash
  * it recognizes the seeds' records as its own.
+ *
+ * <p>Without an authorization, this member may be one that has lost its history. Only another
+ * member's data directory can rule that out, so without one it stops before anything is recorded.
  */
 final class Founder {
   private static final int MAX_BACKOFF_ROUNDS = 32;
 
+  private final LocalMember local;
   private final Peer self;
+  private final boolean isAuthorized;
   private final RandomGenerator random;
   private final SeedAddresses seeds;
   private final Channel<AdmissionMessage> channel;
   private final Runnable onConsent;
   private final Consumer<String> onOtherFounder;
+  private final Consumer<String> onRefusal;
 
   /** The members that have completed the current phase, by the address that was asked. */
   private final Map<String, Peer> confirmations = new HashMap<>();
@@ -40,10 +46,15 @@ final class Founder {
 
   Founder(
       LocalMember local,
+      boolean isAuthorized,
       SeedAddresses seeds,
       Channel<AdmissionMessage> channel,
       Runnable onConsent,
-      Consumer<String> onOtherFounder) {
+      Consumer<String> onOtherFounder,
+      Consumer<String> onRefusal) {
+    this.local = local;
+    this.isAuthorized = isAuthorized;
+    this.onRefusal = onRefusal;
     this.self = local.self();
     this.random = local.platform().getRandom();
     this.seeds = seeds;
@@ -93,17 +104,20 @@ final class Founder {
    * may be a load balancer, so it is skipped only once another member has answered.
    */
   List<String> listMissingSeeds() {
-    boolean isAlone = confirmations.values().stream().allMatch(self::equals);
     List<String> missing = new ArrayList<>();
     seeds.listUnresolved().forEach(seed -> missing.add(seed + " (does not resolve)"));
     for (String address : seeds.listAddresses()) {
       if (!confirmations.containsKey(address)) {
         missing.add(seeds.describeAddress(address));
-      } else if (isAlone) {
+      } else if (isAlone()) {
         missing.add(seeds.describeAddress(address) + " (leads to this member itself)");
       }
     }
     return missing;
+  }
+
+  private boolean isAlone() {
+    return confirmations.values().stream().allMatch(self::equals);
   }
 
   private void advancePhase() {
@@ -113,6 +127,8 @@ final class Founder {
       seeds.listAddresses().stream()
           .map(SeedAddresses::createDestination)
           .forEach(this::sendRequest);
+    } else if (!isAuthorized && (isAlone() || local.platform().getDisk().isEmpty())) {
+      onRefusal.accept(describeRefusal());
     } else if (isRecording) {
       onConsent.run();
     } else {
@@ -120,6 +136,20 @@ final class Founder {
       confirmations.clear();
       sendRequest(self);
     }
+  }
+
+  private String describeRefusal() {
+    return local
+        .platform()
+        .getDisk()
+        .map(
+            disk ->
+                ("founding is not authorized: the data directory %1$s has no history, and no seed other than this member confirms that the group is new."
+                        + " If the group exists, restore that directory or set a seed. To found a new one, run 'baton authorize-founding %1$s' (Baton.authorizeFounding) once")
+                    .formatted(disk))
+        .orElse(
+            "founding is not authorized, and no seed is in a group. If the memory-only group exists, set one of its members as a seed."
+                + " To found a new one, run 'baton authorize-founding DIRECTORY' (Baton.authorizeFounding) once, and pass DIRECTORY as --founding-directory (to Baton.found)");
   }
 
   private void sendRequest(Peer destination) {

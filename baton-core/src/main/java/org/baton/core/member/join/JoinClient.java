@@ -96,9 +96,11 @@ public final class JoinClient {
   /**
    * Runs {@code foundGroup} once every seed has consented, however long that takes. Joins instead
    * if a seed knows of a group or of another founder.
+   *
+   * @param isAuthorized if false, only a seed's data directory can show that the group is new
    */
-  public void joinOrFound(Runnable foundGroup) {
-    if (local.config().seeds().isEmpty()) {
+  public void joinOrFound(boolean isAuthorized, Runnable foundGroup) {
+    if (isAuthorized && local.config().seeds().isEmpty()) {
       foundGroup.run();
       return;
     }
@@ -107,7 +109,15 @@ public final class JoinClient {
           stopApplying();
           foundGroup.run();
         };
-    founder = new Founder(local, seeds, channel, onConsent, this::yieldToOtherFounder);
+    founder =
+        new Founder(
+            local,
+            isAuthorized,
+            seeds,
+            channel,
+            onConsent,
+            this::yieldToOtherFounder,
+            this::failJoin);
     startApplying();
   }
 

@@ -138,7 +138,7 @@ final class ArchiveReplay implements ReplayPort.Replay {
             ViewRecord.selectDeparted(departures),
             fenced.formerArchiveMembers(),
             extendLineage(founder, restart, fenced, departures),
-            restart.forced() ? soleVoters.allowSingleCopy() : soleVoters);
+            soleVoters);
     int archiveSize = last.durability().orElseThrow().archiveSize();
     Durability durability = Durability.createProvisional(archiveSize, Optional.of(restart), record);
     GroupState first = last.startGeneration(founder, departures, durability);

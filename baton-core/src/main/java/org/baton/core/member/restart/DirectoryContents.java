@@ -7,6 +7,7 @@ import org.baton.core.member.archive.RecordMarker;
 import org.baton.core.member.restart.Inventory.Extent;
 import org.baton.core.platform.Disk;
 import org.baton.core.state.ViewRecord;
+import org.baton.core.storage.record.FoundingAuthorization;
 import org.baton.core.storage.record.MemberRecord;
 import org.baton.core.storage.segment.CorruptFileException;
 import org.baton.core.system.LocalMember;
@@ -21,6 +22,7 @@ import org.slf4j.Logger;
  * @param unusedForcedRestart see {@link ForcedProgress#UNUSED}
  * @param readFailed see {@link RestartStatus#readFailed}
  * @param markedVersion see {@link RecordMarker}
+ * @param isFoundingAuthorized this start has consumed a {@link FoundingAuthorization}
  */
 record DirectoryContents(
     boolean used,
@@ -28,7 +30,8 @@ record DirectoryContents(
     Inventory inventory,
     Optional<MemberRecord.ForcedRestart> unusedForcedRestart,
     boolean readFailed,
-    Optional<ViewRecord.Version> markedVersion) {
+    Optional<ViewRecord.Version> markedVersion,
+    boolean isFoundingAuthorized) {
   private static final Logger LOG = PlainTextLogger.getLogger(DirectoryContents.class);
 
   private DirectoryContents(
@@ -37,7 +40,7 @@ record DirectoryContents(
       Inventory inventory,
       Optional<MemberRecord.ForcedRestart> unusedForcedRestart,
       boolean readFailed) {
-    this(used, record, inventory, unusedForcedRestart, readFailed, Optional.empty());
+    this(used, record, inventory, unusedForcedRestart, readFailed, Optional.empty(), false);
   }
 
   private DirectoryContents(
@@ -87,11 +90,19 @@ record DirectoryContents(
     }
     // An interrupted founding leaves an archive that belongs to no group.
     directory.deleteArchives(inventory.extents());
-    return new DirectoryContents(false, Optional.empty(), Inventory.EMPTY, Optional.empty(), false);
+    return new DirectoryContents(
+        false,
+        Optional.empty(),
+        Inventory.EMPTY,
+        Optional.empty(),
+        false,
+        Optional.empty(),
+        FoundingAuthorization.consume(disk));
   }
 
   private DirectoryContents withMarkedVersion(Optional<ViewRecord.Version> version) {
-    return new DirectoryContents(used, record, inventory, unusedForcedRestart, readFailed, version);
+    return new DirectoryContents(
+        used, record, inventory, unusedForcedRestart, readFailed, version, false);
   }
 
   /**
@@ -100,7 +111,7 @@ record DirectoryContents(
   private static MemberRecord upgradeRecord(
       DataDirectory directory, Inventory inventory, MemberRecord record) throws IOException {
     Optional<Extent> snapshot =
-        inventory.findLastSnapshot().filter(it -> !it.generation().hasFounder());
+        inventory.findLastSnapshot().filter(_ -> !record.view().soleVoters().needsSecondCopy());
     return snapshot.isEmpty()
         ? record
         : record.inferSecondCopy(directory.readState(snapshot.get()));

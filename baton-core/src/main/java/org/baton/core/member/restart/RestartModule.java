@@ -18,6 +18,7 @@ import org.baton.core.member.archive.ArchiveModule;
 import org.baton.core.member.archive.RecordKeeper;
 import org.baton.core.member.join.Admission;
 import org.baton.core.member.join.SeedAddresses;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.member.restart.RestartStatus.Phase;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.StateTransfer;
@@ -112,9 +113,9 @@ public final class RestartModule implements ProtocolModule, OwnNode.Events {
   }
 
   /** Founds or joins a group, or waits for a restart, as the data directory permits. */
-  public void startMember(boolean founder) {
+  public void startMember(StartMode mode) {
     startup.start(
-        founder,
+        mode,
         found -> {
           participating = true;
           readFailed = found.readFailed();

@@ -14,6 +14,7 @@ import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.api.Termination;
 import org.baton.core.member.join.JoinClient;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.JarLibrary;
 import org.baton.core.slot.EpochStart;
@@ -86,9 +87,9 @@ public final class Startup {
    * With a used data directory, even a founder joins. {@code onUnusable} runs if a task hangs or a
    * deletion fails while {@link #isDirectoryBusy}, and may precede {@code onDirectoryRead}.
    */
-  void start(boolean founder, Consumer<DirectoryContents> onDirectoryRead, Runnable onUnusable) {
+  void start(StartMode mode, Consumer<DirectoryContents> onDirectoryRead, Runnable onUnusable) {
     if (local.platform().getDisk().isEmpty()) {
-      startAfresh(founder);
+      startAfresh(mode, false);
       return;
     }
     directoryBusy = true;
@@ -100,7 +101,7 @@ public final class Startup {
           if (contents.used() || knowsOfGroup) {
             awaitGroup(contents.record().stream().mapToLong(it -> it.view().groupId()).findFirst());
           } else {
-            startAfresh(founder);
+            startAfresh(mode, contents.isFoundingAuthorized());
           }
         },
         cause -> {
@@ -266,11 +267,11 @@ public final class Startup {
     terminator.accept(new Termination(Termination.Cause.FAILED, detail));
   }
 
-  private void startAfresh(boolean founder) {
-    if (founder) {
-      joinClient.joinOrFound(this::foundGroup);
-    } else {
+  private void startAfresh(StartMode mode, boolean hadAuthorization) {
+    if (mode == StartMode.JOIN) {
       joinClient.join();
+    } else {
+      joinClient.joinOrFound(mode == StartMode.FOUND || hadAuthorization, this::foundGroup);
     }
   }
 

@@ -283,7 +283,9 @@ final class ViewChanger {
                 ? membership.listMembers()
                 : membership.voters());
     if (policy.hasSnapshotMajority(nomineeIds)
-        && (membership.voters().size() > 1 || !durability.record().soleVoters().needsSecondCopy())
+        && (membership.voters().size() > 1
+            || !durability.record().soleVoters().needsSecondCopy()
+            || durability.getBaseViews().isEmpty())
         && durability.getBaseViews().stream()
             .allMatch(view -> DurableView.hasDirectoryMajority(view.voters(), formerIds))) {
       var noChange = new Command.ChangeView(change.epoch(), List.of(), List.of(), List.of());

@@ -6,14 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.baton.api.Departure;
 import org.baton.api.Peer;
 import org.baton.api.Restart;
 import org.baton.core.platform.Disk;
-import org.baton.core.state.Durability;
 import org.baton.core.state.DurableView;
 import org.baton.core.state.GroupState;
-import org.baton.core.state.Lineage;
 import org.baton.core.state.SoleVoters;
 import org.baton.core.state.ViewRecord;
 import org.baton.core.storage.segment.RecordFiles;
@@ -115,21 +112,13 @@ public record MemberRecord(
   }
 
   /**
-   * Derives {@link SoleVoters#needsSecondCopy} for a record of release 0.2.0 or earlier, which
-   * lacks it. A member that has restarted alone, or with a force, keeps its single copy.
+   * Derives {@link SoleVoters#needsSecondCopy}, which release 0.3.0 left unset after a founding or
+   * a force, and which earlier ones lack.
    *
    * @param state that of the directory's last snapshot
    */
   public MemberRecord inferSecondCopy(GroupState state) {
-    Stream<Peer> lastDeparted =
-        view.departed().reversed().stream().limit(1).filter(it -> !wasRemovedByForce(it, state));
-    boolean hadSecondMember =
-        Stream.concat(view.listVoters().stream(), lastDeparted)
-            .anyMatch(it -> !memberIds.contains(it.id()));
-    return view.lineage().equals(Lineage.UNRECORDED)
-            && state.durability().orElseThrow().archiveSize() != 1
-            && forcedRestart.isEmpty()
-            && hadSecondMember
+    return state.durability().orElseThrow().archiveSize() != 1
         ? new MemberRecord(
             group,
             hasState,
@@ -139,16 +128,6 @@ public record MemberRecord(
             forcedRestart,
             hasUnverifiedFiles)
         : this;
-  }
-
-  /** A record of release 0.1.0 stores no forced restart, but the departures name it. */
-  private static boolean wasRemovedByForce(Peer member, GroupState state) {
-    String reason = state.membership().findDeparture(member.id()).map(Departure::reason).orElse("");
-    return state
-        .durability()
-        .flatMap(Durability::restart)
-        .filter(it -> it.forced() && reason.endsWith("restarted as generation " + it.generation()))
-        .isPresent();
   }
 
   public MemberRecord dropIdsUpTo(long memberId) {
