@@ -131,13 +131,13 @@ final class MajorityCheck {
   }
 
   /**
-   * A group that has had several archives refuses sends in a view of one, until it has learned of
+   * A group that may have several archives refuses sends in a view of one, until it has learned of
    * the next view.
    */
   private boolean mayLackSecondCopy(long timeNanos) {
     return Stream.of(timeNanos, timeNanos - MAX_BACKLOG_NANOS)
         .flatMap(nanos -> timeline.findViewAt(nanos).stream())
-        .anyMatch(view -> view.memberIds().size() == 1 && timeline.hasHadSeveralArchives(view));
+        .anyMatch(view -> view.memberIds().size() == 1 && timeline.allowsSeveralArchives());
   }
 
   private void checkView(GroupView previous, GroupView view) {

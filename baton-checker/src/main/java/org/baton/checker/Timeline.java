@@ -151,15 +151,8 @@ public final class Timeline {
         && !TimeSpan.anyContains(member.getSlowSpans(), lastNanos);
   }
 
-  /**
-   * Tells whether the group has had several archives up to {@code view}, since its founding or its
-   * last forced restart.
-   */
-  boolean hasHadSeveralArchives(GroupView view) {
-    long firstGeneration = generations.findLastForcedGeneration(view.getGeneration());
-    return allowsSeveralArchives
-        && views.headMap(view.id(), true).values().stream()
-            .anyMatch(it -> it.getGeneration() >= firstGeneration && it.memberIds().size() > 1);
+  boolean allowsSeveralArchives() {
+    return allowsSeveralArchives;
   }
 
   long getClockErrorNanos() {

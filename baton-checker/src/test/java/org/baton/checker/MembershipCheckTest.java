@@ -276,8 +276,7 @@ class MembershipCheckTest extends CheckerTestBase {
   }
 
   @Test
-  void founderThatHasAlwaysBeenAloneMustResume() {
-    allowsSeveralArchives = true;
+  void founderWithOneArchiveMustResume() {
     startGroup(1);
     // A joiner may be an unannounced voter, so its partition counts as an outage.
     group.restore(group.startMember(1), group.lastIndex);

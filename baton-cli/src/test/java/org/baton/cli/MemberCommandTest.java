@@ -72,6 +72,27 @@ class MemberCommandTest {
   }
 
   @Test
+  void foundsOnlyAfterTheAuthorizationAndRefusesSendsWhileAlone() throws Exception {
+    String directory = temporaryDirectory.resolve("data").toString();
+    String[] arguments = {"member", BIND, "--group=orders", "--found", "--data-directory=" + directory};
+    assertThat(run(1, arguments).errors()).contains("baton authorize-founding " + directory);
+
+    CommandResult.execute(List.of("authorize-founding", directory)).assertExitCode(0);
+    ProcessBuilder builder = CommandProcess.createJvm(BatonCommand.class.getName());
+    builder.command().addAll(List.of(arguments));
+    builder.command().addAll(List.of(NO_SECURITY, "--json"));
+    Process founder = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      String address =
+          JsonMapper.shared().readTree(founder.inputReader().readLine()).get("address").asString();
+      assertThat(run(1, "send", "text", "--address=" + address, "--group=orders").output())
+          .contains("needs two disks");
+    } finally {
+      founder.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
   void namesTheCauseOfBadOptions() {
     assertThat(run(2, "member", BIND, "--found").errors()).contains("--data-directory");
     assertThat(run(2, "member", BIND, MEMORY_ONLY, "--group=orders").errors())

@@ -68,7 +68,7 @@ public final class SendCommand extends AdminCommand {
 
   @Override
   int run(AdminClient client, MemberReport report) throws UnavailableException {
-    Result result = sendPayload(client, report.member());
+    Result result = sendPayload(client, report);
     String line =
         Console.formatEnum(result.outcome())
             + ": "
@@ -83,13 +83,14 @@ public final class SendCommand extends AdminCommand {
     };
   }
 
-  private Result sendPayload(AdminClient client, Peer sender) throws UnavailableException {
+  private Result sendPayload(AdminClient client, MemberReport report) throws UnavailableException {
+    Peer sender = report.member();
     try {
       return switch (client.sendMessage(sender, payload)) {
         case SendResult.Accepted(MessageId id) ->
             new Result(Outcome.ACCEPTED, identifySender(sender, id), id.sequence(), null);
         case SendResult.Refused(Refusal reason) ->
-            new Result(Outcome.REFUSED, sender, null, Console.formatEnum(reason));
+            new Result(Outcome.REFUSED, sender, null, describeRefusal(reason, report));
         case SendResult.Unknown(MessageId id) ->
             new Result(
                 Outcome.UNKNOWN,
@@ -102,6 +103,12 @@ public final class SendCommand extends AdminCommand {
     } catch (IOException e) {
       return new Result(Outcome.UNKNOWN, sender, null, e.getMessage());
     }
+  }
+
+  private static String describeRefusal(Refusal reason, MemberReport report) {
+    return reason == Refusal.NO_MAJORITY && report.status().view().members().size() == 1
+        ? "a message needs two disks, and the group has one member; start another one"
+        : Console.formatEnum(reason);
   }
 
   /** The send has its own connection, so {@code contacted} may have rejoined with another id. */

@@ -1,5 +1,8 @@
 package org.baton.simulator.cluster;
 
+import java.util.function.Function;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.baton.api.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A founder with seeds starts no second group, and an interrupted founding can finish. */
+/** A repeated founder starts no second group, and an interrupted founding can finish. */
 final class FoundingTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
@@ -39,6 +42,56 @@ final class FoundingTest {
           members.subList(1, 7).forEach(cluster.getFaults()::restart);
           Scripts.awaitCondition(cluster, founder::isActive, TIMEOUT);
           assertThat(founder.getApplication().getLastIndex()).isGreaterThan(lastIndex);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void founderThatLostItsHistoryIsRefusedWithoutAnotherSeed(boolean hasArchive, boolean isOwnSeed) {
+    assertFoundingIsRefused(
+        hasArchive ? createSettings(3) : ClusterSettings.of(3),
+        cluster -> {
+          cluster.runFor(Duration.ofSeconds(2));
+          SimulatedMember founder = cluster.getMembers().getFirst();
+          cluster.getFaults().crash(founder, false);
+          cluster.runFor(Duration.ofMillis(1));
+          if (hasArchive) {
+            cluster.getDirectories().emptyDirectory(founder);
+          }
+
+          return               cluster.getFaults().restartAsFounder(founder, isOwnSeed ? List.of(founder) : List.of());
+        });
+  }
+
+  @Test
+  void seedWithoutADiskCannotAuthorizeAFounding() {
+    assertFoundingIsRefused(
+        ClusterSettings.of(5),
+        cluster -> {
+          List<SimulatedMember> pair = List.copyOf(cluster.getMembers().subList(0, 2));
+          pair.forEach(member -> cluster.getFaults().crash(member, false));
+          cluster.runFor(Duration.ofSeconds(6));
+          cluster.startMember(1, listAddresses(0, 2), false);
+
+          return cluster.getFaults().restartAsFounder(pair.getFirst(), pair);
+        });
+  }
+
+  @Test
+  void founderAcceptsNothingUntilASecondMemberJoins() {
+    Scripts.assertPasses(
+        1,
+        createSettings(1),
+        cluster -> {
+          SimulatedMember founder = cluster.getMembers().getFirst();
+          cluster.runFor(Duration.ofSeconds(2));
+          assertThat(founder.send(new byte[16])).isEqualTo(Refusal.NO_MAJORITY.code());
+          assertThat(founder.getAcceptedSequence()).isZero();
+
+          Scripts.awaitCondition(cluster, cluster.getFaults().join()::isActive, TIMEOUT);
+
+          Scripts.awaitCondition(cluster, () -> founder.getAcceptedSequence() > 0, TIMEOUT);
+          assertThat(founder.getStatus().archive().members()).hasSize(2);
         });
   }
 
@@ -127,6 +180,20 @@ final class FoundingTest {
 
           Scripts.awaitCondition(cluster, cluster.startMember(0, seeds, true)::isActive, TIMEOUT);
         });
+  }
+
+  /** {@code script} returns the repeated founder, whose refusal must be the run's only violation. */
+  private static void assertFoundingIsRefused(
+      ClusterSettings settings, Function<Cluster, SimulatedMember> script) {
+    Outcome outcome =
+        new Simulation(1, settings, null)
+            .run(
+                Scripts.addLoad(cluster -> {
+                  SimulatedMember founder = script.apply(cluster);
+                  Scripts.awaitCondition(cluster, () -> founder.isActive() || !founder.isRunning(), TIMEOUT);
+                  assertThat(founder.isActive()).as("has founded a second group").isFalse();
+                }));
+    assertThat(outcome.violations()).singleElement().asString().contains("baton authorize-founding");
   }
 
   private static void assertFormsOneGroup(long seed, int memberCount, Consumer<Cluster> startup) {
