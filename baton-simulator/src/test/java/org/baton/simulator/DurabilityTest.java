@@ -149,12 +149,17 @@ final class DurabilityTest {
         ClusterSettings.of(1).withArchive(new ClusterSettings.Archive(archiveSize, 1 << 20)),
         cluster -> {
           SimulatedMember hung = cluster.getFaults().join();
-          hung.getApplication()
-              .setMessageObserver(
-                  _ -> hung.getProcess().getDeliveryExecutor().consumeTime(SECONDS.toNanos(8)));
+          AtomicBoolean isFirstCall = new AtomicBoolean(true);
+          cluster.addObserver(
+              (milestone, member) -> {
+                if (milestone == Milestone.SNAPSHOT_TAKEN && member == hung && isFirstCall.getAndSet(false)) {
+                  cluster.getFaults().blockConsumer(hung, Duration.ofSeconds(8));
+                  // A returned snapshot would be archived before those 8 s have passed.
+                  throw new IllegalStateException("the snapshot fails");
+                }
+              });
           cluster.getWorkload().start(Workload.Settings.steady(1000));
           cluster.runFor(Duration.ofSeconds(1));
-          hung.getApplication().setMessageObserver(_ -> {});
 
           awaitCondition(cluster, cluster.getFaults().join()::isActive, Duration.ofSeconds(2));
           assertThat(hung.isActive()).isFalse();

@@ -170,7 +170,7 @@ final class ForcedRestartLoadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mesh, 2", "grid, 3", "grid, 4", "striped-tree, 3"})
+  @CsvSource({"mesh, 2", "grid, 4", "striped-tree, 3"})
   void multicastModuleThatFailsOnlyOnTheForcedMemberIsNotRolledBack(
       String name, int survivorCount) {
     assertMulticastModuleStays(name, survivorCount, false);
@@ -195,6 +195,14 @@ final class ForcedRestartLoadTest {
 
           assertThat(Scripts.getLeader(cluster).getStatus().modules()).contains(module);
         });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "O38: the same, if that node is the forced member",
+      failure = ".*host-shared.* to contain: \\[grid@.*")
+  void gridThatFailsOnTheForcedOneOfThreeHostsIsNotRolledBack() {
+    assertMulticastModuleStays("grid", 3, false);
   }
 
   private static void assertMulticastModuleStays(

@@ -49,7 +49,7 @@ public final class ProgressCheck {
   /**
    * Demands that the group converges and then accepts a message from every member. If crashes have
    * destroyed the majority of its view, or its only member has left, demands that it accepts
-   * nothing instead.
+   * nothing instead. A member that needs a second copy must refuse sends until another has joined.
    */
   Ending demandProgress() {
     long lossDeadlineNanos = cluster.getWorld().getNanos() + MAJORITY_LOSS_TIMEOUT.toNanos();
@@ -69,6 +69,12 @@ public final class ProgressCheck {
       return hasCrashedMajority(getLastAnnouncedView()) || !hasUnannouncedEviction()
           ? Ending.MAJORITY_CRASHED
           : Ending.MAJORITY_CRASHED_AFTER_UNANNOUNCED_EVICTION;
+    }
+    if (cluster.listRunning().size() == 1
+        && cluster.getSettings().archive().filter(it -> it.memberCount() != 1).isPresent()) {
+      demandRefusals();
+      cluster.getFaults().join();
+      awaitConvergence();
     }
     for (SimulatedMember member : cluster.listRunning()) {
       long result = member.send(new byte[PROBE_BYTES]);
