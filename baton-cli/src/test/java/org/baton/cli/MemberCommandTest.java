@@ -74,7 +74,9 @@ class MemberCommandTest {
   @Test
   void foundsOnlyAfterTheAuthorizationAndRefusesSendsWhileAlone() throws Exception {
     String directory = temporaryDirectory.resolve("data").toString();
-    String[] arguments = {"member", BIND, "--group=orders", "--found", "--data-directory=" + directory};
+    String[] arguments = {
+      "member", BIND, "--group=orders", "--found", "--data-directory=" + directory
+    };
     assertThat(run(1, arguments).errors()).contains("baton authorize-founding " + directory);
 
     CommandResult.execute(List.of("authorize-founding", directory)).assertExitCode(0);

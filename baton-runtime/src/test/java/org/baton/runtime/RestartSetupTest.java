@@ -24,7 +24,6 @@ import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.api.Termination;
 import org.baton.core.assembly.StackMember;
-import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.ApiGuideTest.Total;

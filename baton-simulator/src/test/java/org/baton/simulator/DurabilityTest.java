@@ -1,7 +1,6 @@
 package org.baton.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.simulator.RestartScripts.FOREVER;
 import static org.baton.simulator.RestartScripts.TIMEOUT;
@@ -152,7 +151,9 @@ final class DurabilityTest {
           AtomicBoolean isFirstCall = new AtomicBoolean(true);
           cluster.addObserver(
               (milestone, member) -> {
-                if (milestone == Milestone.SNAPSHOT_TAKEN && member == hung && isFirstCall.getAndSet(false)) {
+                if (milestone == Milestone.SNAPSHOT_TAKEN
+                    && member == hung
+                    && isFirstCall.getAndSet(false)) {
                   cluster.getFaults().blockConsumer(hung, Duration.ofSeconds(8));
                   // A returned snapshot would be archived before those 8 s have passed.
                   throw new IllegalStateException("the snapshot fails");

@@ -1,20 +1,20 @@
 package org.baton.simulator.cluster;
 
-import java.util.function.Function;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.baton.api.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.baton.api.Refusal;
 import org.baton.simulator.Scripts;
 import org.baton.simulator.platform.NetworkConditions;
 import org.baton.simulator.platform.SeededRandom;
 import org.baton.simulator.platform.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeated founder starts no second group, and an interrupted founding can finish. */
@@ -59,7 +59,9 @@ final class FoundingTest {
             cluster.getDirectories().emptyDirectory(founder);
           }
 
-          return               cluster.getFaults().restartAsFounder(founder, isOwnSeed ? List.of(founder) : List.of());
+          return cluster
+              .getFaults()
+              .restartAsFounder(founder, isOwnSeed ? List.of(founder) : List.of());
         });
   }
 
@@ -182,18 +184,25 @@ final class FoundingTest {
         });
   }
 
-  /** {@code script} returns the repeated founder, whose refusal must be the run's only violation. */
+  /**
+   * {@code script} returns the repeated founder, whose refusal must be the run's only violation.
+   */
   private static void assertFoundingIsRefused(
       ClusterSettings settings, Function<Cluster, SimulatedMember> script) {
     Outcome outcome =
         new Simulation(1, settings, null)
             .run(
-                Scripts.addLoad(cluster -> {
-                  SimulatedMember founder = script.apply(cluster);
-                  Scripts.awaitCondition(cluster, () -> founder.isActive() || !founder.isRunning(), TIMEOUT);
-                  assertThat(founder.isActive()).as("has founded a second group").isFalse();
-                }));
-    assertThat(outcome.violations()).singleElement().asString().contains("baton authorize-founding");
+                Scripts.addLoad(
+                    cluster -> {
+                      SimulatedMember founder = script.apply(cluster);
+                      Scripts.awaitCondition(
+                          cluster, () -> founder.isActive() || !founder.isRunning(), TIMEOUT);
+                      assertThat(founder.isActive()).as("has founded a second group").isFalse();
+                    }));
+    assertThat(outcome.violations())
+        .singleElement()
+        .asString()
+        .contains("baton authorize-founding");
   }
 
   private static void assertFormsOneGroup(long seed, int memberCount, Consumer<Cluster> startup) {
