@@ -1,5 +1,6 @@
 package org.baton.runtime;
 
+import org.baton.core.member.join.StartMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.runtime.LocalGroup.TIMEOUT;
 import static org.baton.runtime.LocalGroup.waitUntil;
@@ -138,11 +139,11 @@ class RestartSetupTest {
                         platform.getDisk().orElseThrow(),
                         "syncDirectory",
                         release::join);
-                return StackMember.join(
+                return StackMember.start(
                     self,
                     config,
                     STATELESS,
-                    overrideMethod(Platform.class, platform, "getDisk", () -> Optional.of(disk)));
+                    overrideMethod(Platform.class, platform, "getDisk", () -> Optional.of(disk)), StartMode.JOIN);
               }));
 
       waitUntil(
