@@ -1,6 +1,5 @@
 package org.baton.runtime;
 
-import org.baton.core.member.join.StartMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.baton.runtime.LocalGroup.TIMEOUT;
 import static org.baton.runtime.LocalGroup.waitUntil;
@@ -25,6 +24,7 @@ import org.baton.api.Peer;
 import org.baton.api.PendingRestart;
 import org.baton.api.Termination;
 import org.baton.core.assembly.StackMember;
+import org.baton.core.member.join.StartMode;
 import org.baton.core.platform.Disk;
 import org.baton.core.platform.Platform;
 import org.baton.runtime.ApiGuideTest.Total;
@@ -143,7 +143,8 @@ class RestartSetupTest {
                     self,
                     config,
                     STATELESS,
-                    overrideMethod(Platform.class, platform, "getDisk", () -> Optional.of(disk)), StartMode.JOIN);
+                    overrideMethod(Platform.class, platform, "getDisk", () -> Optional.of(disk)),
+                    StartMode.JOIN);
               }));
 
       waitUntil(
