@@ -65,7 +65,9 @@ class RetainedMemoryTest {
 
           long orderedIndex = hung.getStatus().orderedIndex();
           Scripts.awaitCondition(
-              cluster, () -> hung.getApplication().getLastIndex() > orderedIndex, Duration.ofSeconds(5));
+              cluster,
+              () -> hung.getApplication().getLastIndex() > orderedIndex,
+              Duration.ofSeconds(5));
           assertThat(cluster.sumCounter("node_memory_shortages")).isZero();
         });
   }
@@ -81,7 +83,7 @@ class RetainedMemoryTest {
 
           for (SimulatedMember hung : cluster.getMembers().subList(2, 5)) {
             cluster.getFaults().blockConsumer(hung, Duration.ofMinutes(1));
- assertDeliversPromptly(cluster, Duration.ofSeconds(12));
+            assertDeliversPromptly(cluster, Duration.ofSeconds(12));
           }
 
           assertThat(listDeparted(cluster)).hasSize(3);

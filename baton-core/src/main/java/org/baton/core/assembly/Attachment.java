@@ -11,7 +11,6 @@ import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.core.member.attachment.Follower;
 import org.baton.core.member.attachment.FollowerLinks;
-import org.baton.core.member.attachment.LogPins;
 import org.baton.core.member.attachment.MemberPort;
 import org.baton.core.member.attachment.SignalCoalescer;
 import org.baton.core.member.attachment.StallDetector;
@@ -24,11 +23,9 @@ import org.baton.core.memory.LogReader;
 import org.baton.core.memory.NodeMemory;
 import org.baton.core.node.stream.UnloadedBlocks;
 import org.baton.core.platform.Platform;
-import org.baton.core.service.Footprint;
 import org.baton.core.service.NodeChoice;
 import org.baton.core.service.NodeRequest;
 import org.baton.core.slot.EpochStart;
-import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.Node;
 import org.baton.core.system.LocalMember;
 import org.baton.core.timing.TimingConfig;
@@ -302,6 +299,4 @@ final class Attachment {
     follower = null;
     memory = null;
   }
-
-  
 }

@@ -107,7 +107,13 @@ record MemberModules(
             FixedModule.HISTORY,
             context ->
                 new HistoryModule(
-                    context, local, protocolExecutor, deliveryQueue.getBacklog(), output.getMemoryHistory(), retention, terminator));
+                    context,
+                    local,
+                    protocolExecutor,
+                    deliveryQueue.getBacklog(),
+                    output.getMemoryHistory(),
+                    retention,
+                    terminator));
 
     RestartModule restart =
         stack.install(

@@ -1,6 +1,5 @@
 package org.baton.core.assembly;
 
-import org.baton.core.member.history.MemoryHistory;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import org.baton.core.member.delivery.DeliveryQueue;
 import org.baton.core.member.delivery.DurableOutput;
 import org.baton.core.member.delivery.StatusPublisher;
 import org.baton.core.member.delivery.StreamConsumer;
+import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.lifecycle.Lifecycle;
 import org.baton.core.member.lifecycle.PendingCalls;
 import org.baton.core.member.send.SendQueue;
@@ -56,7 +56,8 @@ final class StackDriver implements Network.Receiver {
     this.sendQueue = sendQueue;
     this.deliveryQueue = deliveryQueue;
     this.lifecycle = lifecycle;
-    var memoryHistory = new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
+    var memoryHistory =
+        new MemoryHistory(local, () -> getModules().node().getDelegation().isDelegate());
     this.output =
         new DurableOutput(
             local.platform()::nanoTime, sendQueue, deliveryQueue, status, memoryHistory);
@@ -105,7 +106,7 @@ final class StackDriver implements Network.Receiver {
   void requestLeave() {
     sendQueue.close();
     deliveryQueue.recordLeaveRequest();
-    
+
     lifecycle.executeOnProtocolThread(
         () -> {
           leaveRequested = true;
@@ -198,10 +199,7 @@ final class StackDriver implements Network.Receiver {
   }
 
   private void updateDetails() {
-    boolean leaving =
-        leaveRequested
-            && sendQueue.isFullyAccepted()
-            ;
+    boolean leaving = leaveRequested && sendQueue.isFullyAccepted();
     if (leaving && !consumer.hasEntered()) {
       // A joiner has nothing to hand over until it is admitted.
       lifecycle.depart(new Termination(Termination.Cause.LEFT, "it left"));
@@ -235,7 +233,6 @@ final class StackDriver implements Network.Receiver {
         output.getAcceptanceMonitor().getSendWaitNanos(),
         sendQueue.getDemand(),
         sendQueue.isWaitingForCredit(),
-        
         deliveryQueue.isRestored(),
         details,
         deliveredIndex - consumedIndex);

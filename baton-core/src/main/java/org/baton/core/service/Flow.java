@@ -27,7 +27,7 @@ public interface Flow {
    * On the leader, returns why a learner is evicted if it, or its node at {@code executedSlot},
    * retains too much memory.
    */
-  Optional<String> findExcessRetention( long executedSlot, long asOfNanos);
+  Optional<String> findExcessRetention(long executedSlot, long asOfNanos);
 
   /** On the leader, returns the voters that lag too far to stay in the group. */
   List<Removal> listLagRemovals();

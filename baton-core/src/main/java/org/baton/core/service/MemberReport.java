@@ -13,7 +13,6 @@ import java.util.Optional;
  * @param sendWaitNanos how long the member has had pending sends without an acceptance
  * @param demand the cost of its messages that are queued, or sent but not passed by the pace
  * @param isWaitingForCredit its next message waits for credit
- 
  * @param restored the application has its state: it founded the group or restored a snapshot
  * @param bufferedCount the messages after {@code consumedIndex} whose callback has returned, and
  *     which wait in the bounded buffer of an application in another process
@@ -27,7 +26,6 @@ public record MemberReport(
     long sendWaitNanos,
     long demand,
     boolean isWaitingForCredit,
-    
     boolean restored,
     Details details,
     long bufferedCount) {

@@ -1,6 +1,5 @@
 package org.baton.core.service;
 
-import org.baton.core.state.ArchivePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import org.baton.api.ArchiveMember;
 import org.baton.api.Peer;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Removal;

@@ -12,7 +12,6 @@ public record VoterProgress(
     long consumedSlot,
     long consumedIndex,
     long snapshotDelayNanos,
-    
     long executedSlot,
     long retainedBytes,
     Retention retention) {}

@@ -169,7 +169,9 @@ public final class ArchiveModule implements ProtocolModule, OwnNode.Events {
     }
   }
 
-  /** An archive has no gaps, so a new one starts at the durable position, as a replacement's does. */
+  /**
+   * An archive has no gaps, so a new one starts at the durable position, as a replacement's does.
+   */
   @Override
   public void onSkipped() {
     isArchiving = false;

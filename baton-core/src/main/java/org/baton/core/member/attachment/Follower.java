@@ -331,7 +331,7 @@ public final class Follower {
 
   /** Also releases the records that the application has consumed or dropped. */
   private void publishReport() {
-    
+
     MemberReport report = port.report().get();
     pins.releaseRecords(report.releasedSlot());
     memory.publishReport(reportCodec.encode(report));

@@ -1,8 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.storage.record.LogEntry;
-import org.baton.core.state.ArchivePosition;
-import org.baton.core.member.history.MemoryHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -11,12 +8,15 @@ import org.baton.api.ArchiveMember;
 import org.baton.core.member.diagnostics.LatencyHistogram;
 import org.baton.core.member.diagnostics.MessageTap;
 import org.baton.core.member.diagnostics.SendLatencyRecorder;
+import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.node.execution.AcceptanceMonitor;
 import org.baton.core.slot.ExecutedSlot;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Command;
 import org.baton.core.state.GroupState;
+import org.baton.core.storage.record.LogEntry;
 
 /**
  * Passes durable slots to the application's threads. The {@link StreamConsumer}'s lock guards it.

@@ -1,12 +1,12 @@
 package org.baton.core.member.delivery;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.baton.api.Peer;
 import org.baton.core.block.Block;
 import org.baton.core.member.history.CatchUpPort;
@@ -125,7 +125,9 @@ public final class SlotBacklog implements CatchUpPort {
     return releasedSlot;
   }
 
-  /** Estimates the compressed size of the backlog, without the slots that the stream has omitted. */
+  /**
+   * Estimates the compressed size of the backlog, without the slots that the stream has omitted.
+   */
   public long getUnconsumedBytes() {
     return unconsumedBytes;
   }

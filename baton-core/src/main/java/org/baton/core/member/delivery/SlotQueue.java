@@ -25,7 +25,9 @@ final class SlotQueue {
       long blockBytes = slot.estimateSize().storedBytes();
       var sized =
           new SizedSlot(
-              slot, blockBytes, Math.max(slot.estimateHeapBytes(), slot.isInNodeLog() ? 0 : blockBytes));
+              slot,
+              blockBytes,
+              Math.max(slot.estimateHeapBytes(), slot.isInNodeLog() ? 0 : blockBytes));
       olderSlots.add(sized);
       storedBytes += sized.storedBytes();
       privateBytes += sized.privateBytes();

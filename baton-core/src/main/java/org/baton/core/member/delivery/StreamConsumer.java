@@ -1,6 +1,5 @@
 package org.baton.core.member.delivery;
 
-import org.baton.core.slot.ExecutedSlot;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -14,6 +13,7 @@ import org.baton.core.member.service.DurabilityGate;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
+import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
 import org.baton.core.state.Node;
@@ -227,8 +227,11 @@ public final class StreamConsumer {
     if (gate == null || departure != null || !gap.position().isAfter(executedPosition)) {
       return;
     }
-    LOG.info("{} continues after {}, and reads the slots since {} from the history",
-        self, gap.position(), gate.getPosition());
+    LOG.info(
+        "{} continues after {}, and reads the slots since {} from the history",
+        self,
+        gap.position(),
+        gate.getPosition());
     gate.addGap(gap);
     notifier.accept(OwnNode.Events::onSkipped);
     if (gap.state().membership().contains(self)

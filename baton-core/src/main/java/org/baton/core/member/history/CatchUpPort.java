@@ -1,7 +1,7 @@
 package org.baton.core.member.history;
 
-import java.util.function.LongSupplier;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.baton.core.state.ArchivePosition;
 
 /** The slots that wait for the application, as the history's reader sees them. Thread-safe. */

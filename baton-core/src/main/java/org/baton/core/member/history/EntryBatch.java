@@ -1,13 +1,13 @@
 package org.baton.core.member.history;
 
-import java.nio.ByteBuffer;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.storage.segment.ArchiveReader.Entry;
@@ -33,7 +33,8 @@ public final class EntryBatch implements Closeable {
   static EntryBatch open(InputStream spooled, HistoryStart start) throws IOException {
     EntryBatch batch = new EntryBatch(spooled);
     if (!start.skips(batch.position) || start.skips(batch.end)) {
-      throw new IOException("the entries from " + batch.position + " to " + batch.end + " lack " + start);
+      throw new IOException(
+          "the entries from " + batch.position + " to " + batch.end + " lack " + start);
     }
     return batch;
   }
@@ -64,7 +65,10 @@ public final class EntryBatch implements Closeable {
 
   /** Returns the bytes of {@link FileCopy#writeEntry}, for blocks that need not be on the heap. */
   static ByteBuf encodeEntry(
-      ArchivePosition position, List<ByteBuffer> blocks, ByteBuffer payload, ByteBufAllocator allocator) {
+      ArchivePosition position,
+      List<ByteBuffer> blocks,
+      ByteBuffer payload,
+      ByteBufAllocator allocator) {
     int byteCount =
         2 * (Long.BYTES + Integer.BYTES)
             + payload.remaining()

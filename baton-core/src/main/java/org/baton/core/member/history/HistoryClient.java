@@ -1,10 +1,10 @@
 package org.baton.core.member.history;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.baton.api.Peer;
 import org.baton.core.member.transfer.FileTransfer;
@@ -23,7 +23,8 @@ final class HistoryClient {
     void onReply(InputStream reply, long durationNanos) throws IOException;
   }
 
-  private record Call(HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {}
+  private record Call(
+      HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {}
 
   /** Of the {@code failureCount} sources before {@code source}, {@code lackCount} lack the data. */
   private record Attempt(
@@ -62,7 +63,8 @@ final class HistoryClient {
   }
 
   /** {@code onFailure} runs once every source has failed, was busy, or lacks the data. */
-  void sendRequest(HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {
+  void sendRequest(
+      HistoryRequest request, ReplyHandler handler, Consumer<HistoryFailure> onFailure) {
     startAttempt(new Call(request, handler, onFailure), 0, 0);
   }
 
@@ -81,7 +83,8 @@ final class HistoryClient {
       return;
     }
     var attempt =
-        new Attempt(++lastAttemptId, call, sources.element(), failureCount, lackCount, clock.getNanos());
+        new Attempt(
+            ++lastAttemptId, call, sources.element(), failureCount, lackCount, clock.getNanos());
     current = attempt;
     transfer.download(
         attempt.source(),
@@ -120,7 +123,8 @@ final class HistoryClient {
     if (attempt.equals(current)) {
       LOG.debug("no {} from {}: {}", attempt.call().request(), attempt.source(), reason);
       selectNextSource();
-      startAttempt(attempt.call(), attempt.failureCount() + 1, attempt.lackCount() + (lacksData ? 1 : 0));
+      startAttempt(
+          attempt.call(), attempt.failureCount() + 1, attempt.lackCount() + (lacksData ? 1 : 0));
     }
   }
 }

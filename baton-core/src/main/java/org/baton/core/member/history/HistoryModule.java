@@ -12,7 +12,6 @@ import org.baton.api.Termination;
 import org.baton.core.member.service.OwnNode;
 import org.baton.core.member.transfer.FileTransfer;
 import org.baton.core.member.transfer.FileTransfer.Priority;
-
 import org.baton.core.state.Durability;
 import org.baton.core.state.GroupState;
 import org.baton.core.storage.record.HistoryRetention;
@@ -63,7 +62,12 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
     node = context.require(OwnNode.SERVICE);
     transfer =
         new FileTransfer<>(
-            context, local, protocolExecutor, HistoryRequest.class, MAX_UPLOAD_COUNT, this::prepareExport);
+            context,
+            local,
+            protocolExecutor,
+            HistoryRequest.class,
+            MAX_UPLOAD_COUNT,
+            this::prepareExport);
     catchUpClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
     backfillClient = new HistoryClient(clock, transfer, Priority.BACKGROUND);
     proxyClient = new HistoryClient(clock, transfer, Priority.FOREGROUND);
@@ -78,16 +82,27 @@ public final class HistoryModule implements ProtocolModule, OwnNode.Events {
                 : Optional.empty());
     fetcher =
         new GapFetcher(
-            context, local, backlog, new HistoryReader(catchUpClient), proxyClient, this::findProxy, terminator);
+            context,
+            local,
+            backlog,
+            new HistoryReader(catchUpClient),
+            proxyClient,
+            this::findProxy,
+            terminator);
     diskParts = retention.map(it -> createDiskParts(context, protocolExecutor, it));
     backlog.limitMemory(
         this::getMaxBacklogBytes, () -> protocolExecutor.execute(fetcher::fetchNextBatch));
     context.subscribe(OwnNode.SERVICE, this);
   }
 
-  private DiskParts createDiskParts(ModuleContext context, Executor protocolExecutor, HistoryRetention retention) {
+  private DiskParts createDiskParts(
+      ModuleContext context, Executor protocolExecutor, HistoryRetention retention) {
     return new DiskParts(
-        new HistoryExporter(local.platform().getDisk().orElseThrow(), local.config().compression(), local.platform()::getEpochSeconds, retention::getAgeSeconds),
+        new HistoryExporter(
+            local.platform().getDisk().orElseThrow(),
+            local.config().compression(),
+            local.platform()::getEpochSeconds,
+            retention::getAgeSeconds),
         new Backfill(context, local, protocolExecutor, retention, backfillClient, this::isSynced),
         new HistoryTrimmer(context, local, protocolExecutor, retention));
   }

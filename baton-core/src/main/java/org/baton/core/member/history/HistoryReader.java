@@ -1,7 +1,6 @@
 package org.baton.core.member.history;
 
 import java.util.function.Consumer;
-import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.Generation;
 import org.baton.core.timing.TimingConfig;
 

@@ -23,7 +23,8 @@ final class HistorySources {
     Set<Peer> candidates = new LinkedHashSet<>();
     if (durability == null) {
       List<Long> keeperIds = MemoryHistory.listKeeperIds(state.membership());
-      currentIds = keeperIds.stream().limit(MemoryHistory.LONG_KEEPER_COUNT).collect(Collectors.toSet());
+      currentIds =
+          keeperIds.stream().limit(MemoryHistory.LONG_KEEPER_COUNT).collect(Collectors.toSet());
       List<Long> ids = new ArrayList<>(keeperIds);
       previous.forEach(source -> ids.add(source.id()));
       ids.stream().map(roster::findMember).filter(Objects::nonNull).forEach(candidates::add);

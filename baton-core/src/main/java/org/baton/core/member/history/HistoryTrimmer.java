@@ -24,7 +24,10 @@ final class HistoryTrimmer {
   private boolean isTrimming;
 
   HistoryTrimmer(
-      ModuleContext context, LocalMember local, Executor protocolExecutor, HistoryRetention retention) {
+      ModuleContext context,
+      LocalMember local,
+      Executor protocolExecutor,
+      HistoryRetention retention) {
     this.local = local;
     this.retention = retention;
     queue = new DiskQueue(local.platform(), context.require(Clock.SERVICE), protocolExecutor);

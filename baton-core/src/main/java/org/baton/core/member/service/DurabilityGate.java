@@ -1,14 +1,13 @@
 package org.baton.core.member.service;
 
-import org.baton.api.Departure;
-import org.baton.core.service.StreamRecord;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import org.baton.api.Departure;
 import org.baton.api.Peer;
+import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
-import org.baton.core.slot.ExecutedSlot;
 import org.baton.core.slot.ExecutedSlot.DeliveredRun;
 import org.baton.core.state.ArchivePosition;
 import org.baton.core.state.GroupState;
@@ -105,7 +104,7 @@ public final class DurabilityGate {
       position = entry.getPosition();
       withheldSwaps = withheldSwaps.applySlot(entry.slot().getEventsBefore(), state, entry.state());
       state = entry.state();
-      
+
       if (isGenerationFinal && entry.slot().archivesState()) {
         output.onStateFinal(state);
       }
@@ -149,7 +148,9 @@ public final class DurabilityGate {
     return archivedPosition;
   }
 
-  /** Returns the position of this member's admission, or of the last archived slot of its last gap. */
+  /**
+   * Returns the position of this member's admission, or of the last archived slot of its last gap.
+   */
   public ArchivePosition getMissingEnd() {
     return missingEnd;
   }

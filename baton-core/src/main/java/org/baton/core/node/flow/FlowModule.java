@@ -114,8 +114,7 @@ public final class FlowModule implements ProtocolModule, Flow, Group.Events, Slo
   }
 
   @Override
-  public Optional<String> findExcessRetention(
-      long executedSlot, long asOfNanos) {
+  public Optional<String> findExcessRetention(long executedSlot, long asOfNanos) {
     return lagPolicy.findExcessRetention(executedSlot, asOfNanos);
   }
 

@@ -21,8 +21,8 @@ import org.baton.core.timing.TimingConfig;
 
 /**
  * Decides about the voters that the pace has left behind. One is evicted if it consumes nothing, or
- * is about to need messages that are no longer retained. One that falls out of the history
- * consumes nothing.
+ * is about to need messages that are no longer retained. One that falls out of the history consumes
+ * nothing.
  *
  * <p>A node's lag counts against the limits of every node, because they all retain its blocks.
  */
@@ -184,15 +184,14 @@ final class LagPolicy {
       Progress voter = entry.getValue();
       VoterProgress report = voter.report;
       Flow.Lag lag = getLag(report.consumedSlot(), voter.reportNanos);
-      laggardCount +=
-          lag.nanos() > MIN_EVICTION_LAG_NANOS ? 1 : 0;
+      laggardCount += lag.nanos() > MIN_EVICTION_LAG_NANOS ? 1 : 0;
       if (lag.nanos() < CAUGHT_UP_LAG_NANOS) {
         voter.caughtUpNanos = nowNanos - 2 * lag.nanos();
       }
       long lagNanos = Math.min(lag.nanos(), nowNanos - groupLagNanos);
       double timeFraction = (double) (lagNanos - report.snapshotDelayNanos()) / RETENTION_NANOS;
       double historyUsage = hasArchives ? 0 : (double) lag.byteCount() / historyBytes;
-      
+
       if (Math.min(voter.reportNanos - voter.advanceNanos, lagNanos) > MAX_STALL_NANOS
           || (!hasArchives && timeFraction > 1)
           || (historyUsage > EVICTION_USAGE && lagNanos > MIN_EVICTION_LAG_NANOS)) {
@@ -205,11 +204,11 @@ final class LagPolicy {
             .ifPresent(reason -> removals.add(new Removal(entry.getKey(), false, reason)));
       }
       double nodeUsage = computeNodeUsage(report.executedSlot());
- double usage = Math.max(historyUsage, nodeUsage);
+      double usage = Math.max(historyUsage, nodeUsage);
       boolean hasHalfRate = 2 * lag.nanos() <= nowNanos - voter.caughtUpNanos;
       // A tolerated pause must not outlast a small history.
       if (nodeUsage > 1
- || (historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
+          || (historyUsage > 0.5 && lagNanos < MIN_EVICTION_LAG_NANOS / 2)
           || (isOverloaded
               && hasHalfRate
               && Math.max(timeFraction, usage / EVICTION_USAGE) > 0.5)) {
@@ -230,7 +229,7 @@ final class LagPolicy {
     if (asOfNanos - groupLagNanos <= MIN_EVICTION_LAG_NANOS) {
       return Optional.empty();
     }
-    
+
     long nodeLagNanos = getLag(executedSlot, asOfNanos).nanos();
     double nodeUsage = computeNodeUsage(executedSlot);
     return nodeLagNanos > MIN_EVICTION_LAG_NANOS && nodeUsage > EVICTION_USAGE

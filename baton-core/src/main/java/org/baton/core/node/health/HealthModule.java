@@ -110,7 +110,6 @@ public final class HealthModule implements ProtocolModule, Group.Events {
                 statuses.findLastReport(report.memberId()).orElseThrow().getConsumedSlot(),
                 report.consumedIndex(),
                 report.snapshotDelayNanos(),
-                
                 status.executedSlot(),
                 status.retainedBytes(),
                 status.retention()));

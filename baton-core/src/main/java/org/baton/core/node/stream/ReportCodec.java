@@ -30,7 +30,6 @@ public final class ReportCodec {
         .putLong(report.sendWaitNanos())
         .putLong(report.demand())
         .put((byte) (report.isWaitingForCredit() ? 1 : 0))
-        
         .put((byte) (report.restored() ? 1 : 0))
         .putLong(report.bufferedCount())
         .put(detailBytes)
@@ -52,7 +51,6 @@ public final class ReportCodec {
         input.getLong(),
         input.getLong(),
         input.get() != 0,
-        
         input.get() != 0,
         details,
         input.getLong());

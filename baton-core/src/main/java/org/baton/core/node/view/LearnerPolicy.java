@@ -135,8 +135,7 @@ final class LearnerPolicy {
       return Optional.of(new Removal(memberId, true, "it left"));
     }
     Optional<String> excess =
-        flow.findExcessRetention(
-            status.executedSlot(), learner.receivedNanos());
+        flow.findExcessRetention(status.executedSlot(), learner.receivedNanos());
     if (excess.isPresent()) {
       return Optional.of(new Removal(memberId, false, excess.get()));
     }

@@ -1,8 +1,8 @@
 package org.baton.core.storage.record;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.baton.api.SwapRecord;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.SlotEvent;

@@ -1,12 +1,9 @@
 package org.baton.core.member.delivery;
 
-import java.nio.ByteBuffer;
-import org.baton.core.state.ArchivePosition;
-import org.baton.core.member.history.CatchUpPort;
-import org.baton.core.member.history.MemoryHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +13,15 @@ import org.baton.api.MemberConfig;
 import org.baton.api.Peer;
 import org.baton.api.Termination;
 import org.baton.api.View;
+import org.baton.core.member.history.CatchUpPort;
+import org.baton.core.member.history.MemoryHistory;
 import org.baton.core.member.send.SendQueue;
 import org.baton.core.member.transfer.SnapshotDelay;
 import org.baton.core.platform.Platform;
 import org.baton.core.service.StreamRecord;
 import org.baton.core.slot.EpochStart;
 import org.baton.core.slot.EventSlots;
+import org.baton.core.state.ArchivePosition;
 import org.baton.core.system.Counters;
 import org.baton.core.system.LocalMember;
 import org.junit.jupiter.api.Test;
@@ -158,7 +158,12 @@ class StreamConsumerTest implements DeliveryQueue.Observer {
     var consumer =
         new StreamConsumer(
             local,
- new DurableOutput(() -> 0, sends, queue, new StatusPublisher(), new MemoryHistory(local, () -> false)),
+            new DurableOutput(
+                () -> 0,
+                sends,
+                queue,
+                new StatusPublisher(),
+                new MemoryHistory(local, () -> false)),
             _ -> {},
             terminator,
             _ -> {});

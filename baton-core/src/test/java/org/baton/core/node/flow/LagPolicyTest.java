@@ -28,7 +28,6 @@ class LagPolicyTest {
 
   private static final int VOTER_COUNT = 10;
 
-  
   private final Laggard laggard;
   private long lastVoterRetentionBytes = Long.MAX_VALUE;
   private long historyBytes = Long.MAX_VALUE;
@@ -95,7 +94,7 @@ class LagPolicyTest {
 
   private LagPolicy.Assessment assessAfter(int slowCount, int ratePercent, int seconds) {
     var policy = new LagPolicy(historyBytes);
- policy.setGroup(
+    policy.setGroup(
         LongStream.rangeClosed(1, VOTER_COUNT)
             .mapToObj(id -> new Peer(id, "m", "h", "h:" + id))
             .toList(),
@@ -118,14 +117,12 @@ class LagPolicyTest {
     long consumedSlot = index / 100;
     long executedSlot = laggard == Laggard.NODE ? consumedSlot : slot;
     long stableSlot = laggard == Laggard.NODE ? slot * ratePercent / 100 : slot;
-    long limitBytes =
-        id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
-    
+    long limitBytes = id == VOTER_COUNT ? lastVoterRetentionBytes : Long.MAX_VALUE;
+
     return new VoterProgress(
         consumedSlot,
         index,
         0,
-        
         executedSlot,
         1000 * (slot - stableSlot),
         new Retention(stableSlot, 1000.0 * (slot - stableSlot) / limitBytes, limitBytes));

@@ -1,9 +1,9 @@
 package org.baton.core.member.history;
 
-import java.io.DataOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -42,7 +42,8 @@ final class HistoryExporterTest {
 
   @Test
   void repeatedRequestForEntriesDoesNotReadTheSkippedOnesAgain() throws IOException {
-    var request = new HistoryRequest.Entries(GENERATION, HistoryStart.atIndex(ENTRY_COUNT), ENTRY_COUNT, 1);
+    var request =
+        new HistoryRequest.Entries(GENERATION, HistoryStart.atIndex(ENTRY_COUNT), ENTRY_COUNT, 1);
     var firstReply = new ByteArrayOutputStream();
     exporter.exportEntries(request, new DataOutputStream(firstReply));
     long firstReadBytes = disk.getReadBytes();
@@ -60,7 +61,8 @@ final class HistoryExporterTest {
   void searchForASegmentCountsAsProgressOnce() throws IOException {
     var absentEnd = new ArchivePosition(ENTRY_COUNT + 1, ENTRY_COUNT + 1);
     var export =
-        (MonitoredExport) exporter.prepareSegment(new HistoryRequest.Segment(GENERATION, absentEnd));
+        (MonitoredExport)
+            exporter.prepareSegment(new HistoryRequest.Segment(GENERATION, absentEnd));
     assertThat(export.hasProgress().getAsBoolean()).isFalse();
 
     export.writeTo(OutputStream.nullOutputStream());
