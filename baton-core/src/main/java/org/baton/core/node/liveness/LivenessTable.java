@@ -171,18 +171,19 @@ final class LivenessTable {
     }
   }
 
-  /** After an outage, every node gets the full timeout to connect again. */
+  /** The time in which no majority answered is nobody's silence, however it is split up. After a long outage, every node gets the full timeout to connect again. */
   private boolean advanceMajority(long newMajorityNanos) {
     if (newMajorityNanos <= majorityNanos) {
       return false;
     }
     boolean followsOutage =
         newMajorityNanos - Math.max(majorityNanos, startNanos) > timing.getMaxHealthySilenceNanos();
+    long sinceNanos = Math.max(majorityNanos, newMajorityNanos - timing.getStallTimeoutNanos());
     for (PeerState state : states.values()) {
       if (followsOutage) {
         state.setSilenceNanos(0);
       } else {
-        state.extendSilence(majorityNanos, newMajorityNanos);
+        state.extendSilence(sinceNanos, newMajorityNanos);
       }
     }
     majorityNanos = newMajorityNanos;

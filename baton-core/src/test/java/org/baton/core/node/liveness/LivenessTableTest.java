@@ -43,16 +43,28 @@ class LivenessTableTest {
     assertThat(getSubjectSilenceNanos()).isEqualTo(5 * INTERVAL_NANOS);
   }
 
+  /** The outage counts only as long as a healthy majority may take to answer. */
   @ParameterizedTest
-  @CsvSource({"10, 16", "15, 0"})
+  @CsvSource({"10, 740", "15, 0"})
   void silenceRestartsOnlyAfterAnOutageThatExceedsAPause(
-      int outageRoundCount, int expectedIntervalCount) {
+      int outageRoundCount, int expectedMillis) {
     runProbeRounds(1, 4);
     runProbeRounds(6, 2);
     runProbeRounds(outageRoundCount, 0);
     runProbeRounds(1, 2);
 
-    assertThat(getSubjectSilenceNanos()).isEqualTo(expectedIntervalCount * INTERVAL_NANOS);
+    assertThat(getSubjectSilenceNanos()).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
+  @Test
+  void shortOutagesDoNotAddUpToAnEviction() {
+    runProbeRounds(1, 4);
+    for (int count = 0; count < 2; count++) {
+      runProbeRounds(10, 1);
+      runProbeRounds(3, 3);
+    }
+
+    assertThat(getSubjectSilenceNanos()).isLessThan(TimingConfig.DEFAULT.toleratedPauseNanos());
   }
 
   @Test
