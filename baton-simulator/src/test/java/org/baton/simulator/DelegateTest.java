@@ -69,8 +69,8 @@ final class DelegateTest {
           // These blocks are too small to be compressed, so no delivery thread caches one.
           cluster.getWorkload().start(new Workload.Settings(50, 1, 1, 8, 0, 0));
           for (int count = 0; count < 50; count++) {
-            cluster.getFaults().pause(cluster.listDelegates().getFirst(), Duration.ofMillis(200));
-            cluster.runFor(Duration.ofMillis(300));
+            cluster.getFaults().pause(cluster.listDelegates().getFirst(), Duration.ofMillis(900));
+            cluster.runFor(PAUSE);
           }
           cluster.getWorkload().stop();
           cluster.runFor(PAUSE);
@@ -87,6 +87,47 @@ final class DelegateTest {
                       .orElseThrow()
                       .countStoredBytes())
               .isLessThan(1 << 20);
+        });
+  }
+
+  /** Each successor has a collector pause as soon as it works. */
+  @Test
+  void takeoverTimeoutBacksOffAfterShortTermsAndRecovers() {
+    assertPasses(
+        4,
+        1,
+        cluster -> {
+          cluster.forbidEvictions();
+          for (int count = 0; count < 10; count++) {
+            cluster.getFaults().pause(cluster.listDelegates().getFirst(), Duration.ofMillis(300));
+            cluster.runFor(Duration.ofMillis(320));
+          }
+          assertThat(cluster.sumCounter("takeovers")).isBetween(3L, 5L);
+
+          long takeoverCount = cluster.sumCounter("takeovers");
+          cluster.runFor(PAUSE.multipliedBy(2));
+          cluster.getFaults().pause(cluster.listDelegates().getFirst(), Duration.ofMillis(130));
+          cluster.runFor(PAUSE);
+          assertThat(cluster.sumCounter("takeovers")).isEqualTo(takeoverCount + 1);
+        });
+  }
+
+  /** The host runs for 2 ms in every 20, and its delegate needs 30 ms of that for a collection. */
+  @Test
+  void starvedHostKeepsItsDelegateDuringACollection() {
+    assertPasses(
+        9,
+        3,
+        cluster -> {
+          SimulatedMember delegate = cluster.listDelegates().getLast();
+          List<SimulatedMember> followers = TakeoverSituation.listFollowers(cluster, delegate);
+          cluster.getFaults().pause(delegate, Duration.ofMillis(300));
+          for (int count = 0; count < 20; count++) {
+            followers.forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(18)));
+            cluster.runFor(Duration.ofMillis(20));
+          }
+          cluster.runFor(PAUSE);
+          assertThat(cluster.sumCounter("takeovers")).isZero();
         });
   }
 
@@ -158,9 +199,8 @@ final class DelegateTest {
               .blockConsumer(cluster.listDelegates().getLast(), PAUSE.multipliedBy(3));
           for (int count = 0; count < 4; count++) {
             cluster.runFor(Duration.ofMillis(500));
-            cluster
-                .listDelegates()
-                .forEach(it -> cluster.getFaults().pause(it, Duration.ofMillis(200)));
+            Duration pause = Duration.ofMillis(count < 3 ? 300 : 480);
+            cluster.listDelegates().forEach(it -> cluster.getFaults().pause(it, pause));
           }
           cluster.runFor(PAUSE.multipliedBy(2));
           assertThat(cluster.sumCounter("takeovers")).isEqualTo(12);

@@ -50,7 +50,7 @@ final class Attachment {
   private final Runnable sendTask;
   private final SignalCoalescer signals;
   private final FollowerLinks links;
-  private final StallDetector stallDetector = new StallDetector();
+  private final StallDetector stallDetector;
   private final List<Long> unusableNodeIds = new ArrayList<>();
   private @Nullable NodeMemory memory;
   private volatile @Nullable Follower follower;
@@ -73,6 +73,7 @@ final class Attachment {
     this.lifecycle = lifecycle;
     this.onChoiceChanged = onChoiceChanged;
     this.links = new FollowerLinks(local, consumer);
+    this.stallDetector = new StallDetector(platform.nanoTime());
     this.signals = new SignalCoalescer(platform);
     this.sendTask =
         () -> lifecycle.runGuarded(() -> delegation.findNode().ifPresent(NodeStack::onSendQueued));
@@ -162,7 +163,7 @@ final class Attachment {
 
   /** The protocol thread runs again within {@code sleepNanos}. */
   void endTurn(long sleepNanos) {
-    stallDetector.recordTurn(sleepNanos);
+    stallDetector.recordTurn(platform.nanoTime() + sleepNanos);
     Follower current = follower;
     if (current != null) {
       current.endHandover();
@@ -250,12 +251,13 @@ final class Attachment {
 
   private long runNodeThread(NodeMemory attached, Follower current, TakeoverTrigger trigger) {
     try {
-      boolean isStalled = stallDetector.pollIsStalled(platform.nanoTime());
+      long stallPollNanos = stallDetector.poll(platform.nanoTime());
+      boolean isStalled = stallDetector.isStalled();
       attached.setHeartbeatEnabled(!isStalled);
       long signalDelayNanos =
           delegation.isDelegate() ? signals.forwardSignal(attached) : Long.MAX_VALUE;
       if (lifecycle.getTermination() == null) {
-        long timeoutNanos = Math.min(signalDelayNanos, current.poll());
+        long timeoutNanos = Math.min(Math.min(stallPollNanos, signalDelayNanos), current.poll());
         Node node = consumer.findNode();
         return node == null || isStalled
             ? timeoutNanos

@@ -1,30 +1,50 @@
 package org.baton.core.member.attachment;
 
-import java.util.concurrent.atomic.AtomicLong;
 import org.baton.core.timing.TimingConfig;
 
 /**
  * Lets the node thread notice a stuck protocol thread. The member then counts as paused: it must
- * not remain the delegate, or in the view, only because its node thread runs.
+ * not remain the delegate, or in the view, only because its node thread runs. The timeout is in
+ * {@link RunningTime}, so a thread that is only starved is not stuck.
  */
 public final class StallDetector {
-  private static final long TIMEOUT_NANOS = TimingConfig.DEFAULT.toleratedPauseNanos();
+  private static final long SUSPICION_NANOS = TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+  private static final long TIMEOUT_NANOS =
+      TimingConfig.DEFAULT.toleratedPauseNanos() - SUSPICION_NANOS;
 
-  /** A longer time between two polls was a pause of the whole process. */
-  private static final long MAX_POLL_INTERVAL_NANOS =
-      TimingConfig.DEFAULT.getHeartbeatIntervalNanos();
+  private final RunningTime runningTime = new RunningTime();
+  private volatile long dueNanos;
 
-  private final AtomicLong remainingNanos = new AtomicLong(TIMEOUT_NANOS);
-  private long lastPollNanos;
+  // Confined to the node thread.
+  private long suspectedDueNanos;
+  private long suspectedNanos = -1;
 
-  /** The protocol thread has run, and will run again within {@code sleepNanos}. */
-  public void recordTurn(long sleepNanos) {
-    remainingNanos.setRelease(sleepNanos + TIMEOUT_NANOS);
+  public StallDetector(long nowNanos) {
+    dueNanos = nowNanos;
   }
 
-  public boolean pollIsStalled(long nowNanos) {
-    long elapsedNanos = Math.clamp(nowNanos - lastPollNanos, 0, MAX_POLL_INTERVAL_NANOS);
-    lastPollNanos = nowNanos;
-    return remainingNanos.addAndGet(-elapsedNanos) < 0;
+  /** The protocol thread has run, and will have run again at {@code newDueNanos}. */
+  public void recordTurn(long newDueNanos) {
+    dueNanos = newDueNanos;
+  }
+
+  /** Returns the longest time until the next call. */
+  public long poll(long nowNanos) {
+    long currentDueNanos = dueNanos;
+    if (nowNanos - currentDueNanos < SUSPICION_NANOS) {
+      suspectedNanos = -1;
+      return Long.MAX_VALUE;
+    }
+    if (suspectedNanos < 0 || suspectedDueNanos != currentDueNanos) {
+      suspectedDueNanos = currentDueNanos;
+      runningTime.restart(nowNanos);
+    }
+    suspectedNanos = runningTime.takeSample(nowNanos, RunningTime.SAMPLE_INTERVAL_NANOS);
+    return isStalled() ? Long.MAX_VALUE : RunningTime.SAMPLE_INTERVAL_NANOS;
+  }
+
+  /** Returns the result of the last {@link #poll}. */
+  public boolean isStalled() {
+    return suspectedNanos >= TIMEOUT_NANOS;
   }
 }

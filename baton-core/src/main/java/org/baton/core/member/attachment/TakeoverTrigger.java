@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * Decides, on the node thread, when a follower takes over. Any decision is safe, because the term
  * fences the delegate.
  *
- * <p>A delegate's silence counts only while this member is running itself. A host that is paused or
- * slow as a whole therefore keeps its delegate.
+ * <p>A delegate's silence counts in {@link RunningTime}. A host that is paused or starved as a whole
+ * therefore keeps its delegate, whose successor would be as slow. If terms are short nevertheless,
+ * each one doubles the timeout, until a term lasts.
  */
 public final class TakeoverTrigger {
-  /** How often the standby, and any follower that suspects the delegate, looks at its heartbeat. */
+  /** How often the standby looks at the delegate's heartbeat. */
   private static final long POLL_INTERVAL_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos() / 2;
 
   private static final long DELEGATE_HEARTBEAT_NANOS = TimingConfig.DEFAULT.getTickIntervalNanos();
@@ -29,6 +30,13 @@ public final class TakeoverTrigger {
   private static final long MAX_FOLLOWER_SILENCE_NANOS =
       TimingConfig.DEFAULT.getHeartbeatIntervalNanos() + SUSPICION_NANOS;
 
+  /** A term that ends sooner is short, and one that lasts this long ends the backoff. */
+  private static final long MIN_TERM_NANOS = TimingConfig.DEFAULT.getMinEvictionSilenceNanos();
+
+  /** Leaves a successor a second to answer, before its node is evicted. */
+  private static final long MAX_BACKOFF_NANOS = 8 * TAKEOVER_TIMEOUT_NANOS;
+
+  private final RunningTime runningTime = new RunningTime();
   private final NodeMemory memory;
   private final long selfId;
   private final LongConsumer takeoverHandler;
@@ -36,10 +44,13 @@ public final class TakeoverTrigger {
   private boolean isStandby;
   private long lastPollNanos;
 
-  /** The term of the suspected delegate, or 0. */
-  private long suspectedTerm;
+  private long term;
+  private long termStartNanos;
 
-  private long suspectedNanos;
+  /** The least silence that deposes a living delegate. */
+  private long backoffNanos;
+
+  private boolean isSuspecting;
 
   /** {@code takeoverHandler} receives the term to end, again and again until it has ended. */
   public TakeoverTrigger(NodeMemory memory, long selfId, LongConsumer takeoverHandler) {
@@ -57,33 +68,48 @@ public final class TakeoverTrigger {
     long elapsedNanos = nowNanos - lastPollNanos;
     lastPollNanos = nowNanos;
     NodeState state = memory.getState();
+    updateBackoff(state.term(), nowNanos);
     if (state.delegateId() == selfId) {
       return memory.hasOtherMembers() ? DELEGATE_HEARTBEAT_NANOS : Long.MAX_VALUE;
     }
     long silenceNanos = getSilenceNanos(state.delegateId());
-    if (silenceNanos < SUSPICION_NANOS) {
-      suspectedTerm = 0;
+    if (!isSuspecting || silenceNanos <= elapsedNanos) {
+      runningTime.restart(nowNanos);
+    }
+    isSuspecting = silenceNanos >= SUSPICION_NANOS;
+    if (!isSuspecting) {
       return isStandby ? POLL_INTERVAL_NANOS : Long.MAX_VALUE;
     }
-    boolean isSameSilence = suspectedTerm == state.term() && silenceNanos > elapsedNanos;
-    suspectedNanos =
-        isSameSilence ? suspectedNanos + Math.min(elapsedNanos, DELEGATE_HEARTBEAT_NANOS) : 0;
-    suspectedTerm = state.term();
-    long timeoutNanos =
-        silenceNanos == Long.MAX_VALUE ? 0 : TAKEOVER_TIMEOUT_NANOS - SUSPICION_NANOS;
     // A delegate that has resigned comes last, as a deposed one does.
     long delegateId = state.delegateId() == 0 ? latest.delegate().id() : state.delegateId();
-    for (long memberId : latest.listSuccessorIds(delegateId)) {
-      if (memberId == selfId) {
-        break;
-      }
-      timeoutNanos +=
-          getSilenceNanos(memberId) < MAX_FOLLOWER_SILENCE_NANOS ? TAKEOVER_TIMEOUT_NANOS : 0;
-    }
-    if (suspectedNanos >= timeoutNanos) {
+    long rank =
+        latest.listSuccessorIds(delegateId).stream()
+            .takeWhile(memberId -> memberId != selfId)
+            .filter(memberId -> getSilenceNanos(memberId) < MAX_FOLLOWER_SILENCE_NANOS)
+            .count();
+    // Hundreds of followers must not all wake as often as the first.
+    long intervalNanos =
+        Math.min((rank + 1) * RunningTime.SAMPLE_INTERVAL_NANOS, POLL_INTERVAL_NANOS);
+    long delayNanos = rank * TAKEOVER_TIMEOUT_NANOS;
+    long timeoutNanos =
+        silenceNanos == Long.MAX_VALUE ? 0 : TAKEOVER_TIMEOUT_NANOS - SUSPICION_NANOS;
+    if (runningTime.takeSample(nowNanos, intervalNanos) >= timeoutNanos + delayNanos
+        && silenceNanos >= backoffNanos + delayNanos) {
       takeoverHandler.accept(state.term());
+      return POLL_INTERVAL_NANOS;
     }
-    return POLL_INTERVAL_NANOS;
+    return intervalNanos;
+  }
+
+  private void updateBackoff(long latestTerm, long nowNanos) {
+    if (latestTerm != term) {
+      backoffNanos = term == 0 ? 0 : Math.clamp(2 * backoffNanos, TAKEOVER_TIMEOUT_NANOS, MAX_BACKOFF_NANOS);
+      term = latestTerm;
+      termStartNanos = nowNanos;
+      isSuspecting = false;
+    } else if (!isSuspecting && nowNanos - termStartNanos >= MIN_TERM_NANOS) {
+      backoffNanos = 0;
+    }
   }
 
   private long getSilenceNanos(long memberId) {
