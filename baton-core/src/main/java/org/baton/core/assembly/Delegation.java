@@ -147,7 +147,7 @@ final class Delegation {
   /** Only saves the work of a turn, whose commit would fail. */
   void endTermIfDeposed() {
     Term current = term;
-    if (current != null && current.log().isEnabled() && current.log().getWriter().isDeposed()) {
+    if (current != null && current.node().isDeposed()) {
       endTerm(current);
     }
   }

@@ -128,6 +128,7 @@ public final class NodeStack {
         new TakeoverLog(
             log, new TakeoverLog.Modules(store, replicatedLog, delivery, durability, liveness));
     store.setBlockLog(log);
+    services.abandonWhen(this::isDeposed);
     services.start();
   }
 
@@ -141,8 +142,10 @@ public final class NodeStack {
     log.beginTurn(store);
     recovery.restoreModules(self, network.getAllocator());
     stack.getServices().runPending();
-    replicatedLog.resume();
-    log.getMemory().signalDelegate();
+    if (!isDeposed()) {
+      replicatedLog.resume();
+      log.getMemory().signalDelegate();
+    }
   }
 
   /** Runs the stack until it is idle, and returns the records that the next commit publishes. */
@@ -153,6 +156,9 @@ public final class NodeStack {
       members.pollFollowers(outbox::addRun);
     }
     stack.runOnce();
+    if (isDeposed()) {
+      return List.of();
+    }
     log.forgetReleasedBlocks(store);
     log.releaseUnloadedBlocks(delivery.getStableSlot());
     if (log.isEnabled() && delivery.getEpochStart().isPresent()) {
@@ -172,6 +178,11 @@ public final class NodeStack {
     network.publishChangedLinks(stream);
     delivery.markPublished();
     return stream.takeRecords();
+  }
+
+  /** A deposed delegate abandons its turn, whose commit would fail. */
+  boolean isDeposed() {
+    return log.isEnabled() && log.getWriter().isDeposed();
   }
 
   /** Sends the frames of the turns that are committed. */

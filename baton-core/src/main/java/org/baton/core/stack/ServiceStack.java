@@ -1,5 +1,6 @@
 package org.baton.core.stack;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ public final class ServiceStack {
   private final HandlerGuard guard;
   private final HandlerTimeBudget handlerTimeBudget;
   private final LongSupplier clock;
+  private BooleanSupplier isAbandoned = () -> false;
   private long malformedMessageCount;
   private long runIndex;
 
@@ -158,6 +160,11 @@ public final class ServiceStack {
     }
   }
 
+  /** Once {@code condition} holds, it must hold for good, and no further call runs. */
+  public void abandonWhen(BooleanSupplier condition) {
+    isAbandoned = condition;
+  }
+
   /** Runs queued calls, and the calls that they make, until the queue is empty. */
   public void runPending() {
     runIndex++;
@@ -166,7 +173,7 @@ public final class ServiceStack {
       handlerTimeBudget.recordOtherTime(getNanos());
     }
     for (Call call = pollCall(); call != null; call = pollCall()) {
-      if (call.getCaller().isRevoked()) {
+      if (call.getCaller().isRevoked() || isAbandoned.getAsBoolean()) {
         call.discard();
         continue;
       }

@@ -76,17 +76,25 @@ public final class NodeMembersModule implements ProtocolModule, NodeMembers, Gro
     context.provide(NodeMembers.SERVICE, this);
   }
 
-  /** Reads what the followers have written. {@code runHandler} takes ownership of each run. */
+  /** Reads what the followers have written, one message of each in turn, within the turn's budget. {@code runHandler} takes ownership of each run. */
   public void pollFollowers(Consumer<SealedRun> runHandler) {
     acknowledgements.countAcknowledgements();
-    followers.forEach(
-        (memberId, follower) -> {
-          ByteBuf message;
-          while ((message = nodeLog.getWriter().pollMessage(follower.slot, allocator)) != null) {
-            RingMessages.dispatch(
-                memberId, message, runHandler, request -> acceptRequest(memberId, request));
-          }
-        });
+    boolean hasMessages;
+    do {
+      hasMessages = false;
+      for (FollowerEntry follower : followers.values()) {
+        long memberId = follower.slot.getMemberId();
+        ByteBuf message = nodeLog.getWriter().pollMessage(follower.slot, allocator);
+        if (message != null) {
+          hasMessages = true;
+          RingMessages.dispatch(
+              memberId, message, runHandler, request -> acceptRequest(memberId, request));
+        }
+      }
+    } while (hasMessages && !local.turnBudget().isExhausted());
+    if (hasMessages) {
+      nodeLog.getMemory().signalDelegate();
+    }
   }
 
   public void acceptRequest(long memberId, NodeRequest request) {
