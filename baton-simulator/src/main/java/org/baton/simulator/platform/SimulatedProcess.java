@@ -1,5 +1,7 @@
 package org.baton.simulator.platform;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -38,6 +40,10 @@ public final class SimulatedProcess implements Platform, Network {
       HandlerTimeBudget.MAX_HANDLER_NANOS + MILLISECONDS.toNanos(100);
 
   private static final long MAX_INBOX_BYTES = 16 << 20;
+
+  /** What the real transport reads from one connection in one turn. */
+  private static final long MAX_BULK_BYTES_PER_TURN = 256 << 10;
+
   private static final long NEVER = Long.MAX_VALUE;
   private static final byte[] NO_BODY = {};
 
@@ -54,6 +60,7 @@ public final class SimulatedProcess implements Platform, Network {
   private final TrackingAllocator allocator = new TrackingAllocator();
   private final List<MemoryFile> spoolFiles = new ArrayList<>();
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+  private final Map<SimulatedProcess, ArrayDeque<Frame>> bulkInboxes = new LinkedHashMap<>();
   private final SerialExecutor deliveryThread;
   private final SerialExecutor resultThread;
   private final SerialExecutor backgroundThread;
@@ -271,7 +278,12 @@ public final class SimulatedProcess implements Platform, Network {
     if (inboxBytes < MAX_INBOX_BYTES || frame.priority() == Priority.CONTROL) {
       inboxBytes += frame.getByteCount();
       costs.onFrameArrived(frame);
-      handleNetworkEvent(() -> deliverFrame(frame));
+      if (world.hasCosts() && frame.priority() == Priority.BULK) {
+        bulkInboxes.computeIfAbsent(frame.source(), _ -> new ArrayDeque<>()).add(frame);
+        runProtocolLoop();
+      } else {
+        handleNetworkEvent(() -> deliverFrame(frame));
+      }
     }
   }
 
@@ -349,10 +361,12 @@ public final class SimulatedProcess implements Platform, Network {
       for (int count = inbox.size(); count > 0 && !shutDown; count--) {
         inbox.remove().run();
       }
+      readBulkFrames();
       busyUntilNanos = getThreadNanos() + 1000 + random.nextLong(20_000 + maxStallNanos);
       if (!shutDown) {
 
-        setAlarm(running.runOnce());
+        long delayNanos = running.runOnce();
+ setAlarm(bulkInboxes.isEmpty() ? delayNanos : 0);
       }
     } catch (AbandonedThreadError _) {
       Thread.interrupted();
@@ -361,6 +375,17 @@ public final class SimulatedProcess implements Platform, Network {
     } finally {
       isInTurn = false;
     }
+  }
+
+  /** With costs, bulk frames follow the control frames, as in the real transport. */
+  private void readBulkFrames() {
+    for (ArrayDeque<Frame> frames : List.copyOf(bulkInboxes.values())) {
+      for (long byteCount = 0; byteCount < MAX_BULK_BYTES_PER_TURN && !frames.isEmpty() && !shutDown; ) {
+        byteCount += frames.element().getByteCount();
+        deliverFrame(frames.remove());
+      }
+    }
+    bulkInboxes.values().removeIf(ArrayDeque::isEmpty);
   }
 
   private void setAlarm(long delayNanos) {
@@ -544,6 +569,7 @@ public final class SimulatedProcess implements Platform, Network {
     }
     shutDown = true;
     inbox.clear();
+    bulkInboxes.clear();
     costs.onProcessEnded();
     backgroundThread.stop();
     nodeMemories.forEach(NodeMemory::close);

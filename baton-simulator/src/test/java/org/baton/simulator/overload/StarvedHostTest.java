@@ -21,9 +21,6 @@ final class StarvedHostTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "H79: the starved host is evicted",
-      failure = "Expecting empty but was: .*reason=silent to .*")
   void evictsNobody() {
     assertThat(run.departures()).isEmpty();
   }
